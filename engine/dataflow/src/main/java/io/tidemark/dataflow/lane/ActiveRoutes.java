@@ -81,10 +81,7 @@ final class ActiveRoutes {
   /** Passes on changes of rows that are not stored. */
   void publish(Batch rows) {
     if (rows.size() > 0) {
-      for (Route route : listening) {
-        wiring.workFor(wiring.answeringFor(route), () -> wiring.send(route, rows));
-        wiring.settle();
-      }
+      wiring.sendAll(listening, rows);
     }
   }
 

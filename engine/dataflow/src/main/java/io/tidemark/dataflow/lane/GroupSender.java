@@ -42,8 +42,7 @@ final class GroupSender extends Sender {
   }
 
   @Override
-  void accept(Batch rows) {
-    Batch output = runner.run(rows);
+  void send(Batch rows, Batch output) {
     if (!ship(output)) {
       combinerFor(output.size()).add(output, feed);
     }

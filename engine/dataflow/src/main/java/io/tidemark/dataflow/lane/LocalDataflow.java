@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.storage.format.Output;
+import io.tidemark.query.write.StagedWrite.Phase;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
@@ -60,7 +62,7 @@ public final class LocalDataflow implements Dataflow {
     this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
-    wiring = new Wiring(catalog, schedule, shardCount, limits);
+    wiring = new Wiring(catalog, schedule, index.commonFilters, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);

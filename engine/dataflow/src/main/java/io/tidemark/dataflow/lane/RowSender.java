@@ -76,8 +76,7 @@ final class RowSender extends Sender {
   }
 
   @Override
-  void accept(Batch rows) {
-    Batch output = runner.run(rows);
+  void send(Batch rows, Batch output) {
     for (RowFailure failure : runner.failures()) {
       if (placing == null) {
         fail(rows, failure.row(), failure.error());

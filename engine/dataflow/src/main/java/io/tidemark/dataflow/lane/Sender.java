@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.pipeline.SharedFilter;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.Pipeline;
@@ -28,7 +29,16 @@ abstract sealed class Sender permits RowSender, GroupSender {
     runner = new PipelineRunner(pipeline);
   }
 
-  abstract void accept(Batch rows);
+  final void accept(Batch rows) {
+    send(rows, runner.run(rows));
+  }
+
+  final void accept(Batch rows, SharedFilter.Selection selection) {
+    send(rows, runner.run(rows, selection));
+  }
+
+  /** Sends what the runner has just made of some rows, and deals with those that failed. */
+  abstract void send(Batch rows, Batch output);
 
   /** Hears that all rows so far have been handed over. */
   void flushed() {}

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * of tasks go by {@link StageSchedule.Task#number}. All lanes of a plan share one.
  */
 public final class TaskIndex {
-  private final StageSchedule schedule;
+  final CommonFilters commonFilters;
+private final StageSchedule schedule;
   private final int shardCount;
   private final int[] taskByChannel;
   private final BitSet[] inStage;
@@ -46,7 +47,8 @@ public final class TaskIndex {
   public TaskIndex(StageSchedule schedule, int shardCount, @Nullable TaskIndex earlier) {
     this.schedule = schedule;
     this.shardCount = shardCount;
-    int stages = schedule.lastStage() + 1;
+    commonFilters = new CommonFilters(schedule);
+int stages = schedule.lastStage() + 1;
     taskByChannel = new int[schedule.channelCount()];
     inStage = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);
     restless = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);

@@ -63,8 +63,7 @@ final class ViewMeter {
     long worked = withoutWaits(nanos, now);
     unchargedNanos += before == null ? worked : 0;
     if (before != null) {
-      nanosByTask[before.number()] += worked;
-      charged.set(before.number());
+      add(before, worked);
       if (nanos > NOTICED_NANOS) {
         nanosByOperator.merge(culprits.get(before.number()), nanos, Long::sum);
       }
@@ -87,6 +86,16 @@ final class ViewMeter {
     sampledNanos = now;
     sampledCpuNanos += used;
     return Math.clamp(used, 0, Math.max(0, stepNanos));
+  }
+
+  /** Returns a task's time since the costs were last taken. */
+  long nanosOf(StageSchedule.Task task) {
+    return nanosByTask[task.number()];
+  }
+
+  void add(StageSchedule.Task task, long nanos) {
+    nanosByTask[task.number()] += nanos;
+    charged.set(task.number());
   }
 
   /** Counts rows that a task takes from another relation. */

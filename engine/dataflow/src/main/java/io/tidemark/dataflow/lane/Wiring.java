@@ -1,7 +1,9 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.pipeline.SharedFilter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
@@ -64,7 +66,9 @@ final class Wiring {
   private final ScratchPool<BlockSender> blockSenders;
 
   private final ScratchPool<BlockReceiver> blockReceivers;
-  private final List<ScratchPool<?>> pools;
+  private final CommonFilters common;
+ private final ScratchPool<SharedFilter> filters;
+ private final List<ScratchPool<?>> pools;
   private final List<StageSchedule.Task> answering;
 
   /** The routes that take a source's events to an operator which is held. */
@@ -77,7 +81,11 @@ final class Wiring {
   /** The shard that the lane works on, or last worked on. */
   private @Nullable ShardWriter shard;
 
-  Wiring(Catalog catalog, StageSchedule schedule, int shardCount, MemoryLimits limits) {
+  /** What a shared filter has left of a batch, and how long it took. */
+  private record Filtered(SharedFilter.Selection selection, long nanos) {}
+
+  Wiring(Catalog catalog, StageSchedule schedule, CommonFilters common, int shardCount, MemoryLimits limits) {
+    this.common = common;
     this.limits = limits;
     meter = new ViewMeter(limits.scheduler()::nanos, this::accountOf, schedule);
     paced = new PacedInput(catalog, schedule, this, limits.scheduler());
@@ -107,8 +115,8 @@ final class Wiring {
             budget, ofRoutes, route -> newBlockSender(routes.get(route)), BlockSender::drain);
     blockReceivers =
         new ScratchPool<>(budget, ofRoutes, route -> newBlockReceiver(routes.get(route)), _ -> {});
-    pools =
-        List.of(runners, senders, sendingCombiners, directCombiners, blockSenders, blockReceivers);
+    filters = common.newPool(budget);
+pools = List.of(filters, runners, senders, sendingCombiners, directCombiners, blockSenders, blockReceivers);
   }
 
   /** Notes that the lane works on a shard. */
@@ -141,13 +149,47 @@ final class Wiring {
 
   /** Has a task answer for the time, the memory and any failure of some work. */
   void workFor(StageSchedule.Task task, Runnable work) {
-    StageSchedule.Task outer = meter.charge(task);
-    try {
+    var _ = resultFor(task, () -> {
       work.run();
-    } catch (RuntimeException | StackOverflowError e) {
+      return task;
+    });
+  }
+
+  private <T> T resultFor(StageSchedule.Task task, Supplier<T> work) {
+    StageSchedule.Task outer = meter.charge(task);
+    try { return work.get(); } catch (RuntimeException | StackOverflowError e) {
       throw ViewFailure.blaming(task.culprit(), e);
     } finally {
       meter.charge(outer);
+    }
+  }
+
+  /** Sends the same rows along some routes, each of which answers for its own work. */
+  void sendAll(List<Route> routes, Batch rows) {
+    Filtered[] filtered = new Filtered[common.count()];
+    for (Route route : routes) {
+      StageSchedule.Task task = answeringFor(route);
+      int filter = common.numberOf(route);
+      if (filter == CommonFilters.NONE) {
+        workFor(task, () -> send(route, rows));
+        settle();
+        continue;
+      }
+      if (filtered[filter] == null) {
+        long before = meter.nanosOf(task);
+        SharedFilter.Selection selection = resultFor(task, () -> filters.take(filter, rows.size()).select(rows));
+        filtered[filter] = new Filtered(selection, meter.nanosOf(task) - before);
+        settle();
+      } else {
+        // Leaving one view behind saves nothing of it, so a costly filter must show in them all.
+        meter.add(task, filtered[filter].nanos);
+      }
+      meter.countInput(route.task(), rows.size());
+      SharedFilter.Selection selection = filtered[filter].selection;
+      if (selection.count() > 0) {
+        workFor(task, () -> sender(route, selection.count()).accept(rows, selection));
+        settle();
+      }
     }
   }
 

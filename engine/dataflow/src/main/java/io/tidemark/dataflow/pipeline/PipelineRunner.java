@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.pipeline;
 
+import java.util.Optional;
+import java.util.Map;
+import java.util.HashMap;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.expression.Condition;
 import io.tidemark.expression.Evaluator;
@@ -17,7 +20,8 @@ import java.util.stream.IntStream;
 
 /** Runs a pipeline, and sets aside the rows that fail. It belongs to one thread. */
 public final class PipelineRunner {
-  private final RowPicker entrance;
+  private final Pipeline pipeline;
+ private final RowPicker entrance;
   private final List<UnaryOperator<Batch>> stages = new ArrayList<>();
   private final List<RowFailure> failures = new ArrayList<>();
 
@@ -26,7 +30,11 @@ public final class PipelineRunner {
 
   private boolean hasDropped;
 
+  /** The first stage without so many of its first terms. */
+  private final Map<Integer, UnaryOperator<Batch>> shortened = new HashMap<>();
+
   public PipelineRunner(Pipeline pipeline) {
+    this.pipeline = pipeline;
     List<SqlType> types = pipeline.inputTypes();
     entrance = new RowPicker(types, pipeline.columnsRead());
     for (Pipeline.Step step : pipeline.steps()) {
@@ -61,6 +69,29 @@ public final class PipelineRunner {
       rows = stage.apply(rows);
     }
     return rows;
+  }
+
+  /** Gives what {@link #run(Batch)} would, without the work that a shared filter has done. */
+  public Batch run(Batch input, SharedFilter.Selection selection) {
+    failures.clear();
+    hasDropped = false;
+    Batch rows =
+        selection.count() == input.size() ? input : keep(input, selection.rows(), selection.count(), entrance);
+    rows = shortened.computeIfAbsent(selection.trueTerms(), this::firstStageWithout).apply(rows);
+    for (int stage = 1; stage < stages.size(); stage++) {
+      rows = stages.get(stage).apply(rows);
+    }
+    return rows;
+  }
+
+  private UnaryOperator<Batch> firstStageWithout(int terms) {
+    if (terms == 0) {
+      return stages.getFirst();
+    }
+    Optional<Condition> rest =
+        ExprTrees.and(SharedFilter.termsOf(pipeline).stream().skip(terms).toList()).map(Condition::tolerant);
+    RowPicker picker = new RowPicker(pipeline.inputTypes(), pipeline.steps().getFirst().columnsRead(1));
+    return rows -> rest.isEmpty() ? rows : filter(rows, rest.get(), picker);
   }
 
   /** Runs only the rows of a batch that failed in another pipeline. Row i is failure i. */
