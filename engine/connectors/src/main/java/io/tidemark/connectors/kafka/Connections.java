@@ -356,7 +356,7 @@ private static long nowMillis() {
     @Override
     public @Nullable ByteBuffer tryAllocate(int size) {
       if (size > buffers.limit()) {
-        oversizedBytes = size;
+        refusedBytes = size;
         throw new InvalidReceiveException("the answer is too large");
       }
       ByteBuffer buffer = buffers.tryLend(size);

@@ -3,7 +3,6 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import java.util.ArrayDeque;
 import io.tidemark.connectors.SourceMonitor.Places;
-import io.tidemark.bench.watch.Sighting;
 import io.tidemark.connectors.SourceMonitor.Unreachable;
 import java.util.Deque;
 import io.tidemark.connectors.SourceMonitor.Found;

@@ -53,10 +53,10 @@ final class RangeCheck {
     boolean forEnd = leadsAny(layout, leader, awaitingEnd);
     long which =
         forEnd ? ListOffsetsRequest.LATEST_TIMESTAMP : ListOffsetsRequest.EARLIEST_TIMESTAMP;
-    var offsets = new TopicQuestions.Offsets(which, IsolationLevel.READ_UNCOMMITTED);
+    var kind = new TopicQuestions.Offsets(which, IsolationLevel.READ_UNCOMMITTED);
  link.brokers().send(
             leader,
-            offsets.request(List.of(offsets.of(link.topic(), layout, leader))),
+            kind.request(List.of(kind.of(link.topic(), layout, leader))),
             response -> {
               if (response.responseBody() instanceof ListOffsetsResponse offsets) {
                 offsets

@@ -69,10 +69,9 @@ final class Feeding {
     return new NodeRunner.Turn(shard, state, epoch, true, held);
   }
 
-  /** Returns whether a task's records go through its queue in this turn. */
-  boolean queues(StageSchedule.Task task, NodeRunner.Turn turn) {
-    return ((turn.isHeld() || isSlowed(task, turn) || mayBurst(task)) && task.canQueue())
-        || InputQueue.exists(task, turn.state());
+  /** Returns whether a task's records go through its queue in this turn, even if none waits there. */
+ boolean mustQueue(StageSchedule.Task task, NodeRunner.Turn turn) {
+    return (turn.isHeld() || isSlowed(task, turn) || mayBurst(task)) && task.canQueue();
   }
 
   private boolean mayBurst(StageSchedule.Task task) {

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.storage.format.Output;
-import io.tidemark.query.write.StagedWrite.Phase;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
@@ -43,6 +42,9 @@ public final class LocalDataflow implements Dataflow {
   private final TaskIndex index;
 
   private final BitSet due = new BitSet();
+
+/** Those of them that may have work left from an earlier epoch. */
+ private final BitSet pending = new BitSet();
   private final BitSet zonesChecked = new BitSet();
   private final Wiring wiring;
   private final ActiveRoutes activeRoutes;
@@ -136,8 +138,7 @@ public final class LocalDataflow implements Dataflow {
     feeding.enterStage(epoch);
     wiring.enterStage(state, epoch);
     open(parcels);
-    due.clear();
-    index.addPending(stage, shard, epoch, due);
+    pending.clear(); index.addPending(stage, shard, epoch, pending); due.clear(); due.or(pending);
     wiring.inbox.forEachReceivedChannel(channel -> {
       // Events for a paced task come before its stage.
       if (schedule.tasks().get(index.taskOf(channel)).stage() == stage) {
@@ -212,7 +213,7 @@ public final class LocalDataflow implements Dataflow {
                 hasRecords(task),
                 !turn.isHeld(),
                 () -> hearersOfDeletions(task, shard, state, epoch, true));
-    boolean queued = feeding.queues(task, turn);
+    boolean queued = feeding.mustQueue(task, turn) || (pending.get(task.number()) && InputQueue.exists(task, state));
     if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task, queued))
         || hasRecords(task)
         || (!turn.isHeld()

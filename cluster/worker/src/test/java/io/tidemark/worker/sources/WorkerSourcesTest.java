@@ -1,0 +1,208 @@
+package io.tidemark.worker.sources;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.plan.Rel;
+import java.util.TreeMap;
+import io.tidemark.plan.WantedColumns;
+import java.util.Optional;
+import io.tidemark.plan.NeededRecords;
+import java.util.BitSet;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.List;
+import io.tidemark.types.Stamp;
+import java.util.Map;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Batch;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.Test;
+import io.tidemark.connectors.Connectors;
+import io.tidemark.fakes.ManualClock;
+import io.tidemark.dataflow.Dataflow;
+import java.util.stream.IntStream;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.EpochPlan;
+import java.util.ArrayList;
+import io.tidemark.types.Vector;
+import io.tidemark.connectors.SourceMonitor;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.lang.reflect.Proxy;
+import io.tidemark.plan.Catalog;
+import java.util.stream.Stream;
+
+/** Counts what a worker reads of a log with one partition, and which views get it. */
+class WorkerSourcesTest {
+  private static final RelationId SOURCE = new RelationId(Catalog.FIRST_USER_ID);
+  private static final int HISTORY = 100;
+
+  private final List<Reader> readers = new ArrayList<>();
+  private final Map<RelationId, Integer> delivered = new TreeMap<>();
+  private final WorkerSources sources = new WorkerSources(new Log(), new ManualClock());
+  private Catalog catalog = Catalog.EMPTY.adding(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false));
+  private long end = HISTORY;
+  private long epoch;
+  private int polls;
+  private int decoded;
+
+  @SuppressWarnings("unchecked")
+  private final Dataflow dataflow =
+      (Dataflow) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Dataflow.class},
+          (_, method, arguments) -> switch (method.getName()) {
+            case "costOf" -> RowCost.NONE;
+            case "read" -> ((IntSupplier) arguments[1]).getAsInt();
+            default -> {
+              views().filter((Predicate<RelationId>) arguments[2])
+                  .forEach(view -> delivered.merge(view, ((Batch) arguments[1]).size(), Integer::sum));
+              yield null;
+            }
+          });
+
+  @Test
+  void theViewsOfOneBuildReadTheirHistoryOnce() {
+    build(3);
+    build(1);
+
+    runEpoch(1, _ -> 60);
+    runEpoch(1, _ -> 60);
+
+    assertThat(delivered.values()).hasSize(4).containsOnly(HISTORY);
+    assertThat(decoded).isEqualTo(2 * HISTORY);
+  }
+
+  @Test
+  void aViewThatHasToWaitGoesOnWhereItsGroupLeftIt() {
+    build(3);
+    RelationId first = views().findFirst().orElseThrow();
+
+    runEpoch(1, _ -> 30);
+    runEpoch(1, view -> view.equals(first) ? 0 : HISTORY);
+    assertThat(delivered.values()).containsExactly(30, HISTORY, HISTORY);
+    assertThat(sources.readings()).extracting(reading -> reading.offsets().get(0)).containsExactlyInAnyOrder(100L, 30L, 100L, 100L);
+
+    end += 10;
+    runEpoch(1, _ -> HISTORY);
+    assertThat(delivered.values()).containsOnly(HISTORY + 10);
+  }
+
+  @Test
+  void aNewGenerationTakesTheGroupBackToItsCommit() {
+    build(2);
+    runEpoch(1, _ -> 30);
+    delivered.clear();
+
+    runEpoch(2, _ -> HISTORY);
+
+    assertThat(delivered.values()).containsExactly(HISTORY, HISTORY);
+  }
+
+  @Test
+  void aQuietSourceIsPolledOnlyOnceItsReaderHasNews() {
+    runEpoch(1, _ -> 0);
+    int before = polls;
+    drain();
+    assertThat(polls).isEqualTo(before);
+
+    end += 50;
+    readers.getFirst().listener.run();
+    drain();
+    assertThat(decoded).isEqualTo(50);
+  }
+
+  private void build(int views) {
+    catalog = catalog.adding(
+        IntStream.range(catalog.nextId(), catalog.nextId() + views)
+            .<Relation>mapToObj(id -> new Relation.View(new RelationId(id), "v" + id, List.of(), "", new Rel.Scan(SOURCE, List.of()), Map.of(), false))
+            .toList(),
+        List.of());
+  }
+
+  private Stream<RelationId> views() {
+    return catalog.builds().stream().flatMap(build -> build.adds().stream());
+  }
+
+  /** Nothing commits, so each plan names the same starts. */
+  private void runEpoch(long generation, ToIntFunction<RelationId> budgets) {
+    List<EpochPlan.Replay> replays = views()
+        .map(view -> new EpochPlan.Replay(view, new long[1], budgets.applyAsInt(view), new long[0], EpochPlan.Judging.NONE))
+        .toList();
+    EpochPlan.Feed feed = new EpochPlan.Feed(SOURCE, "log", new int[1], new long[] {HISTORY}, new int[1], null, true, 0,
+        SourceReader.UNLIMITED, NeededRecords.NONE, null, false, replays);
+    sources.open(new EpochPlan(new Stamp(generation, ++epoch), catalog, HISTORY, List.of(feed), List.of()),
+        catalog, _ -> new WantedColumns(new BitSet()), _ -> true);
+    drain();
+  }
+
+  private void drain() {
+    int events;
+    do {
+      events = sources.poll(dataflow, HISTORY, HISTORY) + sources.pollReplays(dataflow, HISTORY);
+    } while (events > 0);
+  }
+
+  private final class Log implements Connectors {
+    @Override
+    public SourceMonitor monitor(Relation.Source source) {
+      throw new AssertionError("workers watch no logs");
+    }
+
+    @Override
+    public SourceReader reader(Relation.Source source, BitSet columns) {
+      readers.add(new Reader());
+      return readers.getLast();
+    }
+  }
+
+  private final class Reader implements SourceReader {
+    private Runnable listener = () -> {};
+    private long position;
+    private long limit = UNLIMITED;
+
+    @Override
+    public int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
+      int count = Math.clamp(Math.min(limit, end) - position, 0, maxEvents);
+      polls++;
+      decoded += count;
+      position += count;
+      sink.events(new Batch(new Vector[0], count));
+      return count;
+    }
+
+    @Override
+    public boolean onArrival(Runnable news) {
+      listener = news;
+      return true;
+    }
+
+    @Override
+    public void seek(String identity, int partition, long offset) {
+      position = offset;
+    }
+
+    @Override
+    public void limit(int partition, long endOffset) {
+      limit = endOffset;
+    }
+
+    @Override
+    public long position(int partition) {
+      return position;
+    }
+
+    @Override
+    public SourceReader.Backlog backlog() {
+      return new SourceReader.Backlog(end - position, UNLIMITED);
+    }
+
+    @Override
+    public Optional<String> failure() {
+      return Optional.empty();
+    }
+
+    @Override
+    public void unassign(int partition) {}
+
+    @Override
+    public void close() {}
+  }
+}
