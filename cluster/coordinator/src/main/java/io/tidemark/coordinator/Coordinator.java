@@ -335,7 +335,7 @@ public final class Coordinator {
           step();
         }
       }
-      case ToCoordinator.Submit(RequestId id, Command command) -> submit(from, id, command);
+      case ToCoordinator.Submit request -> submit(from, request);
       case ToCoordinator.Confirm confirm -> announcer.confirm(from, confirm);
     }
   }
@@ -411,27 +411,31 @@ public final class Coordinator {
     }
   }
 
-  private void submit(NodeId gateway, RequestId id, Command command) {
+  private void submit(NodeId gateway, ToCoordinator.Submit request) {
+    RequestId id = request.id();
     Receipts receipts = state.receiptsOf(gateway, id);
     Outcome outcome = receipts.outcomeOf(id);
-    if (command instanceof Command.Administer order && !(outcome instanceof Outcome.Failed)) {
-      if (leader != null) {
-        leader.membershipManager().submit(gateway, id, order);
-      }
-    } else if (outcome != null) {
+    if (outcome != null && (!request.administers() || outcome instanceof Outcome.Failed)) {
       if (leader != null) {
         leader.repeated(id);
       }
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
-    } else if (leader != null && command instanceof Command.Report) {
+      return;
+    }
+    if (leader == null) {
+      return;
+    }
+    Command command = request.command();
+    if (command instanceof Command.Administer order) {
+      leader.membershipManager().submit(gateway, id, order);
+    } else if (command instanceof Command.Report) {
       Outcome report =
           new Outcome.Done(Codec.encode(reporter.report(state, leader, register(), announcer)));
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
-    } else if (leader != null
-        && command instanceof Command.Pin
+    } else if (command instanceof Command.Pin
         && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
-    } else if (leader != null && receipts.isNew(id)) {
+    } else if (receipts.isNew(id)) {
       Outcome.Failed refusal =
           Finalization.isAskedBy(command)
               ? Finalization.refusal(reporter.report(state, leader, register(), announcer).nodes())

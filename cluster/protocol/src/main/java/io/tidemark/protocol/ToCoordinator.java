@@ -243,5 +243,10 @@ public sealed interface ToCoordinator {
   record TellGateway(NodeId asker, ToGateway.SessionsFound answer) implements ToCoordinator {}
 
   /** A command, which is sent again until its outcome arrives. */
-  record Submit(RequestId id, Command command) implements ToCoordinator {}
+  record Submit(RequestId id, boolean administers, Packed packed) implements ToCoordinator {
+    /** A large command is repeated until it is done, so it is decoded only where it is new. */
+    public Command command() {
+      return packed.unpack(Command.class);
+    }
+  }
 }

@@ -8,6 +8,7 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
@@ -59,15 +60,15 @@ final class CoordinatorCommands {
   }
 
   private long submit(Command command, Outcome.Failed onSilence, CompletableFuture<byte[]> result) {
+    Packed packed = Packed.of(command);
     return requester.submit(
         id ->
-            roster
-                .get()
-                .coordinators()
-                .forEach(node ->
-                    platform
-                        .network()
-                        .send(node, Channel.COORDINATOR, new ToCoordinator.Submit(id, command))),
+            platform
+                .network()
+                .sendToAll(
+                    roster.get().coordinators(),
+                    Channel.COORDINATOR,
+                    new ToCoordinator.Submit(id, command instanceof Command.Administer, packed)),
         onSilence,
         result);
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.RandomAccess;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,14 @@ import org.jspecify.annotations.Nullable;
  * relations up all the time, and must not slow down with their number. Safe from any thread.
  */
 final class RelationList extends AbstractList<Relation> implements RandomAccess {
+  /** Building the index costs about as much as so many searches without one. */
+  private static final int SEARCHES_PER_INDEX = 16;
+
   private final List<Relation> relations;
+
+  /** Threads may lose each other's counts, which only delays the index. */
+  private int searches;
+
   private volatile @Nullable Index index;
   private volatile @Nullable Set<RelationId> read;
   private volatile @Nullable Map<RelationId, ViewPriority> priorities;
@@ -48,11 +56,29 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
   }
 
   @Nullable Relation find(RelationId id) {
-    return index().byId.get(id);
+    return isWorthIndexing() ? index().byId.get(id) : search(each -> each.id().equals(id));
   }
 
   @Nullable Relation find(String name) {
-    return index().byName.get(name);
+    return isWorthIndexing()
+        ? index().byName.get(name)
+        : search(each -> !each.building() && each.name().equals(name));
+  }
+
+  /** A transaction makes several catalogs for each statement, and hardly looks at most. */
+  private boolean isWorthIndexing() {
+    return index != null || ++searches > SEARCHES_PER_INDEX;
+  }
+
+  private @Nullable Relation search(Predicate<Relation> wanted) {
+    for (List<? extends Relation> part : List.of(SystemRelations.ALL, relations)) {
+      for (Relation relation : part) {
+        if (wanted.test(relation)) {
+          return relation;
+        }
+      }
+    }
+    return null;
   }
 
   List<Relation.Source> sources() {

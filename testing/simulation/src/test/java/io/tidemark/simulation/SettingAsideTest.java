@@ -19,6 +19,7 @@ import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -276,7 +277,9 @@ class SettingAsideTest {
     // This goes round the gateway, which would refuse it.
     report(
         new ToCoordinator.Submit(
-            new RequestId(7, 1, 1), new Command.Define(new Statement.Create(view, false, false))));
+            new RequestId(7, 1, 1),
+            false,
+            Packed.of(new Command.Define(new Statement.Create(view, false, false)))));
 
     assertThat(await(session().write("INSERT INTO notes VALUES ($1, 7)", 1))).isOne();
     Catalog after = await(session().latest()).catalog();

@@ -2,14 +2,11 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
-import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.Upserts;
@@ -22,7 +19,6 @@ import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -37,8 +33,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,9 +70,9 @@ final class Backfills {
     boolean isResumed;
 
     Course(FirstRead firstRead) {
- this.firstRead = firstRead;
-}
-}
+      this.firstRead = firstRead;
+    }
+  }
 
   Backfills(
       Clock clock,
@@ -145,7 +139,7 @@ final class Backfills {
   List<EpochPlan.Replay> replays(
       Catalog catalog, RelationId source, SourceProgress progress, int budget) {
     ReplayChecks checks = new ReplayChecks(catalog, state.history().latest());
-List<EpochPlan.Replay> replays = new ArrayList<>();
+    List<EpochPlan.Replay> replays = new ArrayList<>();
     startedByInput
         .getOrDefault(source, Map.of())
         .forEach((view, build) -> {
@@ -162,7 +156,9 @@ List<EpochPlan.Replay> replays = new ArrayList<>();
                     position,
                     waits ? 0 : budget,
                     checks.wholeBefore(view, progress),
-                    waits ? EpochPlan.Judging.NONE : checks.judging(view, source, position, build.auditedFrom)));
+                    waits
+                        ? EpochPlan.Judging.NONE
+                        : checks.judging(view, source, position, build.auditedFrom)));
           }
         });
     return replays;
@@ -227,8 +223,10 @@ List<EpochPlan.Replay> replays = new ArrayList<>();
       }
     }
     ReplayChecks checks = new ReplayChecks(catalog, epoch);
-for (RelationId view : epoch.builds().keySet()) { Relation.View relation = (Relation.View) catalog.get(view);
- checks.misreading(relation, source -> firstOffsets(relation, source))
+    for (RelationId view : epoch.builds().keySet()) {
+      Relation.View relation = (Relation.View) catalog.get(view);
+      checks
+          .misreading(relation, source -> firstOffsets(relation, source))
           .ifPresent(reason -> fail(view, reason));
       if (isLevel(view, epoch)) {
         checks.misjudgement(view).ifPresent(reason -> fail(view, reason));
@@ -339,7 +337,10 @@ for (RelationId view : epoch.builds().keySet()) { Relation.View relation = (Rela
     }
     String refusal = starts.refusal();
     if (refusal == null && !BackfillStarts.acceptsLoss(build, view)) {
-      refusal = new ReplayChecks(catalog, state.history().latest()).whyUnchecked(view, starts.toRead(view)).orElse(null);
+      refusal =
+          new ReplayChecks(catalog, state.history().latest())
+              .whyUnchecked(view, starts.toRead(view))
+              .orElse(null);
     }
     if (refusal != null) {
       fail(view.id(), refusal);
@@ -392,5 +393,4 @@ for (RelationId view : epoch.builds().keySet()) { Relation.View relation = (Rela
   static boolean isReplayed(Catalog catalog, RelationId input) {
     return catalog.get(input) instanceof Relation.Source source && !Upserts.feed(source);
   }
-
-  }
+}

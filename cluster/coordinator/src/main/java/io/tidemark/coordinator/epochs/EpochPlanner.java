@@ -167,9 +167,7 @@ final class EpochPlanner {
 
     SortedMap<RelationId, Long> oldest = new TreeMap<>();
     sources.forEach((id, progress) -> {
-      if (isReadable(catalog, id)
-          && catalog.hasPublishedReader(id)
-          && !watch.isUnreachable(id)) {
+      if (isReadable(catalog, id) && catalog.hasPublishedReader(id) && !watch.isUnreachable(id)) {
         oldest.put(id, oldestUnreadMillis(stamp.generation(), id, progress));
       }
     });

@@ -1,21 +1,21 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.protocol.CommittedEpoch;
-import java.util.Map;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.Relation;
-import java.util.SortedMap;
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.protocol.SourceProgress;
-import java.util.TreeMap;
-import java.time.Duration;
-import io.tidemark.runtime.Clock;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The first view on a source takes in what the log already holds before anyone can query it. */
 final class FirstRead {
-private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
-  
+  private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Clock clock;
   private final SourceWatch watch;
   private final BuildSources buildSources;
@@ -34,7 +34,7 @@ private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
   }
 
   boolean isDone(Catalog catalog, RelationId view, CommittedEpoch epoch) {
-        for (RelationId source : BuildSources.sourcesOf(catalog, (Relation.View) catalog.get(view))) {
+    for (RelationId source : BuildSources.sourcesOf(catalog, (Relation.View) catalog.get(view))) {
       if (!goals.containsKey(source)
           && buildSources.mustBeDrained(
               catalog, (Relation.Source) catalog.get(source), epoch.sources().get(source))) {
@@ -71,5 +71,4 @@ private static final long CLOSE_ENOUGH_NANOS = Duration.ofSeconds(1).toNanos();
     goalsSetNanos = clock.nanos();
     return false;
   }
-
-  }
+}

@@ -1,39 +1,40 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.Relation;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Build;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.types.RelationId;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.BackfillProgress;
-import java.util.Optional;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.RelationId;
 import java.util.List;
-import static java.util.Objects.requireNonNull;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import io.tidemark.plan.Catalog;
 
-/** What shows, as of one commit, that a replay counts just the events that its source has accepted. */
+/**
+ * What shows, as of one commit, that a replay counts just the events that its source has accepted.
+ */
 record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
-static final String TO_WAIVE_AUDIT =
+  static final String TO_WAIVE_AUDIT =
       "to count the events as they read today, create the view WITH (history = 'available') or replace it WITH (history = 'discard')";
 
   /** Returns what a replay is told, and notes where its audit begins if it has none yet. */
-EpochPlan.Judging judging(
+  EpochPlan.Judging judging(
       RelationId view, RelationId source, long[] position, Map<RelationId, long[]> auditedFrom) {
     SourceProgress read = epoch.sources().get(source);
     RejectedOffsets rejected =
         read == null ? RejectedOffsets.NONE : requireNonNull(read.rejected());
     long[] from =
-        auditedFrom
-            .computeIfAbsent(
-                source,
-                _ -> read == null ? position : rejected.knownFrom(position, read.origins()));
+        auditedFrom.computeIfAbsent(
+            source, _ -> read == null ? position : rejected.knownFrom(position, read.origins()));
     boolean mayDiffer =
         BackfillStarts.acceptsLoss(
             catalog.buildOf(view).orElseThrow(), (Relation.View) catalog.get(view));
@@ -69,13 +70,10 @@ EpochPlan.Judging judging(
   }
 
   /** Returns why nothing could tell whether a view counts the events that its sources accepted. */
-  Optional<String> whyUnchecked(
-      Relation.View view, Map<RelationId, long[]> starts) {
+  Optional<String> whyUnchecked(Relation.View view, Map<RelationId, long[]> starts) {
     return starts.entrySet().stream()
         .filter(start -> Backfills.isReplayed(catalog, start.getKey()))
-        .filter(start ->
-            !ViewCuts.canCheck(
-                epoch.sources().get(start.getKey()), start.getValue()))
+        .filter(start -> !ViewCuts.canCheck(epoch.sources().get(start.getKey()), start.getValue()))
         .findFirst()
         .map(start ->
             "source %s cannot tell which events it has rejected since \"%s\" began; %s"
@@ -83,8 +81,7 @@ EpochPlan.Judging judging(
   }
 
   /** Returns why a view that has caught up does not count the events that its sources accepted. */
-  Optional<String> misjudgement(
-      RelationId view) {
+  Optional<String> misjudgement(RelationId view) {
     BackfillProgress progress = requireNonNull(epoch.builds().get(view));
     for (RelationId source : progress.audits().keySet()) {
       RejectedOffsets list = requireNonNull(requireNonNull(epoch.sources().get(source)).rejected());
@@ -124,5 +121,4 @@ EpochPlan.Judging judging(
         })
         .findFirst();
   }
-
-  }
+}

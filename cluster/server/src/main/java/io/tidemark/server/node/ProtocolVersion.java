@@ -4,6 +4,7 @@ import io.tidemark.consensus.wire.Envelope;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.Command;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -38,6 +39,7 @@ public final class ProtocolVersion {
           ToWorker.class,
           ToGateway.class,
           ToNode.class,
+          Command.class,
           ShardRequest.class,
           ShardResponse.class,
           DataMessage.class,

@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.SequencedSet;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.EventNotes;
@@ -10,6 +9,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 

@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -27,8 +26,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.SequencedCollection;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
@@ -96,7 +96,7 @@ final class Lateness {
       return poll.applyAsInt(target);
     }
     JudgingSink sink = new JudgingSink(cursors, target);
-try {
+    try {
       return poll.applyAsInt(sink);
     } finally {
       // The claims are left if the poll has failed, or has rejected all its records.
@@ -147,7 +147,8 @@ try {
 
     private record Claim(int partition, long lastOffset, PartitionJudge judge, long ticket) {}
 
-    JudgingSink(SequencedCollection<RelationId> cursors, Ingestion target) { this.cursors = cursors;
+    JudgingSink(SequencedCollection<RelationId> cursors, Ingestion target) {
+      this.cursors = cursors;
       this.target = target;
     }
 

@@ -94,15 +94,22 @@ final class PartitionJudge {
     return tickets.getAndIncrement();
   }
 
-  /** Waits for a ticket's turn, and then marks those of a range of rows that are late. The cursors have the same watermark. */
-  synchronized void judge(long ticket, SequencedCollection<RelationId> cursors, EventTimes events, int from, int to) {
+  /**
+   * Waits for a ticket's turn, and then marks those of a range of rows that are late. The cursors
+   * have the same watermark.
+   */
+  synchronized void judge(
+      long ticket, SequencedCollection<RelationId> cursors, EventTimes events, int from, int to) {
     awaitTurn(ticket);
     try {
       if (from < to) {
         long before = watermarkOf(cursors.getFirst());
-        long after = cursors.contains(live) ? judgeFirst(before, events, from, to) : judgeAgain(before, events, from, to);
+        long after =
+            cursors.contains(live)
+                ? judgeFirst(before, events, from, to)
+                : judgeAgain(before, events, from, to);
         cursors.forEach(cursor -> watermarks.put(cursor, after));
-}
+      }
     } finally {
       served++;
       notifyAll();

@@ -26,7 +26,8 @@ final class RejectionLedger {
     replaying.forEach(group -> group.views.forEach(view -> book(view, partition, offset, true)));
   }
 
-  synchronized void addReplayed(Collection<RelationId> views, int partition, long offset) { views.forEach(view -> book(view, partition, offset, false));
+  synchronized void addReplayed(Collection<RelationId> views, int partition, long offset) {
+    views.forEach(view -> book(view, partition, offset, false));
   }
 
   private void book(RelationId view, int partition, long offset, boolean isLive) {

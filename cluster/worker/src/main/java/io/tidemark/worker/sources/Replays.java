@@ -1,21 +1,21 @@
 package io.tidemark.worker.sources;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.LinkedHashMap;
-import io.tidemark.types.RelationId;
-import java.util.ArrayList;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.protocol.EpochPlan;
-import java.util.function.Supplier;
-import java.util.HashMap;
-import java.util.List;
+import io.tidemark.types.RelationId;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cursors with which one worker reads a source's history for new views. Views of one build that
@@ -51,7 +51,9 @@ final class Replays implements AutoCloseable {
   /** What the views of a group have in common. */
   private record Course(LongBuffer starts, LongBuffer wholeBefore, int budget, Object kind) {}
 
-  /** Where the last epoch has left a view, and the cursor that took it there, unless it had joined. */
+  /**
+   * Where the last epoch has left a view, and the cursor that took it there, unless it had joined.
+   */
   private record Reached(Map<Integer, Long> offsets, @Nullable SourcePosition cursor) {
     static final Reached NOTHING = new Reached(Map.of(), null);
   }
@@ -92,10 +94,15 @@ final class Replays implements AutoCloseable {
         starts[p] = Math.max(replay.starts()[p], at.offsets.getOrDefault(p, 0L));
       }
       Course course =
-          new Course(LongBuffer.wrap(starts), LongBuffer.wrap(replay.wholeBefore()), replay.budget(), kindOf.apply(replay.view()));
+          new Course(
+              LongBuffer.wrap(starts),
+              LongBuffer.wrap(replay.wholeBefore()),
+              replay.budget(),
+              kindOf.apply(replay.view()));
       Group group = groups.get(course);
       if (group == null) {
-        SourcePosition cursor = at.cursor != null && unused.remove(at.cursor) ? at.cursor : newCursor.get();
+        SourcePosition cursor =
+            at.cursor != null && unused.remove(at.cursor) ? at.cursor : newCursor.get();
         prepare.apply(cursor, replay, starts);
         group = new Group(cursor, (long) lanes * replay.budget());
         groups.put(course, group);

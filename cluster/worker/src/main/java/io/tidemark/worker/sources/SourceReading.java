@@ -1,17 +1,13 @@
 package io.tidemark.worker.sources;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Collections;
-import io.tidemark.plan.Build;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
@@ -23,24 +19,23 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's reading of one source. New views have {@link Replays}, which may not pass the
- * live cursor. Once one is level with that, the live cursor feeds its views too. Lanes may poll it at once,
- * but no poll may overlap {@link #open}.
+ * One worker's reading of one source. New views have {@link Replays}, which may not pass the live
+ * cursor. Once one is level with that, the live cursor feeds its views too. Lanes may poll it at
+ * once, but no poll may overlap {@link #open}.
  */
 final class SourceReading implements AutoCloseable {
   /**
@@ -58,9 +53,8 @@ final class SourceReading implements AutoCloseable {
 
   private static final long BETWEEN_MEETINGS_NANOS = Duration.ofMillis(400).toNanos();
 
-  
   private final Clock clock;
-  
+
   private Relation.Source source;
   private final SourcePosition live;
   private @Nullable Lateness lateness;
@@ -72,7 +66,7 @@ final class SourceReading implements AutoCloseable {
   /** That count before the last poll that found nothing, if the reader announces what comes. */
   private volatile long quietAt = -1;
 
-private Set<RelationId> liveViews = Set.of();
+  private Set<RelationId> liveViews = Set.of();
   private RejectionLedger ledger = new RejectionLedger(List.of());
   private int livePolls;
 
@@ -84,17 +78,23 @@ private Set<RelationId> liveViews = Set.of();
   SourceReading(Connectors connectors, Clock clock, Relation.Source source, Runnable onArrival) {
     this.clock = clock;
     this.source = source;
-    live = new SourcePosition(connectors, source, () -> {
-      chances.incrementAndGet();
-      onArrival.run();
-    });
+    live =
+        new SourcePosition(
+            connectors,
+            source,
+            () -> {
+              chances.incrementAndGet();
+              onArrival.run();
+            });
     replays = new Replays(() -> new SourcePosition(connectors, this.source, onArrival));
-heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
+    heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
   }
 
   /** Prepares for an epoch. */
   synchronized void open(
-      EpochPlan.Feed feed, @Nullable WatermarkPlan watermark, Catalog catalog,
+      EpochPlan.Feed feed,
+      @Nullable WatermarkPlan watermark,
+      Catalog catalog,
       WantedColumns columns,
       int[] partitions,
       boolean rewinds,
@@ -103,7 +103,7 @@ heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
     reservedEvents = feed.reservedEvents();
     horizonMillis = feed.horizonMillis();
     chances.incrementAndGet();
-Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().keySet();
+    Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().keySet();
     source = (Relation.Source) catalog.get(source.id());
     live.connectAs(source);
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
@@ -141,7 +141,12 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
     if (!feed.replays().isEmpty()) {
       Map<Integer, Long> fed = live.positions();
       fed.keySet().retainAll(before);
-      replays.open(feed.replays(), partitions, lanes, fed, view -> kindOf(view, catalog),
+      replays.open(
+          feed.replays(),
+          partitions,
+          lanes,
+          fed,
+          view -> kindOf(view, catalog),
           (cursor, replay, starts) -> {
             cursor.connectAs(source);
             cursor.needs(feed.deletes().forReplay());
@@ -174,11 +179,13 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
     return quietAt == chances.get();
   }
 
-/** Reads a batch for the live views, and returns its size. */
+  /** Reads a batch for the live views, and returns its size. */
   int pollLive(int maxEvents, long roomBytes, Dataflow dataflow) {
     long chance = chances.get();
- Ingestion sink; synchronized (this) { if (!reading || isHeldForMeeting()) {
- noteNothingAt(chance);
+    Ingestion sink;
+    synchronized (this) {
+      if (!reading || isHeldForMeeting()) {
+        noteNothingAt(chance);
         return 0;
       }
       livePolls++;
@@ -200,7 +207,7 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
   }
 
   private int poll(SourcePosition cursor, int maxEvents, long horizon, Ingestion sink) {
-    long startNanos = clock.nanos();
+    long startNanos = clock.threadCpuNanos();
     int most = Math.min(maxEvents, cursor.pace.events());
     int events =
         sink.dataflow()
@@ -210,7 +217,10 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
                     lateness == null
                         ? cursor.poll(most, horizon, sink)
                         : lateness.poll(sink, judging -> cursor.poll(most, horizon, judging)));
-    cursor.pace.observe(events, clock.nanos() - startNanos);
+    if (events > 0) {
+      // A lane that waits for a CPU gains nothing from smaller batches.
+      cursor.pace.observe(events, clock.threadCpuNanos() - startNanos);
+    }
     return events;
   }
 
@@ -246,7 +256,11 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
       }
       Ingestion sink = new Ingestion(dataflow, source, group.views::contains, role, roomBytes);
       int read =
-          poll(group.cursor, sink.maxEvents(Math.min(maxEvents, allowance)), SourceReader.UNLIMITED, sink);
+          poll(
+              group.cursor,
+              sink.maxEvents(Math.min(maxEvents, allowance)),
+              SourceReader.UNLIMITED,
+              sink);
       synchronized (this) {
         group.allowance -= read;
         joinLevelReplays();
@@ -265,16 +279,16 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
     return replays.behind();
   }
 
-/** Returns the most events that a live poll takes, for want of time. */
+  /** Returns the most events that a live poll takes, for want of time. */
   int pacedEvents() {
     return live.pace.events();
   }
 
   RelationId id() {
- return source.id();
-}
+    return source.id();
+  }
 
- void aimAt(long nanos) {
+  void aimAt(long nanos) {
     live.aimAt(nanos);
   }
 
@@ -322,7 +336,8 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
         lateness == null ? null : lateness.reportLive());
   }
 
-  private void addReadings(Set<RelationId> views, SourcePosition cursor, List<EpochResult.Reading> readings) {
+  private void addReadings(
+      Set<RelationId> views, SourcePosition cursor, List<EpochResult.Reading> readings) {
     SortedMap<Integer, Long> offsets = cursor.positions();
     for (RelationId view : views) {
       readings.add(
@@ -343,7 +358,7 @@ Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().key
     }
   }
 
-private boolean isHeldForMeeting() {
+  private boolean isHeldForMeeting() {
     if (replays.behind().isEmpty() || !isAnyReplayClose()) {
       return false;
     }
@@ -356,7 +371,8 @@ private boolean isHeldForMeeting() {
   private boolean isAnyReplayClose() {
     long livePosition = total(live);
     return replays.behind().stream()
-        .anyMatch(group -> livePosition - total(group.cursor) < Math.min(MEETING_DISTANCE, group.allowance));
+        .anyMatch(group ->
+            livePosition - total(group.cursor) < Math.min(MEETING_DISTANCE, group.allowance));
   }
 
   /** A live poll that is under way may yet take events, which it would not give to the views. */
@@ -370,7 +386,7 @@ private boolean isHeldForMeeting() {
     }
   }
 
-private static long total(SourcePosition cursor) {
+  private static long total(SourcePosition cursor) {
     return cursor.positions().values().stream().mapToLong(Long::longValue).sum();
   }
 }

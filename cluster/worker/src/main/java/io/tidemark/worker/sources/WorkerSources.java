@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.ArrayList;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -13,9 +12,9 @@ import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.RelationId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -38,7 +37,7 @@ public final class WorkerSources {
   private final Runnable onArrival;
   private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
   private SourceReading[] all = {};
- private long generation = -1;
+  private long generation = -1;
 
   /** Makes the sources for one thread, which polls it regularly. */
   public WorkerSources(Connectors connectors, Clock clock) {
@@ -78,8 +77,9 @@ public final class WorkerSources {
                       connectors, clock, (Relation.Source) catalog.get(id), onArrival));
       WantedColumns columns = columnsRead.apply(feed.source());
       WatermarkPlan watermark = plan.watermarks().get(feed.source());
-      reading.open(feed, watermark, catalog, columns, partitions, rewinds, lanes); }
- all = sources.values().toArray(SourceReading[]::new);
+      reading.open(feed, watermark, catalog, columns, partitions, rewinds, lanes);
+    }
+    all = sources.values().toArray(SourceReading[]::new);
   }
 
   /**
@@ -90,10 +90,11 @@ public final class WorkerSources {
    */
   public int poll(Dataflow dataflow, int budget, long roomBytes) {
     List<SourceReading> awake = awake();
- long share = shareOf(roomBytes, awake);
+    long share = shareOf(roomBytes, awake);
     int batch = Math.min(BATCH_EVENTS, budget);
     int events = 0;
-    for (SourceReading source : awake) { SourceReading oldest = oldestBeside(source, awake);
+    for (SourceReading source : awake) {
+      SourceReading oldest = oldestBeside(source, awake);
       int read = oldest.pollLive(batch, share, dataflow);
       events +=
           read == 0 && !oldest.equals(source) ? source.pollLive(batch, share, dataflow) : read;
@@ -106,7 +107,8 @@ public final class WorkerSources {
   public int pollReserved(Dataflow dataflow, int usedEvents, long roomBytes) {
     int events = 0;
     List<SourceReading> awake = awake();
-for (SourceReading source : awake) { int left = source.reservedEvents() - usedEvents - events;
+    for (SourceReading source : awake) {
+      int left = source.reservedEvents() - usedEvents - events;
       events += left > 0 ? source.pollLive(left, shareOf(roomBytes, awake), dataflow) : 0;
     }
     return events;
@@ -132,7 +134,8 @@ for (SourceReading source : awake) { int left = source.reservedEvents() - usedEv
   public int pollReplays(Dataflow dataflow, long roomBytes) {
     int events = 0;
     List<SourceReading> awake = awake();
-for (SourceReading source : awake) { events +=
+    for (SourceReading source : awake) {
+      events +=
           source.pollReplays(
               SourceReading.REPLAYED_PER_LIVE * BATCH_EVENTS, shareOf(roomBytes, awake), dataflow);
     }
@@ -143,14 +146,16 @@ for (SourceReading source : awake) { events +=
   public int smallestBatch(Dataflow dataflow, long roomBytes) {
     int events = BATCH_EVENTS;
     List<SourceReading> awake = awake();
-for (SourceReading source : awake) {
+    for (SourceReading source : awake) {
       int fitting = dataflow.costOf(source.id()).rowsIn(shareOf(roomBytes, awake));
       events = Math.min(events, Math.min(fitting, source.pacedEvents()));
     }
     return events;
   }
 
-  private static long shareOf(long roomBytes, List<SourceReading> awake) { return roomBytes / Math.max(1, awake.size()); }
+  private static long shareOf(long roomBytes, List<SourceReading> awake) {
+    return roomBytes / Math.max(1, awake.size());
+  }
 
   /** Returns the sources that may have something to read. The others take neither time nor room. */
   private List<SourceReading> awake() {
@@ -169,8 +174,7 @@ for (SourceReading source : awake) {
   }
 
   Polling polling() {
-    return awake().stream().map(SourceReading::polling)
-        .reduce(Polling.NEVER, Polling::atLeast);
+    return awake().stream().map(SourceReading::polling).reduce(Polling.NEVER, Polling::atLeast);
   }
 
   public SortedMap<RelationId, Long> oldestUnreadMillis() {
@@ -195,6 +199,6 @@ for (SourceReading source : awake) {
       }
     });
     sources.keySet().retainAll(kept);
- all = sources.values().toArray(SourceReading[]::new);
+    all = sources.values().toArray(SourceReading[]::new);
   }
 }

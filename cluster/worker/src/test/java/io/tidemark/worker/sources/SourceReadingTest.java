@@ -47,7 +47,8 @@ class SourceReadingTest {
             false,
             List.of());
     try (SourceReading reading = new SourceReading(null, new ManualClock(), source, () -> {})) {
-      reading.open(feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
+      reading.open(
+          feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 
       assertThat(reading.readings().getFirst().offsets()).hasSize(reported);
       assertThat(reading.readings().getFirst().marks()).hasSize(reported);

@@ -1,35 +1,36 @@
 package io.tidemark.worker.sources;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.plan.Rel;
-import java.util.TreeMap;
-import io.tidemark.plan.WantedColumns;
-import java.util.Optional;
+import io.tidemark.fakes.ManualClock;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.protocol.EpochPlan;
+import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.Stamp;
+import io.tidemark.types.Vector;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import java.util.List;
-import io.tidemark.types.Stamp;
-import java.util.Map;
-import io.tidemark.types.RelationId;
-import io.tidemark.types.Batch;
 import java.util.function.ToIntFunction;
-import org.junit.jupiter.api.Test;
-import io.tidemark.connectors.Connectors;
-import io.tidemark.fakes.ManualClock;
-import io.tidemark.dataflow.Dataflow;
 import java.util.stream.IntStream;
-import io.tidemark.plan.Relation;
-import io.tidemark.protocol.EpochPlan;
-import java.util.ArrayList;
-import io.tidemark.types.Vector;
-import io.tidemark.connectors.SourceMonitor;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.lang.reflect.Proxy;
-import io.tidemark.plan.Catalog;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Counts what a worker reads of a log with one partition, and which views get it. */
 class WorkerSourcesTest {
@@ -39,7 +40,8 @@ class WorkerSourcesTest {
   private final List<Reader> readers = new ArrayList<>();
   private final Map<RelationId, Integer> delivered = new TreeMap<>();
   private final WorkerSources sources = new WorkerSources(new Log(), new ManualClock());
-  private Catalog catalog = Catalog.EMPTY.adding(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false));
+  private Catalog catalog =
+      Catalog.EMPTY.adding(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false));
   private long end = HISTORY;
   private long epoch;
   private int polls;
@@ -47,16 +49,22 @@ class WorkerSourcesTest {
 
   @SuppressWarnings("unchecked")
   private final Dataflow dataflow =
-      (Dataflow) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Dataflow.class},
-          (_, method, arguments) -> switch (method.getName()) {
-            case "costOf" -> RowCost.NONE;
-            case "read" -> ((IntSupplier) arguments[1]).getAsInt();
-            default -> {
-              views().filter((Predicate<RelationId>) arguments[2])
-                  .forEach(view -> delivered.merge(view, ((Batch) arguments[1]).size(), Integer::sum));
-              yield null;
-            }
-          });
+      (Dataflow)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {Dataflow.class},
+              (_, method, arguments) ->
+                  switch (method.getName()) {
+                    case "costOf" -> RowCost.NONE;
+                    case "read" -> ((IntSupplier) arguments[1]).getAsInt();
+                    default -> {
+                      views()
+                          .filter((Predicate<RelationId>) arguments[2])
+                          .forEach(view ->
+                              delivered.merge(view, ((Batch) arguments[1]).size(), Integer::sum));
+                      yield null;
+                    }
+                  });
 
   @Test
   void theViewsOfOneBuildReadTheirHistoryOnce() {
@@ -78,7 +86,9 @@ class WorkerSourcesTest {
     runEpoch(1, _ -> 30);
     runEpoch(1, view -> view.equals(first) ? 0 : HISTORY);
     assertThat(delivered.values()).containsExactly(30, HISTORY, HISTORY);
-    assertThat(sources.readings()).extracting(reading -> reading.offsets().get(0)).containsExactlyInAnyOrder(100L, 30L, 100L, 100L);
+    assertThat(sources.readings())
+        .extracting(reading -> reading.offsets().get(0))
+        .containsExactlyInAnyOrder(100L, 30L, 100L, 100L);
 
     end += 10;
     runEpoch(1, _ -> HISTORY);
@@ -110,11 +120,20 @@ class WorkerSourcesTest {
   }
 
   private void build(int views) {
-    catalog = catalog.adding(
-        IntStream.range(catalog.nextId(), catalog.nextId() + views)
-            .<Relation>mapToObj(id -> new Relation.View(new RelationId(id), "v" + id, List.of(), "", new Rel.Scan(SOURCE, List.of()), Map.of(), false))
-            .toList(),
-        List.of());
+    catalog =
+        catalog.adding(
+            IntStream.range(catalog.nextId(), catalog.nextId() + views)
+                .<Relation>mapToObj(id ->
+                    new Relation.View(
+                        new RelationId(id),
+                        "v" + id,
+                        List.of(),
+                        "",
+                        new Rel.Scan(SOURCE, List.of()),
+                        Map.of(),
+                        false))
+                .toList(),
+            List.of());
   }
 
   private Stream<RelationId> views() {
@@ -123,13 +142,36 @@ class WorkerSourcesTest {
 
   /** Nothing commits, so each plan names the same starts. */
   private void runEpoch(long generation, ToIntFunction<RelationId> budgets) {
-    List<EpochPlan.Replay> replays = views()
-        .map(view -> new EpochPlan.Replay(view, new long[1], budgets.applyAsInt(view), new long[0], EpochPlan.Judging.NONE))
-        .toList();
-    EpochPlan.Feed feed = new EpochPlan.Feed(SOURCE, "log", new int[1], new long[] {HISTORY}, new int[1], null, true, 0,
-        SourceReader.UNLIMITED, NeededRecords.NONE, null, false, replays);
-    sources.open(new EpochPlan(new Stamp(generation, ++epoch), catalog, HISTORY, List.of(feed), List.of()),
-        catalog, _ -> new WantedColumns(new BitSet()), _ -> true);
+    List<EpochPlan.Replay> replays =
+        views()
+            .map(view ->
+                new EpochPlan.Replay(
+                    view,
+                    new long[1],
+                    budgets.applyAsInt(view),
+                    new long[0],
+                    EpochPlan.Judging.NONE))
+            .toList();
+    EpochPlan.Feed feed =
+        new EpochPlan.Feed(
+            SOURCE,
+            "log",
+            new int[1],
+            new long[] {HISTORY},
+            new int[1],
+            null,
+            true,
+            0,
+            SourceReader.UNLIMITED,
+            NeededRecords.NONE,
+            null,
+            false,
+            replays);
+    sources.open(
+        new EpochPlan(new Stamp(generation, ++epoch), catalog, HISTORY, List.of(feed), List.of()),
+        catalog,
+        _ -> new WantedColumns(new BitSet()),
+        _ -> true);
     drain();
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.clients.RequestCompletionHandler;
 import io.tidemark.connectors.kafka.Connections.Connection;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One topic's own connections to its brokers, for requests that a broker may hold or answer at
@@ -47,7 +47,11 @@ final class Brokers {
     send(broker, request, 0, handler);
   }
 
-  void send(Node broker, AbstractRequest.Builder<?> request, int waitMillis, RequestCompletionHandler handler) {
+  void send(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      int waitMillis,
+      RequestCompletionHandler handler) {
     to(broker).send(request, waitMillis, handler);
   }
 

@@ -1,13 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.OptionalLong;
-import java.util.LinkedHashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.ApiVersions;
@@ -60,9 +58,11 @@ final class Connections implements AutoCloseable {
   private final Addresses addresses;
   private final BrokerLogin login;
   private final ReceiveBuffers buffers;
+
   /** Those that are being made, or have a request under way. */
   private final Set<Connection> awaited = new LinkedHashSet<>();
-private volatile @Nullable Network network;
+
+  private volatile @Nullable Network network;
   private boolean failedToOpen;
   private boolean lacksMemory;
   private int nextId;
@@ -76,7 +76,7 @@ private volatile @Nullable Network network;
     this.login = login;
   }
 
-  /** While this fails, as it does without file descriptors, every broker has {@link #failed}. */
+  /** While this fails, as it does without file descriptors, every broker has failed. */
   private void tryToOpen() {
     try {
       network = open();
@@ -157,7 +157,7 @@ private volatile @Nullable Network network;
     return new Connection(new Node(nextId++, broker.host(), broker.port()), onNews);
   }
 
-/**
+  /**
    * Waits up to this long for the sockets, moves whatever bytes they can take or give, and runs the
    * handlers of responses. Those may not keep a response's bytes.
    */
@@ -180,7 +180,7 @@ private volatile @Nullable Network network;
       selector().clearCompletedReceives();
     }
     long nowMillis = nowMillis();
- awaited.removeIf(connection -> connection.isOver(nowMillis));
+    awaited.removeIf(connection -> connection.isOver(nowMillis));
   }
 
   /** Ends the current or the next wait in {@link #poll}. Safe from any thread. */
@@ -213,10 +213,10 @@ private volatile @Nullable Network network;
     }
 
     boolean isInFlight() {
- return inFlight;
-}
+      return inFlight;
+    }
 
- boolean leadsTo(Node broker) {
+    boolean leadsTo(Node broker) {
       return node.port() == broker.port() && node.host().equals(broker.host());
     }
 
@@ -271,7 +271,8 @@ private volatile @Nullable Network network;
      *
      * @param waitMillis for how long the broker may hold the request
      */
-    void send(AbstractRequest.Builder<?> request, int waitMillis, RequestCompletionHandler handler) {
+    void send(
+        AbstractRequest.Builder<?> request, int waitMillis, RequestCompletionHandler handler) {
       long wallMillis = Time.SYSTEM.milliseconds();
       RequestCompletionHandler noting =
           response -> {
@@ -347,7 +348,7 @@ private volatile @Nullable Network network;
     }
   }
 
-private static long nowMillis() {
+  private static long nowMillis() {
     return Time.SYSTEM.hiResClockMs();
   }
 

@@ -179,9 +179,9 @@ final class Fetcher {
       wakeAt(retryNanos);
     }
     return wakeNanos;
-}
+  }
 
- private void announceArrivals() {
+  private void announceArrivals() {
     if (partitions.isAnyWaiting() && clock.nanos() - retryNanos >= 0) {
       retryNanos = clock.nanos() + DECODER_RETRY_NANOS;
       partitions.retry();

@@ -1,11 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.List;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.runtime.Clock;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
@@ -185,7 +185,8 @@ final class GapRule {
 
   /** Asks a broker that is ready. */
   void ask(Node broker) {
-    link.brokers().send(broker, TopicQuestions.CLEANUP.request(List.of(link.topic())), asked()::accept);
+    link.brokers()
+        .send(broker, TopicQuestions.CLEANUP.request(List.of(link.topic())), asked()::accept);
   }
 
   /** Notes that the setting is being asked for, and returns what takes the answer. */

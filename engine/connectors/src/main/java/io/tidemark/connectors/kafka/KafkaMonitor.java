@@ -1,28 +1,24 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
-import java.util.ArrayDeque;
+import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceMonitor.Unreachable;
-import java.util.Deque;
-import io.tidemark.connectors.SourceMonitor.Found;
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
-import io.tidemark.runtime.Clock;
 import io.tidemark.connectors.kafka.TopicQuestions.Offsets;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import io.tidemark.runtime.Clock;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks for a topic's offsets a few times a second. A leader that is cut off from its cluster goes
- * on answering with its old offsets, so they count only if every live replica still names it.
- * All topics begin their rounds at the same instants, so that they share the requests.
+ * on answering with its old offsets, so they count only if every live replica still names it. All
+ * topics begin their rounds at the same instants, so that they share the requests.
  */
 final class KafkaMonitor implements SourceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaMonitor.class);
@@ -46,14 +42,17 @@ final class KafkaMonitor implements SourceMonitor {
   /** How long Kafka allows itself to find a time's offset in tiered storage. */
   private static final int LOOK_UP_MILLIS = 30_000;
 
-  private static final Offsets STARTS = new Offsets(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
-  private static final Offsets ENDS = new Offsets(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
-  private static final Offsets WRITTEN_ENDS = new Offsets(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
+  private static final Offsets STARTS =
+      new Offsets(ListOffsetsRequest.EARLIEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
+  private static final Offsets ENDS =
+      new Offsets(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_COMMITTED);
+  private static final Offsets WRITTEN_ENDS =
+      new Offsets(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
 
   /** A question about where the source begins. A broker may take long over it. */
   private record LookUp(Node leader, long which, Places answers) {}
 
-/** The questions about one layout, and what their answers come to. */
+  /** The questions about one layout, and what their answers come to. */
   private static final class Round {
     final Layout layout;
     final long startNanos;
@@ -62,9 +61,9 @@ final class KafkaMonitor implements SourceMonitor {
     Finding finding;
 
     /** How many shared questions are open. The look-ups follow them. */
- int shared;
+    int shared;
 
- /** The brokers that are looking up an offset by time. */
+    /** The brokers that are looking up an offset by time. */
     final List<Node> searching = new ArrayList<>();
 
     Round(Layout layout, long startNanos, Finding finding) {
@@ -100,7 +99,7 @@ final class KafkaMonitor implements SourceMonitor {
   static KafkaMonitor start(TopicLink link, long startAt, Clock clock) {
     KafkaMonitor monitor = new KafkaMonitor(link, startAt, clock);
     link.start(monitor::step);
-return monitor;
+    return monitor;
   }
 
   @Override
@@ -119,7 +118,7 @@ return monitor;
   }
 
   private long step() {
- long tickNanos = (Math.floorDiv(clock.nanos(), PERIOD_NANOS) + 1) * PERIOD_NANOS;
+    long tickNanos = (Math.floorDiv(clock.nanos(), PERIOD_NANOS) + 1) * PERIOD_NANOS;
     if (clock.nanos() - secondOpinionNanos > SECOND_OPINION_NANOS) {
       secondOpinionNanos = clock.nanos();
       link.refreshElsewhere();
@@ -139,12 +138,16 @@ return monitor;
     Round current = round != null && round.isAbout(layout) ? round : start(layout);
     round = current;
     if (current.shared == 0) {
-current.unsent.removeIf(lookUp -> trySend(current, lookUp));
-}
+      current.unsent.removeIf(lookUp -> trySend(current, lookUp));
+    }
     if (current.awaited.isEmpty()) {
       publish(current.finding);
       round = null;
-      if (current.finding instanceof Unreachable) { link.refreshElsewhere(); } else { link.brokers().closeAll(); }
+      if (current.finding instanceof Unreachable) {
+        link.refreshElsewhere();
+      } else {
+        link.brokers().closeAll();
+      }
       return true;
     }
     if (clock.nanos() - current.startNanos > PATIENCE_NANOS) {
@@ -184,7 +187,12 @@ current.unsent.removeIf(lookUp -> trySend(current, lookUp));
                 Cleanup.UNKNOWN,
                 null));
     for (Node broker : layout.replicas()) {
-      ask(started, broker, TopicQuestions.METADATA, link.topic(), answer -> confirm(broker, answer));
+      ask(
+          started,
+          broker,
+          TopicQuestions.METADATA,
+          link.topic(),
+          answer -> confirm(broker, answer));
       if (layout.leaders().containsValue(broker)) {
         askForOffsets(started, broker, STARTS, starts);
         askForOffsets(started, broker, ENDS, ends);
@@ -194,7 +202,7 @@ current.unsent.removeIf(lookUp -> trySend(current, lookUp));
     askForCleanup(started);
     askWhereToBegin(started);
     started.unsent.forEach(lookUp -> started.awaited.add(lookUp.leader()));
-return started;
+    return started;
   }
 
   private static Places places(Layout layout) {
@@ -232,34 +240,54 @@ return started;
   }
 
   /** Asks a shared question, whose reader returns what is wrong with the answer, or null. */
-  private <Q, A> void ask(Round asking, Node broker, SharedQuestions.Kind<Q, A> kind, Q part, Function<@Nullable A, @Nullable String> reader) {
+  private <Q, A> void ask(
+      Round asking,
+      Node broker,
+      SharedQuestions.Kind<Q, A> kind,
+      Q part,
+      Function<@Nullable A, @Nullable String> reader) {
     asking.awaited.add(broker);
     asking.shared++;
-    link.ask(broker, kind, part, answer -> {
-      asking.shared--;
-      settle(asking, broker, reader.apply(answer));
-    });
+    link.ask(
+        broker,
+        kind,
+        part,
+        answer -> {
+          asking.shared--;
+          settle(asking, broker, reader.apply(answer));
+        });
   }
 
   private void askForCleanup(Round asking) {
     Node broker = asking.layout.leaders().values().iterator().next();
-    ask(asking, broker, TopicQuestions.CLEANUP, link.topic(), answer -> {
-      if (answer == null) {
-        return link.shared(broker).trouble();
-      }
-      if (asking.finding instanceof Found found) {
-        asking.finding = found.with(TopicQuestions.cleanupIn(answer));
-      }
-      return null;
-    });
+    ask(
+        asking,
+        broker,
+        TopicQuestions.CLEANUP,
+        link.topic(),
+        answer -> {
+          if (answer == null) {
+            return link.shared(broker).trouble();
+          }
+          if (asking.finding instanceof Found found) {
+            asking.finding = found.with(TopicQuestions.cleanupIn(answer));
+          }
+          return null;
+        });
   }
 
   private void askForOffsets(Round asking, Node leader, Offsets kind, Places answers) {
-    ask(asking, leader, kind, kind.of(link.topic(), asking.layout, leader),
-        answer -> answer == null ? link.shared(leader).trouble() : readOffsets(leader, answer, answers));
+    ask(
+        asking,
+        leader,
+        kind,
+        kind.of(link.topic(), asking.layout, leader),
+        answer ->
+            answer == null ? link.shared(leader).trouble() : readOffsets(leader, answer, answers));
   }
 
-  private @Nullable String readOffsets(Node leader, ListOffsetsTopicResponse topic, Places answers) {
+  private @Nullable String readOffsets(
+      Node leader, ListOffsetsTopicResponse topic, Places answers) {
     for (var partition : topic.partitions()) {
       Errors error = Errors.forCode(partition.errorCode());
       if (error != Errors.NONE) {
@@ -300,12 +328,17 @@ return started;
         response -> {
           asking.searching.remove(leader);
           ListOffsetsTopicResponse answer = kind.answers(response).apply(link.topic());
-          settle(asking, leader, answer == null ? brokers.trouble(leader) : readOffsets(leader, answer, lookUp.answers()));
+          settle(
+              asking,
+              leader,
+              answer == null
+                  ? brokers.trouble(leader)
+                  : readOffsets(leader, answer, lookUp.answers()));
         });
     return true;
   }
 
-/** The first problem is the cause, and later ones mostly follow from it. */
+  /** The first problem is the cause, and later ones mostly follow from it. */
   private void settle(Round asking, Node broker, @Nullable String problem) {
     if (asking.awaited.remove(broker) && problem != null && asking.finding instanceof Found) {
       asking.finding = new Unreachable(problem, link.isTopicMissing());

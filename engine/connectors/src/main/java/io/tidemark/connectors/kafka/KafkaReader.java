@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.Sink;
-import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.Sink;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.runtime.Clock;
 import java.util.Map;
@@ -16,9 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * Reads some partitions of a topic. Its link's thread fetches batches, and the lanes that poll
- * take turns to cut slices from them. Only the cutting is serial within a partition, so one
- * partition can keep many lanes busy.
+ * Reads some partitions of a topic. Its link's thread fetches batches, and the lanes that poll take
+ * turns to cut slices from them. Only the cutting is serial within a partition, so one partition
+ * can keep many lanes busy.
  */
 final class KafkaReader implements SourceReader {
   /** A poll ends once it has unpacked this much, however few events that is. */

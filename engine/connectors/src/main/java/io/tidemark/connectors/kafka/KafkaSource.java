@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.Supplier;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
@@ -14,6 +13,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
@@ -67,14 +67,19 @@ public record KafkaSource(
   @Override
   public SourceMonitor monitor(Surroundings surroundings) {
     return format.watching(
-        KafkaMonitor.start(new TopicLink(this, LinkThreads.Job.MONITOR, surroundings), startAt, surroundings.clock()),
+        KafkaMonitor.start(
+            new TopicLink(this, LinkThreads.Job.MONITOR, surroundings),
+            startAt,
+            surroundings.clock()),
         surroundings.clock());
   }
 
   @Override
   public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
     Supplier<RecordDecoder> decoders = format.decoders(wanted, surroundings.clock());
- return new KafkaReader(new TopicLink(this, LinkThreads.Job.FETCH, surroundings), decoders,
+    return new KafkaReader(
+        new TopicLink(this, LinkThreads.Job.FETCH, surroundings),
+        decoders,
         FetchBudget.of(surroundings),
         surroundings);
   }

@@ -1,15 +1,15 @@
 package io.tidemark.connectors.kafka;
 
-import java.time.Duration;
-import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
-import java.util.OptionalLong;
-import java.util.LinkedHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.slf4j.LoggerFactory;
 import io.tidemark.runtime.Clock;
-import org.slf4j.Logger;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A thread that drives the {@linkplain TopicLink links} of many topics on the same brokers. It

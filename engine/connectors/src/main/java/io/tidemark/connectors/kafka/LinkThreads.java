@@ -1,11 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.List;
-import java.util.HashMap;
 import io.tidemark.connectors.SourceType;
-import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.Node;
 
 /**
@@ -42,7 +42,8 @@ final class LinkThreads {
   synchronized LinkThread join(KafkaSource source, Job job, SourceType.Surroundings node) {
     Map<LinkThread, Integer> links =
         threads.computeIfAbsent(
-            new Use(job, source.seeds(), source.login().clientSettings()), _ -> new LinkedHashMap<>());
+            new Use(job, source.seeds(), source.login().clientSettings()),
+            _ -> new LinkedHashMap<>());
     LinkThread thread =
         links.size() < job.mostThreads
             ? start(source, job, node)
@@ -70,7 +71,8 @@ final class LinkThreads {
                 source.login()),
             node.clock());
     // A thread inherits its starter's priority, and a lane's is low.
-    node.starterLoop().execute(() -> Thread.ofPlatform().name(job.threadName).daemon().start(thread));
+    node.starterLoop()
+        .execute(() -> Thread.ofPlatform().name(job.threadName).daemon().start(thread));
     return thread;
   }
 }

@@ -1,10 +1,10 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.List;
 import io.tidemark.connectors.kafka.FetchAnswers.Asked;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.plan.SourceFailure;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.common.IsolationLevel;
@@ -54,7 +54,8 @@ final class RangeCheck {
     long which =
         forEnd ? ListOffsetsRequest.LATEST_TIMESTAMP : ListOffsetsRequest.EARLIEST_TIMESTAMP;
     var kind = new TopicQuestions.Offsets(which, IsolationLevel.READ_UNCOMMITTED);
- link.brokers().send(
+    link.brokers()
+        .send(
             leader,
             kind.request(List.of(kind.of(link.topic(), layout, leader))),
             response -> {

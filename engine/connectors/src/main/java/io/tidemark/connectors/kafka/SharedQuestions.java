@@ -1,26 +1,26 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.List;
-import java.util.HashSet;
-import java.util.HashMap;
-import org.apache.kafka.clients.ClientResponse;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Set;
-import org.slf4j.LoggerFactory;
-import org.apache.kafka.common.requests.AbstractRequest;
 import io.tidemark.connectors.kafka.Connections.Connection;
-import org.apache.kafka.common.Node;
-import org.slf4j.Logger;
-import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Asks brokers about many topics at once. Questions wait for one connection to their broker, and
- * all of a kind then go in one request. Those of one link are sent in their order. It belongs
- * to a {@link LinkThread}.
+ * all of a kind then go in one request. Those of one link are sent in their order. It belongs to a
+ * {@link LinkThread}.
  */
 final class SharedQuestions {
   private static final Logger LOG = LoggerFactory.getLogger(SharedQuestions.class);
@@ -38,7 +38,8 @@ final class SharedQuestions {
     Function<String, @Nullable A> answers(ClientResponse response);
   }
 
-  private record Question<Q, A>(Kind<Q, A> kind, TopicLink link, Q part, Consumer<@Nullable A> handler) {}
+  private record Question<Q, A>(
+      Kind<Q, A> kind, TopicLink link, Q part, Consumer<@Nullable A> handler) {}
 
   /** The way to one address. */
   private static final class Line {
@@ -63,7 +64,8 @@ final class SharedQuestions {
   }
 
   /** Queues a question. Its handler always runs, with null if the broker gives no answer. */
-  <Q, A> void ask(Node broker, Kind<Q, A> kind, TopicLink link, Q part, Consumer<@Nullable A> handler) {
+  <Q, A> void ask(
+      Node broker, Kind<Q, A> kind, TopicLink link, Q part, Consumer<@Nullable A> handler) {
     lineTo(broker).waiting.add(new Question<>(kind, link, part, handler));
   }
 
@@ -104,7 +106,9 @@ final class SharedQuestions {
       // A broker refuses a request that names a partition twice.
       if (question.kind.equals(kind)
           && !passedOver.contains(question.link)
-          && parts.computeIfAbsent(question.link.topic(), _ -> (Q) question.part).equals(question.part)) {
+          && parts
+              .computeIfAbsent(question.link.topic(), _ -> (Q) question.part)
+              .equals(question.part)) {
         sent.add((Question<Q, A>) question);
       } else {
         passedOver.add(question.link);

@@ -1,10 +1,7 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.Consumer;
-import java.util.function.LongSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.OptionalLong;
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceMonitor.Sighting;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.runtime.Clock;
@@ -13,18 +10,23 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.jspecify.annotations.Nullable;
 
-/** The way to a topic's brokers, and the latest word on who leads its partitions. It belongs to its {@link LinkThread}. */
+/**
+ * The way to a topic's brokers, and the latest word on who leads its partitions. It belongs to its
+ * {@link LinkThread}.
+ */
 final class TopicLink implements AutoCloseable {
   static final String OUTDATED = "a broker names older leaders, or fewer partitions, than before";
 
@@ -90,7 +92,7 @@ final class TopicLink implements AutoCloseable {
     threads = LinkThreads.of(surroundings);
     thread = threads.join(source, job, surroundings);
     brokers = new Brokers(thread.connections, this::schedule);
-contacts = source.seeds();
+    contacts = source.seeds();
     nextRefreshNanos = clock.nanos();
   }
 
@@ -121,11 +123,17 @@ contacts = source.seeds();
   }
 
   /** Asks a broker along with other topics. See {@link SharedQuestions#ask}. */
-  <Q, A> void ask(Node broker, SharedQuestions.Kind<Q, A> kind, Q part, Consumer<@Nullable A> handler) {
-    thread.questions.ask(broker, kind, this, part, answer -> {
-      schedule();
-      handler.accept(answer);
-    });
+  <Q, A> void ask(
+      Node broker, SharedQuestions.Kind<Q, A> kind, Q part, Consumer<@Nullable A> handler) {
+    thread.questions.ask(
+        broker,
+        kind,
+        this,
+        part,
+        answer -> {
+          schedule();
+          handler.accept(answer);
+        });
   }
 
   /** Returns the connection that those questions take. */
@@ -214,14 +222,18 @@ contacts = source.seeds();
   private void askForLayout(Node contact) {
     asked = contact;
     refreshWanted = false;
-    ask(contact, TopicQuestions.METADATA, topic(), answer -> {
-      asked = null;
-      nextRefreshNanos = clock.nanos() + (answer == null ? RETRY_NANOS : REFRESH_PAUSE_NANOS);
-      problem = learn(contact, answer);
-      if (problem != null) {
-        tryNextContact(problem);
-      }
-    });
+    ask(
+        contact,
+        TopicQuestions.METADATA,
+        topic(),
+        answer -> {
+          asked = null;
+          nextRefreshNanos = clock.nanos() + (answer == null ? RETRY_NANOS : REFRESH_PAUSE_NANOS);
+          problem = learn(contact, answer);
+          if (problem != null) {
+            tryNextContact(problem);
+          }
+        });
   }
 
   /**
@@ -235,7 +247,7 @@ contacts = source.seeds();
     }
     MetadataResponse.TopicMetadata topic = answer.topic();
     contacts = Stream.concat(source.seeds().stream(), answer.cluster().brokers().stream()).toList();
-if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+    if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       topicIsMissing = true;
       return "topic \"" + topic() + "\" does not exist";
     } else if (topic.error() != Errors.NONE) {
@@ -248,8 +260,7 @@ if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       return OUTDATED;
     }
     layout = told;
-    sighting =
-        new Sighting(told.identity(), answer.askedMillis());
+    sighting = new Sighting(told.identity(), answer.askedMillis());
     return null;
   }
 

@@ -1,20 +1,14 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.requests.ListOffsetsResponse;
-import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.MetadataResponse;
-import org.apache.kafka.clients.ClientResponse;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.common.requests.DescribeConfigsResponse;
-import java.util.function.Function;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -22,8 +16,14 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfig
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.jspecify.annotations.Nullable;
 
 /** The requests for topics' leaders, settings and offsets, which both readers and monitors send. */
 final class TopicQuestions {
@@ -33,7 +33,8 @@ final class TopicQuestions {
   private TopicQuestions() {}
 
   /** What a broker has said of a topic, and the wall time before it was asked. */
-  record Description(MetadataResponse cluster, MetadataResponse.TopicMetadata topic, long askedMillis) {}
+  record Description(
+      MetadataResponse cluster, MetadataResponse.TopicMetadata topic, long askedMillis) {}
 
   private record Metadata() implements SharedQuestions.Kind<String, Description> {
     @Override
@@ -57,13 +58,17 @@ final class TopicQuestions {
   private record Settings() implements SharedQuestions.Kind<String, DescribeConfigsResult> {
     @Override
     public DescribeConfigsRequest.Builder request(List<String> topics) {
-      List<String> keys = List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG);
+      List<String> keys =
+          List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG);
       DescribeConfigsRequestData request = new DescribeConfigsRequestData();
       for (String topic : topics) {
-        request.resources().add(new DescribeConfigsResource()
-            .setResourceType(ConfigResource.Type.TOPIC.id())
-            .setResourceName(topic)
-            .setConfigurationKeys(keys));
+        request
+            .resources()
+            .add(
+                new DescribeConfigsResource()
+                    .setResourceType(ConfigResource.Type.TOPIC.id())
+                    .setResourceName(topic)
+                    .setConfigurationKeys(keys));
       }
       return new DescribeConfigsRequest.Builder(request);
     }
@@ -80,18 +85,23 @@ final class TopicQuestions {
   }
 
   /** Asks for an offset in each of some partitions, by a time or Kafka's code for an end. */
-  record Offsets(long which, IsolationLevel seen) implements SharedQuestions.Kind<ListOffsetsTopic, ListOffsetsTopicResponse> {
+  record Offsets(long which, IsolationLevel seen)
+      implements SharedQuestions.Kind<ListOffsetsTopic, ListOffsetsTopicResponse> {
     /** Names the partitions of a topic that a broker leads. */
     ListOffsetsTopic of(String topic, Layout layout, Node leader) {
       ListOffsetsTopic led = new ListOffsetsTopic().setName(topic);
-      layout.leaders().forEach((index, broker) -> {
-        if (broker.equals(leader)) {
-          led.partitions().add(new ListOffsetsPartition()
-                    .setPartitionIndex(index)
-                    .setCurrentLeaderEpoch(layout.leaderEpoch(index))
-                    .setTimestamp(which));
-        }
-      });
+      layout
+          .leaders()
+          .forEach((index, broker) -> {
+            if (broker.equals(leader)) {
+              led.partitions()
+                  .add(
+                      new ListOffsetsPartition()
+                          .setPartitionIndex(index)
+                          .setCurrentLeaderEpoch(layout.leaderEpoch(index))
+                          .setTimestamp(which));
+            }
+          });
       return led;
     }
 
@@ -110,7 +120,7 @@ final class TopicQuestions {
     }
   }
 
-/**
+  /**
    * Reads the answer. A topic whose settings the login may not see may lose records in either way.
    */
   static Cleanup cleanupIn(DescribeConfigsResult answer) {
@@ -129,5 +139,4 @@ final class TopicQuestions {
         // Redpanda says -1 for never.
         millis < 0 ? Long.MAX_VALUE : millis);
   }
-
-  }
+}

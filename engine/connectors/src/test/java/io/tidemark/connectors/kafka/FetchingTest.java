@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.BooleanSupplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,7 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.common.Node;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -83,24 +82,27 @@ class FetchingTest implements SourceReader.Sink {
 
   @Test
   void aBrokerThatKeepsRefusingIsConnectedToAnew() {
-    try (Connections connections = new Connections(new ReceiveBuffers(1 << 20), new Addresses(Runnable::run), source.login())) {
+    try (Connections connections =
+        new Connections(
+            new ReceiveBuffers(1 << 20), new Addresses(Runnable::run), source.login())) {
       Connections.Connection seed = connections.to(source.seeds().getFirst(), () -> {});
-      BooleanSupplier connects = () -> {
-        connections.poll(0);
-        return seed.ready();
-      };
-      TestTopic.await(connects::getAsBoolean);
+      BooleanSupplier connects =
+          () -> {
+            connections.poll(0);
+            return seed.ready();
+          };
+      TestTopic.await(connects);
       seed.doubt();
       assertThat(connects.getAsBoolean()).isTrue();
       TestTopic.await(() -> {
         seed.doubt();
         return !connects.getAsBoolean();
       });
-      TestTopic.await(connects::getAsBoolean);
+      TestTopic.await(connects);
     }
   }
 
-private SourceReader reader(FetchBudget budget) {
+  private SourceReader reader(FetchBudget budget) {
     return reader(source, budget);
   }
 

@@ -1,33 +1,35 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.RealSurroundings;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import io.tidemark.plan.WantedColumns;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.BitSet;
-import java.io.IOException;
-import java.util.List;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import java.util.Set;
-import io.tidemark.connectors.TestTopic;
-import io.tidemark.types.Batch;
-import org.junit.jupiter.api.Test;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import java.util.ArrayList;
-import io.tidemark.connectors.SourceMonitor;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.types.Batch;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 /** Topics on the same brokers share threads and requests, but not their troubles. */
 class ManyTopicsTest implements SourceReader.Sink {
   private static final int TOPICS = 40;
 
   private final RealSurroundings surroundings = new RealSurroundings();
-  private final LoopbackBroker broker = new LoopbackBroker(surroundings.clock(), _ -> "{}".getBytes(StandardCharsets.UTF_8));
+  private final LoopbackBroker broker =
+      new LoopbackBroker(surroundings.clock(), _ -> "{}".getBytes(StandardCharsets.UTF_8));
   private final BrokerFront front = new BrokerFront(broker.address());
   private final List<AutoCloseable> opened = new ArrayList<>(List.of(surroundings, broker, front));
 
@@ -43,34 +45,46 @@ class ManyTopicsTest implements SourceReader.Sink {
   @Test
   void oneRequestAsksForTheOffsetsOfAllTopicsAndNamesEachOnce() {
     AtomicInteger mostTopics = new AtomicInteger();
-    front.change = (request, _) -> {
-      if (request instanceof ListOffsetsRequestData offsets) {
-        mostTopics.accumulateAndGet(offsets.topics().size(), Math::max);
-      }
-    };
-    List<SourceMonitor> monitors = IntStream.range(0, 2 * TOPICS).mapToObj(i -> monitor(i % TOPICS)).toList();
+    front.change =
+        (request, _) -> {
+          if (request instanceof ListOffsetsRequestData offsets) {
+            mostTopics.accumulateAndGet(offsets.topics().size(), Math::max);
+          }
+        };
+    List<SourceMonitor> monitors =
+        IntStream.range(0, 2 * TOPICS).mapToObj(i -> monitor(i % TOPICS)).toList();
 
-    TestTopic.await(() -> mostTopics.get() >= TOPICS && monitors.stream().allMatch(monitor -> monitor.latest() instanceof SourceMonitor.Found));
+    TestTopic.await(() ->
+        mostTopics.get() >= TOPICS
+            && monitors.stream()
+                .allMatch(monitor -> monitor.latest() instanceof SourceMonitor.Found));
 
     assertThat(mostTopics).hasValue(TOPICS);
-    assertThat(monitors.stream().map(monitor -> monitor.sighting().identity()).distinct()).hasSize(TOPICS);
+    assertThat(monitors.stream().map(monitor -> monitor.sighting().identity()).distinct())
+        .hasSize(TOPICS);
   }
 
   @Test
   void aTopicThatIsRefusedLeavesTheOthersFound() {
-    front.change = (_, answer) -> {
-      if (answer instanceof ListOffsetsResponseData offsets) {
-        offsets.topics().stream()
-            .filter(topic -> topic.name().equals("t0"))
-            .forEach(topic -> topic.partitions().getFirst().setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
-      }
-    };
+    front.change =
+        (_, answer) -> {
+          if (answer instanceof ListOffsetsResponseData offsets) {
+            offsets.topics().stream()
+                .filter(topic -> topic.name().equals("t0"))
+                .forEach(topic ->
+                    topic
+                        .partitions()
+                        .getFirst()
+                        .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+          }
+        };
     SourceMonitor refused = monitor(0);
     SourceMonitor other = monitor(1);
 
-    TestTopic.await(() -> other.latest() instanceof SourceMonitor.Found
-        && refused.latest() instanceof SourceMonitor.Unreachable(String reason, _)
-        && reason.contains("authorization"));
+    TestTopic.await(() ->
+        other.latest() instanceof SourceMonitor.Found
+            && refused.latest() instanceof SourceMonitor.Unreachable(String reason, _)
+            && reason.contains("authorization"));
   }
 
   @Test
@@ -86,7 +100,8 @@ class ManyTopicsTest implements SourceReader.Sink {
     }
     opened.addAll(readers);
     Set<Thread> fetching = ConcurrentHashMap.newKeySet();
-    readers.forEach(reader -> assertThat(reader.onArrival(() -> fetching.add(Thread.currentThread()))).isTrue());
+    readers.forEach(reader ->
+        assertThat(reader.onArrival(() -> fetching.add(Thread.currentThread()))).isTrue());
 
     for (SourceReader reader : readers) {
       TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);

@@ -46,7 +46,9 @@ class OpeningTest {
 
   @Test
   void aWakeUpBeforeTheFirstPollEndsIt() {
-    try (Connections connections = new Connections(new ReceiveBuffers(1 << 20), new Addresses(Runnable::run), source.login())) {
+    try (Connections connections =
+        new Connections(
+            new ReceiveBuffers(1 << 20), new Addresses(Runnable::run), source.login())) {
       connections.wakeUp();
       assertTimeoutPreemptively(
           Duration.ofMinutes(1), () -> connections.poll(Duration.ofHours(1).toNanos()));

@@ -1,21 +1,22 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.ViewFailure;
-import java.util.List;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import io.tidemark.dataflow.schedule.StageSchedule;
-import java.util.ArrayList;
-import io.tidemark.dataflow.graph.Edge;
-import io.tidemark.dataflow.scratch.ScratchPool;
-import java.util.stream.Collectors;
-import java.util.Arrays;
-import io.tidemark.dataflow.scratch.ScratchBudget;
 import static java.util.Objects.requireNonNull;
-import io.tidemark.plan.Expr;
+
+import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.pipeline.SharedFilter;
 import io.tidemark.dataflow.schedule.Route;
+import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.dataflow.scratch.ScratchBudget;
+import io.tidemark.dataflow.scratch.ScratchPool;
+import io.tidemark.plan.Expr;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Finds the routes from one origin whose conditions begin alike. All lanes of a plan share it. */
 final class CommonFilters {
@@ -38,8 +39,12 @@ final class CommonFilters {
     schedule.routes().stream()
         // Rows that wait before their edge, or for a held operator, take it in other batches.
         .filter(route -> route.intake() == Route.Intake.AT_ONCE && !schedule.isHeld(route.task()))
-        .filter(route -> route.edge().origin() instanceof Edge.Events || route.edge().origin() instanceof Edge.Stored)
-        .collect(Collectors.groupingBy(route -> route.edge().origin(), LinkedHashMap::new, Collectors.toList()))
+        .filter(route ->
+            route.edge().origin() instanceof Edge.Events
+                || route.edge().origin() instanceof Edge.Stored)
+        .collect(
+            Collectors.groupingBy(
+                route -> route.edge().origin(), LinkedHashMap::new, Collectors.toList()))
         .values()
         .forEach(this::share);
   }
@@ -85,6 +90,7 @@ final class CommonFilters {
 
   /** Returns the filters of one lane, by their numbers. */
   ScratchPool<SharedFilter> newPool(ScratchBudget budget) {
-    return new ScratchPool<>(budget, owners, number -> new SharedFilter(terms.get(number)), _ -> {});
+    return new ScratchPool<>(
+        budget, owners, number -> new SharedFilter(terms.get(number)), _ -> {});
   }
 }

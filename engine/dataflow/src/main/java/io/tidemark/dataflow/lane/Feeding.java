@@ -69,8 +69,10 @@ final class Feeding {
     return new NodeRunner.Turn(shard, state, epoch, true, held);
   }
 
-  /** Returns whether a task's records go through its queue in this turn, even if none waits there. */
- boolean mustQueue(StageSchedule.Task task, NodeRunner.Turn turn) {
+  /**
+   * Returns whether a task's records go through its queue in this turn, even if none waits there.
+   */
+  boolean mustQueue(StageSchedule.Task task, NodeRunner.Turn turn) {
     return (turn.isHeld() || isSlowed(task, turn) || mayBurst(task)) && task.canQueue();
   }
 

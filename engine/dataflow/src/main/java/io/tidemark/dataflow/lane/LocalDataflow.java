@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.storage.format.Output;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
@@ -18,6 +17,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.format.Output;
 import io.tidemark.types.Batch;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
@@ -43,8 +43,9 @@ public final class LocalDataflow implements Dataflow {
 
   private final BitSet due = new BitSet();
 
-/** Those of them that may have work left from an earlier epoch. */
- private final BitSet pending = new BitSet();
+  /** Those of them that may have work left from an earlier epoch. */
+  private final BitSet pending = new BitSet();
+
   private final BitSet zonesChecked = new BitSet();
   private final Wiring wiring;
   private final ActiveRoutes activeRoutes;
@@ -138,7 +139,10 @@ public final class LocalDataflow implements Dataflow {
     feeding.enterStage(epoch);
     wiring.enterStage(state, epoch);
     open(parcels);
-    pending.clear(); index.addPending(stage, shard, epoch, pending); due.clear(); due.or(pending);
+    pending.clear();
+    index.addPending(stage, shard, epoch, pending);
+    due.clear();
+    due.or(pending);
     wiring.inbox.forEachReceivedChannel(channel -> {
       // Events for a paced task come before its stage.
       if (schedule.tasks().get(index.taskOf(channel)).stage() == stage) {
@@ -213,7 +217,9 @@ public final class LocalDataflow implements Dataflow {
                 hasRecords(task),
                 !turn.isHeld(),
                 () -> hearersOfDeletions(task, shard, state, epoch, true));
-    boolean queued = feeding.mustQueue(task, turn) || (pending.get(task.number()) && InputQueue.exists(task, state));
+    boolean queued =
+        feeding.mustQueue(task, turn)
+            || (pending.get(task.number()) && InputQueue.exists(task, state));
     if ((task.node() instanceof OperatorNode.Grouping && unloadBlocks(task, queued))
         || hasRecords(task)
         || (!turn.isHeld()

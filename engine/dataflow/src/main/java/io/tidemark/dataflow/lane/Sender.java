@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.pipeline.SharedFilter;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.dataflow.pipeline.SharedFilter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskIndex {
   final CommonFilters commonFilters;
-private final StageSchedule schedule;
+  private final StageSchedule schedule;
   private final int shardCount;
   private final int[] taskByChannel;
   private final BitSet[] inStage;
@@ -48,7 +48,7 @@ private final StageSchedule schedule;
     this.schedule = schedule;
     this.shardCount = shardCount;
     commonFilters = new CommonFilters(schedule);
-int stages = schedule.lastStage() + 1;
+    int stages = schedule.lastStage() + 1;
     taskByChannel = new int[schedule.channelCount()];
     inStage = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);
     restless = Stream.generate(BitSet::new).limit(stages).toArray(BitSet[]::new);

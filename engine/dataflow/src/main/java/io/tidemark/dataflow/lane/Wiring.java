@@ -1,9 +1,7 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.pipeline.SharedFilter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.exchange.BlockDecoder;
@@ -17,6 +15,7 @@ import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Panes;
+import io.tidemark.dataflow.pipeline.SharedFilter;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
@@ -37,6 +36,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one lane, which are made as rows reach them and connected as a schedule says. */
@@ -67,8 +67,8 @@ final class Wiring {
 
   private final ScratchPool<BlockReceiver> blockReceivers;
   private final CommonFilters common;
- private final ScratchPool<SharedFilter> filters;
- private final List<ScratchPool<?>> pools;
+  private final ScratchPool<SharedFilter> filters;
+  private final List<ScratchPool<?>> pools;
   private final List<StageSchedule.Task> answering;
 
   /** The routes that take a source's events to an operator which is held. */
@@ -84,7 +84,12 @@ final class Wiring {
   /** What a shared filter has left of a batch, and how long it took. */
   private record Filtered(SharedFilter.Selection selection, long nanos) {}
 
-  Wiring(Catalog catalog, StageSchedule schedule, CommonFilters common, int shardCount, MemoryLimits limits) {
+  Wiring(
+      Catalog catalog,
+      StageSchedule schedule,
+      CommonFilters common,
+      int shardCount,
+      MemoryLimits limits) {
     this.common = common;
     this.limits = limits;
     meter = new ViewMeter(limits.scheduler()::nanos, this::accountOf, schedule);
@@ -116,7 +121,15 @@ final class Wiring {
     blockReceivers =
         new ScratchPool<>(budget, ofRoutes, route -> newBlockReceiver(routes.get(route)), _ -> {});
     filters = common.newPool(budget);
-pools = List.of(filters, runners, senders, sendingCombiners, directCombiners, blockSenders, blockReceivers);
+    pools =
+        List.of(
+            filters,
+            runners,
+            senders,
+            sendingCombiners,
+            directCombiners,
+            blockSenders,
+            blockReceivers);
   }
 
   /** Notes that the lane works on a shard. */
@@ -149,15 +162,20 @@ pools = List.of(filters, runners, senders, sendingCombiners, directCombiners, bl
 
   /** Has a task answer for the time, the memory and any failure of some work. */
   void workFor(StageSchedule.Task task, Runnable work) {
-    var _ = resultFor(task, () -> {
-      work.run();
-      return task;
-    });
+    var _ =
+        resultFor(
+            task,
+            () -> {
+              work.run();
+              return task;
+            });
   }
 
   private <T> T resultFor(StageSchedule.Task task, Supplier<T> work) {
     StageSchedule.Task outer = meter.charge(task);
-    try { return work.get(); } catch (RuntimeException | StackOverflowError e) {
+    try {
+      return work.get();
+    } catch (RuntimeException | StackOverflowError e) {
       throw ViewFailure.blaming(task.culprit(), e);
     } finally {
       meter.charge(outer);
@@ -177,7 +195,8 @@ pools = List.of(filters, runners, senders, sendingCombiners, directCombiners, bl
       }
       if (filtered[filter] == null) {
         long before = meter.nanosOf(task);
-        SharedFilter.Selection selection = resultFor(task, () -> filters.take(filter, rows.size()).select(rows));
+        SharedFilter.Selection selection =
+            resultFor(task, () -> filters.take(filter, rows.size()).select(rows));
         filtered[filter] = new Filtered(selection, meter.nanosOf(task) - before);
         settle();
       } else {

@@ -1,8 +1,5 @@
 package io.tidemark.dataflow.pipeline;
 
-import java.util.Optional;
-import java.util.Map;
-import java.util.HashMap;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.expression.Condition;
 import io.tidemark.expression.Evaluator;
@@ -11,7 +8,10 @@ import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /** Runs a pipeline, and sets aside the rows that fail. It belongs to one thread. */
 public final class PipelineRunner {
   private final Pipeline pipeline;
- private final RowPicker entrance;
+  private final RowPicker entrance;
   private final List<UnaryOperator<Batch>> stages = new ArrayList<>();
   private final List<RowFailure> failures = new ArrayList<>();
 
@@ -76,7 +76,9 @@ public final class PipelineRunner {
     failures.clear();
     hasDropped = false;
     Batch rows =
-        selection.count() == input.size() ? input : keep(input, selection.rows(), selection.count(), entrance);
+        selection.count() == input.size()
+            ? input
+            : keep(input, selection.rows(), selection.count(), entrance);
     rows = shortened.computeIfAbsent(selection.trueTerms(), this::firstStageWithout).apply(rows);
     for (int stage = 1; stage < stages.size(); stage++) {
       rows = stages.get(stage).apply(rows);
@@ -89,8 +91,10 @@ public final class PipelineRunner {
       return stages.getFirst();
     }
     Optional<Condition> rest =
-        ExprTrees.and(SharedFilter.termsOf(pipeline).stream().skip(terms).toList()).map(Condition::tolerant);
-    RowPicker picker = new RowPicker(pipeline.inputTypes(), pipeline.steps().getFirst().columnsRead(1));
+        ExprTrees.and(SharedFilter.termsOf(pipeline).stream().skip(terms).toList())
+            .map(Condition::tolerant);
+    RowPicker picker =
+        new RowPicker(pipeline.inputTypes(), pipeline.steps().getFirst().columnsRead(1));
     return rows -> rest.isEmpty() ? rows : filter(rows, rest.get(), picker);
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.pipeline;
 
-import io.tidemark.types.Batch;
-import java.util.List;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.program.RowFailures;
-import io.tidemark.types.LongVector;
 import io.tidemark.plan.Expr;
+import io.tidemark.types.Batch;
+import io.tidemark.types.LongVector;
+import java.util.List;
 
 /**
  * Checks the first terms of a condition once for all pipelines that begin with them. It belongs to
