@@ -173,7 +173,7 @@ record NaiveRel(Engine engine) {
         .forEach(values::add);
     return switch (call.function()) {
       case COUNT -> Integer.toString(values.size());
-      case COLLECT, APPROX_COUNT, HISTOGRAM ->
+      case COLLECT, APPROX_COUNT, HISTOGRAM, PERCENTILE ->
           throw new IllegalArgumentException("no model of " + call);
       case MIN -> values.stream().min(order).orElse(null);
       case MAX -> values.stream().max(order).orElse(null);

@@ -19,8 +19,8 @@ public record AggregateCall(
     MIN,
     MAX,
     /**
-     * Gathers texts into an array, in queries only. Each argument is a key without spaces to sort
-     * by, and then, unless the element is NULL, a space and the element.
+     * Gathers texts into an array. Each argument is a key without spaces to sort by, and then,
+     * unless the element is NULL, a space and the element.
      */
     COLLECT,
     /** Estimates the number of distinct values. Without any, it gives 0 or NULL. */
@@ -29,6 +29,11 @@ public record AggregateCall(
      * Rounds doubles by under 1%, and gives an array in which each rounded value, in rising order,
      * is followed by its count.
      */
-    HISTOGRAM
+    HISTOGRAM,
+    /**
+     * Takes what {@link #COLLECT} does, after a constant fraction and a colon. Of n elements,
+     * counted from 0, it gives the one at that fraction of n - 1, rounded down, and the next.
+     */
+    PERCENTILE
   }
 }

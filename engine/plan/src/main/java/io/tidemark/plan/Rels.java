@@ -17,6 +17,14 @@ public final class Rels {
     return plan instanceof Rel.Window || plan.inputs().stream().anyMatch(Rels::hasWindow);
   }
 
+  /** Returns whether a plan gathers rows into arrays. */
+  public static boolean collects(Rel plan) {
+    return (plan instanceof Rel.Aggregate aggregate
+            && aggregate.calls().stream()
+                .anyMatch(call -> call.function() == AggregateCall.Function.COLLECT))
+        || plan.inputs().stream().anyMatch(Rels::collects);
+  }
+
   /** Returns the relations that a plan scans. */
   public static SortedSet<RelationId> scanned(Rel plan) {
     SortedSet<RelationId> found = new TreeSet<>();

@@ -23,6 +23,8 @@ final class LiteralLifter {
   /** Clauses whose constants may be positions or row counts, or must match the select list's. */
   private static final List<String> FIXED_CLAUSES = List.of("by", "limit", "offset", "fetch");
 
+  private static final List<String> GROUPING_SETS = List.of("rollup", "cube", "sets");
+
   private static final List<String> OTHER_CLAUSES = List.of("from", "having", "select");
 
   /** With a minus these have a narrower type than without. */
@@ -65,7 +67,8 @@ final class LiteralLifter {
     }
     boolean windowed = false;
     while (lexer.kind() != Lexer.Kind.END && !lexer.is(";")) {
-      if (lexer.kind() == Lexer.Kind.PARAMETER) {
+      // With grouping sets, a + 1 may be a key where a + $1 is a formula over another key.
+      if (lexer.kind() == Lexer.Kind.PARAMETER || isWordAmong(GROUPING_SETS)) {
         return Optional.empty();
       }
       windowed |= lexer.is("over");

@@ -135,7 +135,7 @@ final class Interpreter {
     Optional<String> result =
         switch (call.function()) {
           case COUNT -> Optional.of(Integer.toString(rows.size()));
-          case COLLECT, APPROX_COUNT, HISTOGRAM ->
+          case COLLECT, APPROX_COUNT, HISTOGRAM, PERCENTILE ->
               throw new IllegalArgumentException("only servers are tested with this");
           case MIN ->
               rows.stream().min(ascending(types, argument)).map(r -> r.get(call.argument()));

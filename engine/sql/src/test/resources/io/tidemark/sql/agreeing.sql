@@ -302,3 +302,27 @@ select k, sum(distinct x), avg(distinct x), sum(distinct x) filter (where n > 1)
 select sum(distinct a * interval '1 month'), count(*) from nothing
 select b, b in (16777216::real, 0), b in ((select 16777216::real), 0), b::int in (16777216::real, 0), b::int in (b::float8 - 1, 2), 1.1 in (1.1::real, 0) from (values (16777217::bigint), (16777216), (0)) s (b)
 select '1' in (2, true) as a, '1' in (2, '1'::text) as b, null in (1, true) as c
+-- Grouping sets
+select a, c, grouping(a, c), sum(b), count(*), count(distinct b) from t group by rollup (a, c)
+select a, b, c, grouping(c, a, b), avg(b) from t group by cube (a, (b, c))
+select a, b, c, count(*) from t group by c, grouping sets (a, (a, b), (), rollup (b), a)
+select a, b, count(*) from t group by distinct rollup (a, b), rollup (b, a)
+select a, count(*), count(coalesce(b, 1)), sum(10 / coalesce(b, 0)) from nothing group by grouping sets (a, (), ())
+select a, sum(b) filter (where b <> 1) from t group by cube (a) having grouping(a) = 1 or a > 1
+select a + 1 as x, a, count(*) from t group by grouping sets (x, 2) order by grouping(a), 1, 2, 3
+select a, grouping(a), rank() over (partition by grouping(a) order by count(*)) from t group by rollup (1)
+select * from (select a, count(*) from t group by rollup (a)) s where a is null
+select v.a, s.* from v, lateral (select b, count(*) from t where t.a = v.a group by rollup (b)) s
+select count(*) from nothing group by ()
+select 1 as one from t group by ()
+select a, b, grouping(a) from t group by (a, b)
+select (a + 1) * 2 as x from t group by all (a + 1) * 2
+select id, name from item group by id, rollup (ok)
+select id, name from item group by rollup (id)
+select grouping(b) from t group by rollup (a)
+select grouping(a) from t
+select a from t where grouping(a) = 0 group by a
+select grouping(a) from t group by a, 1
+select sum(grouping(a)) from t group by a
+select 1 from t group by cube (a, a, a, a, a, a, a), cube (b, b, b, b, b, b)
+select cube, rollup, sets from (values (1, 2, 3)) s (cube, rollup, sets) group by cube, rollup, sets

@@ -36,7 +36,8 @@ public final class Accumulators {
       }
       case APPROX_COUNT -> new ApproxDistinct(type, retractable);
       case HISTOGRAM -> new Histogram();
-      case COLLECT -> new Collect(call.distinct());
+      case COLLECT -> new RetractableCollect(call.distinct());
+      case PERCENTILE -> new Percentile();
     };
   }
 
@@ -46,7 +47,9 @@ public final class Accumulators {
     Accumulator accumulator =
         call.function() == AggregateCall.Function.COUNT && call.distinct()
             ? new PackedDistinctCount(inputTypes.get(call.argument()))
-            : of(call, inputTypes, false, false);
+            : call.function() == AggregateCall.Function.COLLECT
+                ? new Collect(call.distinct())
+                : of(call, inputTypes, false, false);
     accumulator.chargeTo(meter);
     return accumulator;
   }

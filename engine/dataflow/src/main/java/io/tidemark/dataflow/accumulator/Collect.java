@@ -79,6 +79,11 @@ final class Collect extends BoxedAccumulator<List<byte[]>> {
   @Override
   void appendResult(List<byte[]> items, Vector out) {
     items.sort(Collect::compareKeys);
+    ((ObjectVector) out).add(elementsOf(items, distinct));
+  }
+
+  /** Returns what follows the keys of some sorted items. */
+  static BytesVector elementsOf(List<byte[]> items, boolean distinct) {
     BytesVector elements = new BytesVector();
     elements.reserve(items.size());
     elements.data = new byte[items.stream().mapToInt(item -> item.length - keyLength(item)).sum()];
@@ -94,10 +99,10 @@ final class Collect extends BoxedAccumulator<List<byte[]>> {
         elements.add(item, start, item.length - start);
       }
     }
-    ((ObjectVector) out).add(elements);
+    return elements;
   }
 
-  private static int compareKeys(byte[] left, byte[] right) {
+  static int compareKeys(byte[] left, byte[] right) {
     return Arrays.compare(left, 0, keyLength(left), right, 0, keyLength(right));
   }
 

@@ -321,7 +321,9 @@ public final class EagerAggregation {
                 || call.type().kind() == SqlType.Kind.DOUBLE);
     if (call.distinct()
         || rounds
-        || call.function() == AggregateCall.Function.HISTOGRAM
+        || !(addsUp(call)
+            || call.function() == AggregateCall.Function.MIN
+            || call.function() == AggregateCall.Function.MAX)
         || !Stream.of(argument, filter).filter(Objects::nonNull).allMatch(this::isOfFacts)) {
       return false;
     }

@@ -174,10 +174,20 @@ select
       (target (',' target)*)?
       ('from' from (',' from)*)?
       ('where' where=expression)?
-      ('group' 'by' groupBy=expressions)?
+      groupBy?
       ('having' having=expression)?
       ('window' namedWindow (',' namedWindow)*)?
   ;
+
+groupBy: 'group' 'by' ('all' | distinct='distinct')? groupItem (',' groupItem)*;
+
+groupItem
+  : kind=('rollup' | 'cube') '(' groupKeys (',' groupKeys)* ')'
+  | 'grouping' kind='sets' '(' groupItem (',' groupItem)* ')'
+  | groupKeys
+  ;
+
+groupKeys: '(' (expression (',' expression)+)? ')' | expression;
 
 target: (qualifiedName '.')? '*' | expression ('as' label | bareLabel)?;
 
@@ -330,6 +340,7 @@ bareLabel
   | 'database' | 'privileges' | 'revoke' | 'schema' | 'tables'
   | 'current' | 'exclude' | 'following' | 'groups' | 'no' | 'others' | 'preceding' | 'range' | 'ties'
   | 'unbounded' | 'asof'
+  | 'cube' | 'grouping' | 'rollup' | 'sets'
   ;
 
 reserved

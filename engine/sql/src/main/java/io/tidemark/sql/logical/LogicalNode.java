@@ -145,6 +145,10 @@ public sealed interface LogicalNode {
       return Stream.concat(Stream.ofNullable(argument), Stream.ofNullable(filter));
     }
 
+    public Aggregation filtered(@Nullable Expr condition) {
+      return new Aggregation(function, argument, distinct, condition);
+    }
+
     public Aggregation map(UnaryOperator<Expr> change) {
       return new Aggregation(
           function,

@@ -48,7 +48,7 @@ final class UnsupportedSyntax {
           """
           with ties, with no data,
           tablesample, for update, for no key update, for share, for key share,
-          returning, overriding, current of, grouping sets, group by distinct,
+          returning, overriding, current of,
           group by all, similar to, overlaps, placing, variadic, current_time, localtime,
           unique, check, references, foreign key, generated, inherits, partition by, partition of,
           tablespace, deferrable, initially, and chain, and no chain, force quote, force null,
@@ -57,7 +57,6 @@ final class UnsupportedSyntax {
           like any, like all, ilike any, ilike all, operator ( = OPERATOR(),
           [ [ = a multidimensional array, [ ? : = an array slice,
           [ : = an array slice, => = a named argument, := = a named argument,
-          by ( ) = an empty grouping set,
           year to = an interval with fields, day to = an interval with fields,
           hour to = an interval with fields, minute to = an interval with fields,
           as ( insert = a write in WITH, as ( update = a write in WITH,

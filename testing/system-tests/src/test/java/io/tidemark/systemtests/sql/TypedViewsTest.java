@@ -29,7 +29,13 @@ class TypedViewsTest {
       select x, count(*) as n, count(distinct y) as kinds from t group by x
       select l.x, r.y from t l full join t r on l.x = r.y where l.x is null or l.y < r.x
       select * from (select x, y, rank() over (partition by x order by y desc) as r from t) s where r < 3
+      select x, y, grouping(x, y), count(*) as n, count(distinct y) as kinds from t group by cube (x, y)
       (select x from t except select y from t) union all (select x from t order by x limit 2)
+      """;
+  private static final String COLLECTED =
+      """
+      select x, array_agg(y order by y desc) as every, array_agg(distinct y) as kinds, (array_agg(y order by y nulls first))[1] as first from t group by rollup (x)
+      select percentile_disc('{0, 0.3, 0.5, null, 1}'::float8[]) within group (order by y) as up, percentile_disc(0.25) within group (order by x desc) filter (where y is not null) as down from t
       """;
   private static final String EXTREMES =
       "select x, min(y) as least, max(y) as most from t group by x\n";
@@ -72,6 +78,7 @@ class TypedViewsTest {
   void viewsKeepValuesExactly(String type, String aggregates, String values) throws SQLException {
     List<String> views =
         (ORDERED
+                + (type.endsWith("[]") ? "" : COLLECTED)
                 + (aggregates.equals("order") ? "" : EXTREMES)
                 + (aggregates.equals("sums") ? SUMS : ""))
             .lines()

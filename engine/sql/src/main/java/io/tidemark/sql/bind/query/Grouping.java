@@ -1,19 +1,16 @@
 package io.tidemark.sql.bind.query;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.OutputColumn;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.bind.scalar.Aggregates;
 import io.tidemark.sql.logical.Exprs;
-import io.tidemark.sql.logical.Extension;
-import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
-import io.tidemark.sql.subquery.SubqueryJoins;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,37 +22,42 @@ final class Grouping {
   private final Namespace input;
   private final Map<Expr, ColumnRef> keys = new LinkedHashMap<>();
   private final LogicalNode node;
+  private final GroupingSets sets;
+
+  /** The position of a group's set. */
+  private final Expr set;
 
   /** {@code readers} are all the expressions that will be rewritten. */
   Grouping(
       Binding binding,
       FromBinder.Bound from,
-      List<Expr> groupBy,
+      GroupingSets sets,
       Aggregates aggregates,
       List<Expr> readers) {
     this.input = from.names();
-    List<Expr> values = Exprs.concat(groupBy, dependentColumns(groupBy, readers));
-    SubqueryJoins joins = binding.subqueries().over(from.node());
-    List<Expr> resolved = Expr.map(values, joins::resolve);
-    Map<ColumnRef, LogicalNode.Aggregation> calls = new LinkedHashMap<>();
-    aggregates.results().forEach((call, column) -> calls.put(column, call.map(joins::resolve)));
-    List<Expr> sorted = aggregates.beforeGrouping().values();
-    Map<Expr, Expr> sortedValues = Exprs.zip(sorted, Expr.map(sorted, joins::resolve));
-    Extension extension = new Extension(joins.node(), binding.ids());
-    keys.putAll(Exprs.zip(values, extension.columnsFor(resolved)));
-    List<ColumnRef> groups = keys.values().stream().distinct().toList();
+    this.sets = sets;
+    List<Expr> common = sets.commonKeys();
+    List<Expr> values =
+        Exprs.concat(sets.keys(), dependentColumns(common, readers)).stream().distinct().toList();
+    AggregatedRows rows = new AggregatedRows(binding, from.node(), values, aggregates);
+    if (binding.definesView()) {
+      rows.copyForTimeFilters();
+    }
+    if (sets.sets().size() > 1) {
+      // Every other constant of that value would be taken for the key.
+      if (sets.keys().stream()
+          .anyMatch(key -> key instanceof Expr.Literal && !common.contains(key))) {
+        throw SqlException.unsupported("a constant in only some grouping sets");
+      }
+      if (!aggregates.groupedArguments().stream().allMatch(Exprs::isConstant)) {
+        throw SqlException.unsupported("a percentile's fraction that varies, with grouping sets,");
+      }
+      rows.copyForSets(sets);
+    }
+    keys.putAll(Exprs.zip(values, rows.keys()));
+    set = sets.sets().size() > 1 ? rows.keys().getLast() : Terms.integer(0);
     aggregates.groupedArguments().forEach(this::rewrite);
-    InputOrder given =
-        binding.inputOrder(
-            Exprs.concat(
-                groups,
-                calls.values().stream().flatMap(LogicalNode.Aggregation::expressions).toList()));
-    LogicalNode rows =
-        aggregates
-            .beforeGrouping()
-            .over(
-                extension.node(), groups, value -> requireNonNull(sortedValues.get(value)), given);
-    this.node = given.keptBy(new LogicalNode.Aggregate(rows, groups, calls));
+    node = rows.aggregated();
   }
 
   LogicalNode node() {
@@ -67,6 +69,9 @@ final class Grouping {
     if (key != null) {
       return key;
     }
+    if (Aggregates.isGrouping(expr)) {
+      return missing(expr.children());
+    }
     if (expr instanceof ColumnRef column && input.contains(column)) {
       throw Errors.of(
           SqlState.GROUPING_ERROR,
@@ -74,6 +79,23 @@ final class Grouping {
           input.nameOf(column).orElseThrow());
     }
     return expr.mapChildren(this::rewrite);
+  }
+
+  /** Returns a bit for each key that a group's set lacks, with the last key's as the lowest. */
+  private Expr missing(List<Expr> arguments) {
+    if (!sets.keys().containsAll(arguments)) {
+      throw Errors.of(
+          SqlState.GROUPING_ERROR,
+          "arguments to GROUPING must be grouping expressions of the associated query level");
+    }
+    Expr bits = Terms.integer(0);
+    int bit = 1;
+    for (Expr key : arguments.reversed()) {
+      Expr lacks = AggregatedRows.isAmong(set, sets.positions(each -> !each.contains(key)));
+      bits = Terms.call("+", bits, Terms.choose(lacks, Terms.integer(bit), Terms.integer(0)));
+      bit *= 2;
+    }
+    return bits;
   }
 
   /** Grouping by a table's primary key also fixes its other columns. */

@@ -86,15 +86,16 @@ final class SelectBinder {
             : expressions.in(new Clause("HAVING", aggregates, null)).condition(select.having);
     TargetList targets = new TargetList(outputs, expressions, binding.typing());
     List<SortItem> order = ordering.items(key -> targets.sortValue(key, "ORDER BY"));
-    List<Expr> groupBy = each(select.groupBy, key -> targets.groupValue(key, from.names()));
+    GroupingSets sets =
+        GroupingSets.of(select.groupBy(), key -> targets.groupValue(key, from.names()));
     List<Expr> distinctOn = each(select.distinctOn, key -> targets.sortValue(key, "DISTINCT ON"));
 
     track(OutputColumn.values(outputs));
     track(SortItem.values(order));
     track(distinctOn);
     track(windows.values());
-    if (!groupBy.isEmpty() || select.having != null || !aggregates.results().isEmpty()) {
-      group(from.names(), unnest(groupBy), having);
+    if (select.groupBy() != null || select.having != null || !aggregates.results().isEmpty()) {
+      group(from.names(), sets.withKeys(unnest(sets.keys())), having);
     }
     joinSubqueries();
     node = windows.over(node, List.of(), this::valueOf, inputOrder());
@@ -152,9 +153,10 @@ final class SelectBinder {
     node = binding.subqueries().over(node).where(condition);
   }
 
-  private void group(Namespace names, List<Expr> groupBy, Expr having) {
-    Set<ColumnRef> read = Exprs.columns(groupBy);
-    if (!Collections.disjoint(read, aggregates.results().values())) {
+  private void group(Namespace names, GroupingSets sets, Expr having) {
+    Set<ColumnRef> read = Exprs.columns(sets.keys());
+    if (!Collections.disjoint(read, aggregates.results().values())
+        || sets.keys().stream().anyMatch(key -> Exprs.anyMatch(key, Aggregates::isGrouping))) {
       throw Errors.of(SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
     if (!Collections.disjoint(read, windows.columns())) {
@@ -162,7 +164,7 @@ final class SelectBinder {
     }
     List<Expr> readers = Exprs.concat(current.keySet(), List.of(having));
     Grouping grouping =
-        new Grouping(binding, new FromBinder.Bound(node, names), groupBy, aggregates, readers);
+        new Grouping(binding, new FromBinder.Bound(node, names), sets, aggregates, readers);
     current.replaceAll((_, value) -> grouping.rewrite(value));
     node = grouping.node();
     filter(grouping.rewrite(having));

@@ -17,17 +17,20 @@ import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregate calls of one SELECT, in terms of count, sum, min and max. */
 public final class Aggregates {
+  static final String GROUPING = "grouping";
+
   private static final Set<String> NAMES =
       Set.of(
           "count",
@@ -65,6 +68,20 @@ public final class Aggregates {
         || Statistics.OF_PAIRS.contains(name);
   }
 
+  /** Returns a call of GROUPING, which the SELECT's grouping replaces. */
+  Expr grouping(List<Expr> keys) {
+    if (keys.isEmpty() || keys.size() >= Integer.SIZE) {
+      throw Errors.syntax("GROUPING takes from 1 to 31 arguments");
+    }
+    // Like an aggregate, it makes a SELECT group its rows.
+    var _ = countRows(null);
+    return new Expr.Call(GROUPING, Expr.map(keys, binding.typing()::settle), SqlType.INTEGER);
+  }
+
+  public static boolean isGrouping(Expr value) {
+    return value instanceof Expr.Call call && call.function().equals(GROUPING);
+  }
+
   /** Returns the windows over each group whose results some aggregates read. */
   public Windows beforeGrouping() {
     return beforeGrouping;
@@ -81,7 +98,28 @@ public final class Aggregates {
 
   /** Returns each distinct aggregate and the column that stands for it. */
   public Map<LogicalNode.Aggregation, ColumnRef> results() {
-    return Collections.unmodifiableMap(results);
+    Map<Expr, Expr> aligned =
+        new Collecting(binding)
+            .aligned(
+                results.keySet().stream()
+                    .filter(call -> call.function() == Function.COLLECT && !call.distinct())
+                    .flatMap(call -> call.expressions().limit(1))
+                    .toList());
+    Map<LogicalNode.Aggregation, ColumnRef> all = new LinkedHashMap<>();
+    results.forEach((call, column) ->
+        all.put(
+            call.distinct() ? call : call.map(each -> aligned.getOrDefault(each, each)), column));
+    return all;
+  }
+
+  /** Finds the collection that a value reads, if its column passes a test. */
+  Optional<LogicalNode.Aggregation> collected(Predicate<ColumnRef> test, Expr value) {
+    return results.entrySet().stream()
+        .filter(each -> each.getKey().function() == Function.COLLECT)
+        .filter(
+            each -> Exprs.columnUses(value).contains(each.getValue()) && test.test(each.getValue()))
+        .map(Map.Entry::getKey)
+        .findAny();
   }
 
   Expr countRows(@Nullable Expr filter) {

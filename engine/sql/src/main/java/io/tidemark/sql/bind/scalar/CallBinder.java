@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.scalar;
 
-import com.google.common.base.Ascii;
 import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
@@ -93,14 +92,20 @@ final class CallBinder {
     if (OTHER_POSTGRES_AGGREGATES.matcher(name).matches()) {
       throw SqlException.unsupported("the aggregate " + name);
     }
-    if (Set.of("row", "rollup", "cube", "grouping").contains(name)) {
-      throw SqlException.unsupported(Ascii.toUpperCase(name));
+    if (name.equals("row")) {
+      throw SqlException.unsupported("ROW");
     }
     if (WindowBinder.NAMES.contains(name)) {
       throw Errors.of(
           SqlState.WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
     }
     refuseAggregateSyntax(name, call);
+    if (name.equals(Aggregates.GROUPING)) {
+      return expressions
+          .clause()
+          .requireAggregates()
+          .grouping(expressions.bind(call.expressions()));
+    }
     return function(name, expressions.bind(call.expressions()));
   }
 
@@ -241,7 +246,7 @@ final class CallBinder {
     }
     if (collects) {
       List<SortItem> order = SortItem.of(call.orderBy(), key -> typing.settle(inner.bind(key)));
-      return new Collecting(expressions.binding(), "the aggregate " + name)
+      return new Collecting(expressions.binding())
           .aggregate(name, arguments, order, call.distinct != null, filter, aggregates);
     }
     return call.star != null && name.equals("count")

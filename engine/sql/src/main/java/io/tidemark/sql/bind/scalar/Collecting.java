@@ -1,11 +1,15 @@
 package io.tidemark.sql.bind.scalar;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
@@ -15,13 +19,13 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds {@code array_agg}, {@code string_agg}, the aggregates of JSON and {@code ARRAY(subquery)},
- * which only queries have.
+ * Binds {@code array_agg}, {@code string_agg}, the aggregates of JSON and {@code ARRAY(subquery)}.
  */
 final class Collecting {
   static final Set<String> AGGREGATES =
@@ -38,10 +42,7 @@ final class Collecting {
   private final Binding binding;
   private final Typing typing;
 
-  Collecting(Binding binding, String construct) {
-    if (binding.definesView()) {
-      throw SqlException.unsupported(construct + " in a materialized view");
-    }
+  Collecting(Binding binding) {
     this.binding = binding;
     typing = binding.typing();
   }
@@ -116,6 +117,33 @@ final class Collecting {
     return typing.call("(" + name + ")", typing.cast(texts, SqlType.arrayOf(SqlType.JSON)));
   }
 
+  /**
+   * Returns {@code (array_agg(x ORDER BY y))[1]} as a minimum, which in a view needs no array, or
+   * nothing for any other subscript.
+   */
+  Optional<Expr> firstOf(Expr array, Expr index, @Nullable Aggregates into) {
+    if (into == null
+        || array.type().element() == null
+        || !binding.definesView()
+        || !index.equals(Terms.integer(1))) {
+      return Optional.empty();
+    }
+    return into.collected(column -> typing.cast(column, array.type()).equals(array), array)
+        .filter(call -> call.argument() != null && call.argument().children().size() > 1)
+        .map(call -> {
+          Expr least =
+              into.add(
+                  new LogicalNode.Aggregation(
+                      AggregateCall.Function.MIN, call.argument(), false, call.filter()),
+                  SqlType.TEXT);
+          Expr space =
+              typing.call("nullif", typing.call("position", text(" "), least), Terms.integer(0));
+          return typing.cast(
+              typing.call("substring", least, typing.call("+", space, Terms.integer(1))),
+              requireNonNull(array.type().element()));
+        });
+  }
+
   /** Completes an order, since DISTINCT keeps only one of the rows that it cannot tell apart. */
   private List<SortItem> telling(List<Expr> arguments, List<SortItem> order) {
     Stream<SortItem> rest =
@@ -151,7 +179,7 @@ final class Collecting {
   }
 
   /** Returns the argument of {@link AggregateCall.Function#COLLECT}. */
-  private Expr item(Expr value, List<SortItem> order) {
+  Expr item(Expr value, List<SortItem> order) {
     if (value.type().element() != null) {
       throw SqlException.unsupported("a multidimensional array");
     }
@@ -166,6 +194,37 @@ final class Collecting {
     }
     parts.add(typing.call("||", text(" "), typing.cast(value, SqlType.TEXT)));
     return typing.call("concat", parts);
+  }
+
+  /**
+   * Returns what takes the place of each item of a view's SELECT, so that all collections break
+   * their ties alike, as they would if rows had an order of arrival.
+   */
+  Map<Expr, Expr> aligned(List<Expr> items) {
+    List<Expr> elements = items.stream().map(item -> item.children().getLast()).distinct().toList();
+    if (!binding.definesView() || elements.size() < 2) {
+      return Map.of();
+    }
+    // Another aggregate's FILTER may leave out the rows for which its element fails.
+    List<Expr> keys =
+        Expr.map(
+            elements,
+            each ->
+                typing.call(
+                    "(sort key)",
+                    new Expr.Call(Functions.VALUE_OR_NULL, List.of(each), each.type()),
+                    Exprs.FALSE,
+                    Exprs.FALSE));
+    Expr tieBreak = typing.call("md5", typing.call("concat", keys));
+    return Exprs.zip(
+        items,
+        Expr.map(
+            items,
+            item -> {
+              List<Expr> parts = new ArrayList<>(item.children());
+              parts.add(typing.call("concat", tieBreak, parts.removeLast()));
+              return typing.call("concat", parts);
+            }));
   }
 
   private static Expr text(String value) {

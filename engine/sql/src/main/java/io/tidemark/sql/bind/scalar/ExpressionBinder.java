@@ -156,10 +156,14 @@ public final class ExpressionBinder {
         }
         yield typing.call("array", bind(array.expressions()));
       }
-      case SubscriptContext subscript ->
-          Subscripts.subscript(bind(subscript.primary()), bind(subscript.expression()), typing);
-      case ArraySubqueryContext array ->
-          new Collecting(binding, "ARRAY(subquery)").array(singleColumn(array.query()));
+      case SubscriptContext subscript -> {
+        Expr array = bind(subscript.primary());
+        Expr index = bind(subscript.expression());
+        yield new Collecting(binding)
+            .firstOf(array, index, clause.aggregates())
+            .orElseGet(() -> Subscripts.subscript(array, index, typing));
+      }
+      case ArraySubqueryContext array -> new Collecting(binding).array(singleColumn(array.query()));
       case ExistsContext exists -> binding.subqueries().exists(subquery(exists.query()).node());
       case ScalarSubqueryContext scalar -> {
         BoundQuery query = singleColumn(scalar.query());

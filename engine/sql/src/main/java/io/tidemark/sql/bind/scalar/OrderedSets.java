@@ -40,7 +40,7 @@ final class OrderedSets {
       Aggregates into,
       Binding binding) {
     boolean isApproximate = name.equals(APPROXIMATE);
-    if (!NAMES.contains(name) || (binding.definesView() && !isApproximate)) {
+    if (!NAMES.contains(name) || (binding.definesView() && name.equals("mode"))) {
       throw SqlException.unsupported(
           name + " WITHIN GROUP" + (binding.definesView() ? " in a materialized view" : ""));
     }
@@ -72,12 +72,15 @@ final class OrderedSets {
       return approximate(counted, fractions.getFirst(), order.getFirst().descending(), into);
     }
     SqlType type = several ? SqlType.arrayOf(value.type()) : value.type();
+    SortItem sorted = new SortItem(counted, order.getFirst().descending(), false);
+    if (binding.definesView()) {
+      return new ViewPercentiles(binding, into, sorted, name.equals("percentile_cont"))
+          .of(fractions.getFirst(), type);
+    }
     Expr result =
         into.beforeGrouping()
             .add(
-                new Windows.Window(
-                    List.of(),
-                    List.of(new SortItem(counted, order.getFirst().descending(), false))),
+                new Windows.Window(List.of(), List.of(sorted)),
                 new WindowCall(
                     WindowCall.Function.valueOf(Ascii.toUpperCase(name)),
                     Exprs.concat(List.of(counted), fractions),

@@ -113,7 +113,8 @@ final class ViewBinder {
             new BoundQuery(bound.node(), outputs).description());
     binding.inputs().refuseLostColumns(planned.plan());
     // Only the finished plan tells a top-N from a ranking of all rows.
-    return Rels.hasWindow(planned.plan()) && binding.noteWindows()
+    return (Rels.hasWindow(planned.plan()) || Rels.collects(planned.plan()))
+            && binding.noteWindows()
         ? query(view, names, query, binding)
         : planned;
   }
