@@ -24,23 +24,28 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Runs the fraud rules on a calm day, and tells what they cost. */
+/** Runs the fraud rules on a calm day, and tells how their state grows. */
 @Command(
     name = "fraud",
     description =
-        "Runs the fraud rules beside the main job, checks them, and prints each view's CPU time and state.",
+        "Runs the fraud rules beside the main job, checks them, and prints each view's state.",
     modelTransformer = PeakDayCommand.FewerOptions.class,
     sortOptions = false)
 public final class FraudCommand implements Callable<Integer>, Scenario {
-  private static final int PERIOD_SECONDS = 60;
+  private static final int PERIOD_SECONDS = 30;
+  private static final String SIZES =
+      """
+      SELECT string_agg(relation || ' ' || megabytes, ', ' ORDER BY relation) FROM (
+        SELECT relation, round(sum(memory_bytes + disk_bytes) / 1e6, 1) AS megabytes
+        FROM tidemark.storage WHERE purpose = 'live rows' GROUP BY 1) AS sizes
+      WHERE megabytes > 0
+      """;
 
   @Mixin private MainJob mainJob = new MainJob();
 
-  private final Map<String, Double> cpuSeconds = new HashMap<>();
   private String brokers = "";
   private @Nullable Job job;
   private @Nullable Rates rates;
-  private long orders;
 
   @Override
   public Integer call() throws Exception {
@@ -68,36 +73,9 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
     }
     try (Connection sql =
         requireNonNull(job).gateways().getFirst().connect(Duration.ofSeconds(10))) {
-      printCosts(sql);
+      System.out.println("Live rows in MB: " + Scripts.value(sql, SIZES));
     } catch (SQLException e) {
-      System.out.println("No costs: " + e.getMessage());
-    }
-  }
-
-  private void printCosts(Connection sql) throws SQLException {
-    long before = orders;
-    orders =
-        Long.parseLong(
-            Scripts.value(
-                sql,
-                "SELECT coalesce(sum(next_offset), 0) FROM tidemark.source_offsets WHERE source = 'timed_orders'"));
-    try (var statement = sql.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                "SELECT name, cpu_seconds, memory_bytes, disk_bytes, state FROM tidemark.view_costs JOIN (SELECT name, state FROM tidemark.relations) r USING (name) ORDER BY 1")) {
-      while (rows.next()) {
-        String name = rows.getString(1);
-        double spent = rows.getDouble(2) - cpuSeconds.getOrDefault(name, 0.0);
-        cpuSeconds.put(name, rows.getDouble(2));
-        System.out.printf(
-            Locale.ROOT,
-            "  %-15s %6.2f CPU s per million orders, %7.1f MB in memory, %7.1f MB on disk, %s%n",
-            name,
-            spent * 1e6 / (double) Math.max(1, orders - before),
-            rows.getDouble(3) / 1e6,
-            rows.getDouble(4) / 1e6,
-            rows.getString(5));
-      }
+      System.out.println("No sizes: " + e.getMessage());
     }
   }
 
