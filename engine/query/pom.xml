@@ -51,5 +51,10 @@
       <artifactId>tidemark-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

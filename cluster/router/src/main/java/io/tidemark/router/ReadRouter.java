@@ -6,6 +6,7 @@ import io.tidemark.protocol.ShardResponse;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ReadCache;
 import io.tidemark.query.ShardAccess;
+import io.tidemark.query.spill.Workspace;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
@@ -83,7 +84,7 @@ final class ReadRouter {
     this.network = platform.network();
     this.clock = platform.clock();
     cache = new ReadCache(platform.memory().readCacheBytes());
-    memory = QueryMemory.of(platform.memory());
+    memory = QueryMemory.of(platform.memory()).with(Workspace.of(platform));
     this.feed = feed;
     this.lease = lease;
     this.gauge = gauge;

@@ -15,7 +15,7 @@ import java.util.function.IntSupplier;
 /**
  * Decides when a gateway's scans read. A scan's first pages go ahead of all others, so that a small
  * one never waits for a large one. To go on from there it needs a turn, which only a few have at a
- * time, so that they run at full speed and hold their epochs briefly. A scan that waits for its
+ * time, so that they run at full speed and hold their epochs briefly. Those may take minutes, so one that has waited long runs beside them. A scan that waits for its
  * client keeps nobody from a turn. Thread-safe.
  */
 final class ScanQueue {
@@ -24,6 +24,7 @@ final class ScanQueue {
   private static final int LEAST_FIRST_PAGES = 8;
   private static final int TURNS = 2;
   private static final int MAX_WAITING = 64;
+  private static final int MAX_RUNNING = 16;
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A turn counts as used for this long, while its scan gets going. */
@@ -165,7 +166,8 @@ final class ScanQueue {
     waiting.removeIf(turn -> turn.given.isDone());
     while (!waiting.isEmpty()) {
       Turn next = waiting.getFirst();
-      if (running.stream().filter(turn -> turn.isUsed(now)).count() < TURNS) {
+      boolean isOverdue = now - next.sinceNanos > PATIENCE_NANOS;
+      if (running.stream().filter(turn -> turn.isUsed(now)).count() < (isOverdue ? MAX_RUNNING : TURNS)) {
         next.isRunning = true;
         next.sinceNanos = now;
         next.unanswered += next.heldBack.size();
@@ -173,7 +175,7 @@ final class ScanQueue {
         next.heldBack.clear();
         running.add(next);
         actions.add(() -> next.given.complete(true));
-      } else if (now - next.sinceNanos > PATIENCE_NANOS) {
+      } else if (isOverdue) {
         actions.add(() -> next.given.completeExceptionally(refusal()));
         next.heldBack.forEach(
             page -> actions.add(() -> page.result.completeExceptionally(refusal())));

@@ -8,6 +8,7 @@ import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ScanQueueTest implements Clock {
@@ -33,13 +34,13 @@ class ScanQueueTest implements Clock {
   }
 
   @Test
-  void aScanThatGetsNoTurnIsRefusedWithinTwoSeconds() {
-    large(2);
-    large(2);
-    Reader third = large(1);
-    CompletableFuture<?> fourth = queue.scanTurn();
+  void sixteenLongScansRunAfterTwoSecondsAndFurtherOnesAreRefused() {
+    List<Reader> first = Stream.generate(() -> large(2)).limit(16).toList();
+    Reader running = large(1);
+    CompletableFuture<?> starting = queue.scanTurn();
     pass(2001);
-    for (CompletableFuture<?> refused : List.of(third.results.getLast(), fourth)) {
+    assertThat(first).allSatisfy(scan -> assertThat(scan.answerAll().results.getLast()).isCompleted());
+    for (CompletableFuture<?> refused : List.of(running.results.getLast(), starting)) {
       assertThat(((SqlException) refused.exceptionNow()).state())
           .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.dataflow.aggregate.Aggregation;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Rel;
+import io.tidemark.types.Batch;
 import io.tidemark.types.SqlType;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,7 @@ class AggregationTest {
   private static final List<AggregateCall> CALLS =
       List.of(
           new AggregateCall(
-              AggregateCall.Function.COUNT, 1, true, AggregateCall.NONE, SqlType.BIGINT),
+              AggregateCall.Function.COUNT, 1, false, AggregateCall.NONE, SqlType.BIGINT),
           new AggregateCall(
               AggregateCall.Function.SUM, 1, false, AggregateCall.NONE, SqlType.BIGINT));
 
@@ -24,11 +25,11 @@ class AggregationTest {
     return new Rel.Aggregate(new Rel.Values(List.of(), TYPES), List.of(keys), CALLS);
   }
 
-  private static byte[] partial(Rel.Aggregate plan, long weight, String... rows) {
+  private static Batch partial(Rel.Aggregate plan, long weight, String... rows) {
     Aggregation shard = new Aggregation(plan, _ -> {});
     long[] weights = Arrays.stream(rows).mapToLong(_ -> weight).toArray();
     shard.add(Rows.toBatch(TYPES, Arrays.stream(rows).map(Rows::parse).toList(), weights));
-    return shard.takePartial().bytes(0);
+    return shard.takePartial();
   }
 
   @Test
@@ -38,7 +39,7 @@ class AggregationTest {
     gateway.merge(partial(plan, 1, "a,1", "a,2", "NULL,NULL"));
     gateway.merge(partial(plan, 3, "a,2", "b,5"));
     assertThat(Rows.print(Rows.of(plan.types(), gateway.finish())))
-        .containsExactly("NULL,0,NULL", "a,2,9", "b,1,15");
+        .containsExactly("NULL,0,NULL", "a,5,9", "b,3,15");
   }
 
   @Test

@@ -1,10 +1,15 @@
 package io.tidemark.query;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.query.spill.PageStore;
+import io.tidemark.query.spill.Workspace;
 import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeMemory;
 import io.tidemark.types.QueryVectors;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that queries may fill with the rows that they sort, join and group. Safe from any
@@ -21,20 +26,49 @@ public final class QueryMemory {
 
   private final long queryLimitBytes;
   private final MemoryPool pool;
+  private final @Nullable Workspace workspace;
 
   public QueryMemory(long queryLimitBytes, long totalLimitBytes) {
-    this(queryLimitBytes, new MemoryPool(totalLimitBytes));
+    this(queryLimitBytes, new MemoryPool(totalLimitBytes), null);
   }
 
-  private QueryMemory(long queryLimitBytes, MemoryPool pool) {
+  private QueryMemory(long queryLimitBytes, MemoryPool pool, @Nullable Workspace workspace) {
     this.queryLimitBytes = queryLimitBytes;
     this.pool = pool;
+    this.workspace = workspace;
   }
 
   /** Returns a node's memory for queries, of which one may take at most half. */
   public static QueryMemory of(NodeMemory node) {
     return new QueryMemory(
-        Math.min(MAX_QUERY_BYTES, node.queries().limitBytes() / 2), node.queries());
+        Math.min(MAX_QUERY_BYTES, node.queries().limitBytes() / 2), node.queries(), null);
+  }
+
+  /** Returns the same memory, for queries that spill what it cannot hold. */
+  public QueryMemory with(Workspace place) {
+    return new QueryMemory(queryLimitBytes, pool, place);
+  }
+
+  public QueryMemory withoutWorkspace() {
+    return new QueryMemory(queryLimitBytes, pool, null);
+  }
+
+  /** Returns null where queries cannot spill, as in a worker's page or inside an epoch. */
+  public @Nullable Workspace workspace() {
+    return workspace;
+  }
+
+  /** Returns a place for the pages of one run that can spill. */
+  public PageStore newPageStore() {
+    return new PageStore(requireNonNull(workspace), pool);
+  }
+
+  /**
+   * Returns whether a query may take so much more only to be faster. The last third of the pool is for
+   * what queries cannot do without.
+   */
+  public boolean canSpare(long bytes) {
+    return bytes + pool.limitBytes() / 3 <= pool.availableBytes();
   }
 
   /**

@@ -150,6 +150,7 @@ class AnalyticsAgreeTest {
       Client.Prepared prepared = CLIENT.prepare(sql);
       List<String> rows = CLIENT.query(prepared);
       assertThat(CLIENT.query(prepared)).containsExactlyInAnyOrderElementsOf(rows);
+      assertThat(table(List.of(), CLIENT.spilling().query(prepared))).as("spilled: " + sql).isEqualTo(table(List.of(), rows));
       return table(
           ((Statement.Query) prepared.bound().statement())
               .columns().stream()

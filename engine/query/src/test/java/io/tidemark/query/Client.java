@@ -3,6 +3,7 @@ package io.tidemark.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -11,6 +12,8 @@ import io.tidemark.query.operator.Futures;
 import io.tidemark.query.planning.Explanations;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.PreparedQuery;
+import io.tidemark.query.spill.SpillDisk;
+import io.tidemark.query.spill.Workspace;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
 import io.tidemark.sql.ParsedStatement;
@@ -41,6 +44,18 @@ public final class Client {
   public Client(Database database) {
     this.database = database;
     this.access = new FakeAccess(database, () -> memory);
+  }
+
+  /** Has operators divide their rows into parts of this size, whose jobs run in any order. */
+  void spillTo(SpillDisk disk, long partBytes) {
+    memory = memory.with(new Workspace(disk, access::defer, 2, partBytes));
+  }
+
+  /** Returns another client, whose operators spill even a few rows. */
+  Client spilling() {
+    Client other = new Client(database);
+    other.spillTo(new SpillDisk(new SimulatedDisk(1).root()), 200);
+    return other;
   }
 
   /** A query that can run many times. */

@@ -35,6 +35,13 @@ public record Batch(Vector[] columns, int size, long @Nullable [] weights) {
     return new Batch(columns, size, products);
   }
 
+  /** Returns the same rows with one more column. */
+  public Batch with(Vector last) {
+    Vector[] wider = Arrays.copyOf(columns, columns.length + 1);
+    wider[columns.length] = last;
+    return new Batch(wider, size, weights);
+  }
+
   public long weight(int row) {
     return weights == null ? 1 : weights[row];
   }

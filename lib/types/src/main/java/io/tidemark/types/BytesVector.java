@@ -126,4 +126,29 @@ public final class BytesVector extends Vector {
       copyValue(size + i, source, rows[i]);
     }
   }
+
+  /** Copies strings that lie end to end. */
+  @Override
+  boolean copyRange(Vector source, int from, int count) {
+    BytesVector strings = (BytesVector) source;
+    if (count == 0 || strings.hasNulls) {
+      return false;
+    }
+    int first = strings.starts[from];
+    int end = first;
+    for (int row = from; row < from + count; row++) {
+      if (strings.starts[row] != end) {
+        return false;
+      }
+      end += strings.lengths[row];
+    }
+    reserveBytes(end - first);
+    System.arraycopy(strings.data, first, data, used, end - first);
+    System.arraycopy(strings.lengths, from, lengths, size, count);
+    for (int i = 0; i < count; i++) {
+      starts[size + i] = strings.starts[from + i] + used - first;
+    }
+    used += end - first;
+    return true;
+  }
 }

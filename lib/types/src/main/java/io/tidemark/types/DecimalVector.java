@@ -81,6 +81,15 @@ public final class DecimalVector extends Vector {
     return getOrStandIn(row);
   }
 
+  /** Returns whether no row in a range has the scale {@link #WIDE}, which a NULL may have too. */
+  public boolean isCompact(int from, int to) {
+    int bits = 0;
+    for (int row = from; row < to; row++) {
+      bits |= scales[row];
+    }
+    return bits >= 0;
+  }
+
   public boolean isFinite(int row) {
     return scales[row] != WIDE || wide[row].scale() != NonFinite.SCALE;
   }
@@ -113,8 +122,24 @@ public final class DecimalVector extends Vector {
 
   @Override
   void gatherValues(Vector source, int[] rows, int count) {
+    DecimalVector from = (DecimalVector) source;
     for (int i = 0; i < count; i++) {
+      unscaled[size + i] = from.unscaled[rows[i]];
+      scales[size + i] = from.scales[rows[i]];
+    }
+    for (int i = 0; from.wide.length > 0 && i < count; i++) {
       copyValue(size + i, source, rows[i]);
     }
+  }
+
+  @Override
+  boolean copyRange(Vector source, int from, int count) {
+    DecimalVector numbers = (DecimalVector) source;
+    if (!numbers.isCompact(from, from + count)) {
+      return false;
+    }
+    System.arraycopy(numbers.unscaled, from, unscaled, size, count);
+    System.arraycopy(numbers.scales, from, scales, size, count);
+    return true;
   }
 }

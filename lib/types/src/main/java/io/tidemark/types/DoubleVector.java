@@ -28,4 +28,10 @@ public final class DoubleVector extends Vector {
       values[size + i] = from[rows[i]];
     }
   }
+
+  @Override
+  boolean copyRange(Vector source, int from, int count) {
+    System.arraycopy(((DoubleVector) source).values, from, values, size, count);
+    return true;
+  }
 }

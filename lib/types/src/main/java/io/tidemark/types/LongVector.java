@@ -28,4 +28,10 @@ public final class LongVector extends Vector {
       values[size + i] = from[rows[i]];
     }
   }
+
+  @Override
+  boolean copyRange(Vector source, int from, int count) {
+    System.arraycopy(((LongVector) source).values, from, values, size, count);
+    return true;
+  }
 }

@@ -69,6 +69,15 @@ public final class MemoryPool {
         used - limitBytes, parent == null || used <= floorBytes ? 0 : parent.overdraftBytes());
   }
 
+  /** Returns how much could be reserved now. It is negative during an overdraft. */
+  public long availableBytes() {
+    long used = usedBytes.get();
+    return parent == null
+        ? limitBytes - used
+        : Math.min(
+            limitBytes - used, Math.max(0, floorBytes - used) + Math.max(0, parent.availableBytes()));
+  }
+
   /** Returns what is reserved here and below, the floors of its children included. */
   public long usedBytes() {
     return usedBytes.get();

@@ -107,6 +107,23 @@ public abstract sealed class Vector
     }
   }
 
+  /** Appends copies of a range of the rows of a vector of the same class. */
+  public final void addRange(Vector source, int from, int to) {
+    int count = to - from;
+    reserve(size + count);
+    if (!copyRange(source, from, count)) {
+      for (int row = from; row < to; row++) {
+        addFrom(source, row);
+      }
+      return;
+    }
+    for (int i = 0; source.hasNulls && i < count; i++) {
+      nulls[size + i] = source.nulls[from + i];
+      hasNulls |= source.nulls[from + i];
+    }
+    size += count;
+  }
+
   /** Appends copies of the rows {@code rows[0..count)} of a vector of the same class. */
   public final void gather(Vector source, int[] rows, int count) {
     reserve(size + count);
@@ -144,6 +161,11 @@ public abstract sealed class Vector
   }
 
   abstract void grow(int capacity);
+
+  /** Writes values from {@link #size} on if it has a quick way to, and returns whether it had. */
+  boolean copyRange(Vector source, int from, int count) {
+    return false;
+  }
 
   abstract void copyValue(int row, Vector source, int sourceRow);
 

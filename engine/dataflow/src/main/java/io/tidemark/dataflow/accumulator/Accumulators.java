@@ -45,11 +45,9 @@ public final class Accumulators {
   public static Accumulator ofQuery(
       AggregateCall call, List<SqlType> inputTypes, LongConsumer meter) {
     Accumulator accumulator =
-        call.function() == AggregateCall.Function.COUNT && call.distinct()
-            ? new PackedDistinctCount(inputTypes.get(call.argument()))
-            : call.function() == AggregateCall.Function.COLLECT
-                ? new Collect(call.distinct())
-                : of(call, inputTypes, false, false);
+        call.function() == AggregateCall.Function.COLLECT
+            ? new Collect(call.distinct())
+            : of(call, inputTypes, false, false);
     accumulator.chargeTo(meter);
     return accumulator;
   }

@@ -1,20 +1,19 @@
 package io.tidemark.dataflow.aggregate;
 
 import io.tidemark.dataflow.accumulator.Accumulators;
-import io.tidemark.dataflow.exchange.Inbox;
-import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.Vector;
-import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * GROUP BY for one run of a query, in memory. Each shard adds its rows and hands over a partial
- * result, and the gateway merges these and finishes. It belongs to one thread.
+ * result, and the gateway merges these and finishes. A DISTINCT count or sum takes its values from {@link DistinctValues}. It belongs to one thread.
  */
 public final class Aggregation {
   private static final long BYTES_PER_GROUP_COLUMN = 24;
@@ -24,7 +23,8 @@ public final class Aggregation {
   private final Groups groups;
   private final AggregateInput feed;
   private final GroupTable table;
-  private final Inbox inbox = new Inbox(1);
+  private final BytesVector partialKeys = new BytesVector();
+  
   private @Nullable GroupDecoder decoder;
 
   private long valueBytes;
@@ -38,9 +38,26 @@ public final class Aggregation {
   public Aggregation(Rel.Aggregate aggregate, LongConsumer meter) {
     this.meter = meter;
     spec = AggregateSpec.of(aggregate, false);
-    feed = AggregateInput.of(spec, ExprTrees.columnsOf(spec.inputTypes()));
-    groups = new Groups(spec, call -> Accumulators.ofQuery(call, spec.inputTypes(), this::grow));
+    AggregateInput all = AggregateInput.of(spec, ExprTrees.columnsOf(spec.inputTypes()));
+    feed =
+        new AggregateInput(
+            all.columns(),
+            all.bindings().stream()
+                .filter(each -> !DistinctValues.areNeededBy(spec.states().get(each.state())))
+                .toList());
+    groups = new Groups(spec, call -> Accumulators.ofQuery(plain(call), spec.inputTypes(), this::grow));
     table = new GroupTable(spec, groups);
+  }
+
+  private static AggregateCall plain(AggregateCall call) {
+    return DistinctValues.areNeededBy(call)
+        ? new AggregateCall(call.function(), call.argument(), false, call.filter(), call.type())
+        : call;
+  }
+
+  /** Returns the number of groups. */
+  public int size() {
+    return table.size();
   }
 
   private void grow(long bytes) {
@@ -67,27 +84,32 @@ public final class Aggregation {
     meter.accept(sizeBytes());
   }
 
-  /** Returns all groups so far as one value for {@link #merge}, and forgets them. */
-  public BytesVector takePartial() {
-    BytesVector keys = table.keys();
-    BytesVector states = table.states();
-    BytesVector partial = new BytesVector();
-    partial.reserveBytes(Records.room(keys, states));
-    int end = 0;
-    for (int group = 0; group < keys.size; group++) {
-      end = Records.write(partial.data, end, 0, keys, states, group);
-    }
-    partial.addWritten(end);
+  /** Adds rows of the result of a call's {@link DistinctValues#plan}. */
+  public void addDistinct(DistinctValues call, Batch values) {
+    table.add(call.terms(values), call.feed());
+    meter.accept(sizeBytes());
+  }
+
+  /**
+   * Returns the key and the state of each group so far, for {@link #merge}, and forgets them. They are
+   * valid until the next call.
+   */
+  public Batch takePartial() {
+    partialKeys.clear();
+    partialKeys.addRange(table.keys(), 0, table.size());
+    Batch partial = new Batch(new Vector[] {partialKeys, table.states()}, table.size());
     clear();
     return partial;
   }
 
-  public void merge(byte[] partial) {
-    inbox.open(List.of(partial));
-    Records more = inbox.take(0);
-    table.merge(more.keys, more.values);
-    inbox.clear();
+  /**
+   * Adds a partial result, and returns the number of each row's group until the next call. Groups are
+   * numbered as they appear, which is also their order in the result.
+   */
+  public int[] merge(Batch partial) {
+    int[] numbers = table.merge((BytesVector) partial.column(0), (BytesVector) partial.column(1));
     meter.accept(sizeBytes());
+    return numbers;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tidemark.dataflow.aggregate;
 import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.runtime.message.Format;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.ValueEditor;
@@ -144,9 +145,10 @@ public final class GroupTable {
     groups.addFailed(keys, groupsOf(keys), errors);
   }
 
-  /** Adds groups that another table handed over. */
-  public void merge(BytesVector keys, BytesVector partialStates) {
+  /** Adds groups that another table handed over, and returns their numbers until the next call. */
+  public int[] merge(BytesVector keys, BytesVector partialStates) {
     groups.merge(partialStates, groupsOf(keys));
+    return rowGroups;
   }
 
   /** Makes sure of the one group that an aggregate without keys always has. */

@@ -3,12 +3,15 @@ package io.tidemark.query.operator;
 import io.tidemark.plan.Rel;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
+import io.tidemark.types.SqlType;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Streams its left input past a table of right rows. The table holds either the whole right input
- * or, in a look-up join, just the rows that the current left batch asks for.
+ * or, in a look-up join, just the rows that the current left batch asks for. If it grows too large, a {@link PartitionedJoin} takes over.
  *
  * <p>A view's join keeps both inputs, so that it can retract. A query's must not, or a scan could
  * not pass through it.
@@ -20,33 +23,58 @@ public final class HashJoin implements RowSource {
    * @param looksUp whether the right input reads {@link OperatorContext#outerRows}; never for a
    *     full join
    */
-  public record Plan(
-      Rel.Join join,
-      boolean looksUp,
-      BitSet needed,
-      BitSet conditionColumns,
-      BitSet rightColumns) {}
+  public record Plan(Rel.Join join, boolean looksUp, BitSet needed) {
+    BitSet conditionColumns() {
+      return Expressions.columns(new BitSet(), Stream.ofNullable(join.condition()));
+    }
+
+    public Shape leftShape() {
+      return shapeOf(join.left(), 0, join.leftKeys());
+    }
+
+    public Shape rightShape() {
+      return shapeOf(join.right(), join.left().types().size(), join.rightKeys());
+    }
+
+    private Shape shapeOf(Rel input, int first, List<Integer> keys) {
+      List<SqlType> types = input.types();
+      BitSet read =
+          Expressions.columns(needed, Stream.ofNullable(join.condition()))
+              .get(first, first + types.size());
+      keys.forEach(read::set);
+      return new Shape(types, read);
+    }
+
+    /** Returns whether anything may rely on the order in which one table would give the rows. */
+    boolean keepsOrder(OperatorContext execution) {
+      return execution.context().fixedOrder() || isSorted(join.left()) || isSorted(join.right());
+    }
+
+    private static boolean isSorted(Rel rel) {
+      return rel instanceof Rel.Sort
+          || (!(rel instanceof Rel.Aggregate) && rel.inputs().stream().anyMatch(Plan::isSorted));
+    }
+  }
 
   private final OperatorContext execution;
   private final Plan plan;
   private final RowSource left;
   private final RowSource right;
-  private final JoinTable table;
-  private final JoinProbe probe;
+  private JoinTable table;
+  private JoinProbe probe;
   private final OperatorContext.Reservation memory;
   private boolean mustLookUp;
   private boolean filling;
   private boolean leftIsDone;
   private @Nullable Batch current;
+  private @Nullable PartitionedJoin partitioned;
 
   public HashJoin(OperatorContext execution, Plan plan, RowSource left, RowSource right) {
     this.execution = execution;
     this.plan = plan;
     this.left = left;
     this.right = right;
-    Rel.Join join = plan.join();
-    this.table =
-        new JoinTable(new Shape(join.right().types(), plan.rightColumns()), join.rightKeys());
+    this.table = new JoinTable(plan.rightShape(), plan.join().rightKeys());
     this.probe = new JoinProbe(execution, plan, table);
     this.memory = execution.newReservation();
   }
@@ -54,6 +82,7 @@ public final class HashJoin implements RowSource {
   @Override
   public void open() {
     current = null;
+    partitioned = null;
     leftIsDone = false;
     mustLookUp = false;
     filling = false;
@@ -66,8 +95,11 @@ public final class HashJoin implements RowSource {
 
   @Override
   public Step next() {
-    while (true) {
-      Step pause = prepare();
+    if (partitioned != null) {
+ return partitioned.next();
+ }
+ while (true) {
+ Step pause = prepare();
       if (pause != null) {
         return pause;
       }
@@ -81,7 +113,8 @@ public final class HashJoin implements RowSource {
         Batch rows = probe.nextUnmatchedRight();
         return rows.size() == 0 ? Step.DONE : new Step.Rows(rows);
       }
-      Batch rows = advance(current);
+      Batch rows = probe.advance(current);
+      current = probe.isFinished() ? null : current;
       if (rows.size() > 0) {
         return new Step.Rows(rows);
       }
@@ -105,6 +138,10 @@ public final class HashJoin implements RowSource {
         }
         case Step.Rows(Batch rows) -> {
           table.add(rows);
+          if (!plan.looksUp() && isTableTooLarge()) {
+            partition();
+            return OperatorContext.YIELD;
+          }
           memory.set(table.sizeBytes());
         }
         case Step.Done _ -> {
@@ -133,15 +170,18 @@ public final class HashJoin implements RowSource {
     filling = true;
   }
 
-  private Batch advance(Batch rows) {
-    if (!probe.hasCandidates(rows)) {
-      current = null;
-      return probe.finishLeft(rows);
-    }
-    Batch pairs = probe.matchSome(rows);
-    if (plan.join().kind() == Rel.JoinKind.INNER && !probe.hasCandidates(rows)) {
-      current = null;
-    }
-    return pairs;
+  /** Restoring the order takes a sort of all pairs, even if only the first few are wanted. */
+  private boolean isTableTooLarge() {
+    long bytes = table.sizeBytes();
+    int rows = table.rows().size();
+    return execution.shouldSpool(bytes, rows)
+        && (!plan.keepsOrder(execution) || execution.mustSpool(bytes, rows));
+  }
+
+  private void partition() {
+    partitioned = new PartitionedJoin(execution, plan, left, current, right, table.rows());
+    table = new JoinTable(plan.rightShape(), plan.join().rightKeys());
+    probe = new JoinProbe(execution, plan, table);
+    memory.set(0);
   }
 }

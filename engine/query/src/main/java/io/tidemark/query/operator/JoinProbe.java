@@ -22,7 +22,7 @@ final class JoinProbe {
   private final PairBuffer candidates;
   private final PairBuffer output;
   private final BytesVector keys = new BytesVector();
-  private final BitSet matchedLeft = new BitSet();
+  private BitSet matchedLeft = new BitSet();
   private final BitSet matchedRight = new BitSet();
   private final OperatorContext.Reservation hugePairs;
   private int[] leftRows = new int[0];
@@ -30,6 +30,10 @@ final class JoinProbe {
   private int row;
   private int candidate;
   private int nextUnmatchedRight;
+  private boolean isFinished;
+
+  /** Whether a left row that has no match after this table has none at all. */
+  private boolean isLastTable;
 
   /** How many pairs have been collected for a test that was interrupted. */
   private int untestedPairs;
@@ -58,20 +62,44 @@ final class JoinProbe {
   }
 
   void begin(Batch left) {
+    matchedLeft.clear();
+    begin(left, matchedLeft, true);
+  }
+
+  /** Begins a batch that meets several tables, and keeps the set of its rows that have a match. */
+  void begin(Batch left, BitSet matched, boolean isLast) {
     keys.clear();
     codec.encode(left, keys);
-    matchedLeft.clear();
+    matchedLeft = matched;
+    isLastTable = isLast;
+    isFinished = false;
     row = -1;
     untestedPairs = 0;
     candidate = JoinTable.NONE;
   }
 
-  boolean hasCandidates(Batch left) {
+  /** Returns the next output for the batch, which may be empty. */
+  Batch advance(Batch left) {
+    if (!hasCandidates(left)) {
+      isFinished = true;
+      return finishLeft(left);
+    }
+    Batch pairs = matchSome(left);
+    isFinished = kind == Rel.JoinKind.INNER && !hasCandidates(left);
+    return pairs;
+  }
+
+  /** Returns whether the batch has no more output. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  private boolean hasCandidates(Batch left) {
     return row < left.size() || untestedPairs > 0;
   }
 
   /** Tries the next pairs, and returns the output for them, which may be empty. */
-  Batch matchSome(Batch left) {
+  private Batch matchSome(Batch left) {
     Batch right = table.rows();
     int count = untestedPairs > 0 ? untestedPairs : collect(left, right);
     execution.spend(count);
@@ -91,7 +119,7 @@ final class JoinProbe {
         matchedRight.set(rightRows[i]);
       }
     }
-    if (kind == Rel.JoinKind.LEFT || kind == Rel.JoinKind.FULL) {
+    if (isLastTable && (kind == Rel.JoinKind.LEFT || kind == Rel.JoinKind.FULL)) {
       count =
           withUnmatched(count, candidate == JoinTable.NONE ? Math.min(row + 1, left.size()) : row);
     }
@@ -123,10 +151,10 @@ final class JoinProbe {
   }
 
   /** Returns the left rows that go out alone, once all their pairs have been tried. */
-  Batch finishLeft(Batch left) {
+  private Batch finishLeft(Batch left) {
     leftRows = Scratch.atLeast(leftRows, left.size());
     int count = 0;
-    for (int i = 0; i < left.size(); i++) {
+    for (int i = 0; isLastTable && i < left.size(); i++) {
       if (matchedLeft.get(i) == (kind == Rel.JoinKind.SEMI)) {
         leftRows[count++] = i;
       }

@@ -8,6 +8,9 @@ import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
+import io.tidemark.query.spill.PageStore;
+import io.tidemark.query.spill.Workspace;
+import io.tidemark.storage.shard.Scan;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.QueryVectors;
@@ -37,6 +40,12 @@ public final class OperatorContext {
   /** Small queries stay within one unit, and so never touch the shared counter. */
   private static final long MEMORY_UNIT_BYTES = 256 << 10;
 
+  /** A row is copied several times on its way through a spool, so one that is huge stays put. */
+  private static final int SPOOLED_ROWS_PER_LIMIT = 32;
+
+  /** By how much what an operator holds may fall short of a part, or exceed one. */
+  private static final int PART_LEEWAY = 8;
+
   private static final int TIME_INPUT = 0;
   private static final int EPOCH_INPUT = 1;
   private static final int FIRST_PARAMETER_INPUT = 2;
@@ -53,6 +62,7 @@ public final class OperatorContext {
   private @Nullable Batch outerRows;
   private ShardAccess.@Nullable Scan scan;
   private @Nullable ReadBuffers buffers;
+  private @Nullable PageStore pages;
   private Vector[] inputs = new Vector[0];
   private long run;
   private long work;
@@ -60,6 +70,7 @@ public final class OperatorContext {
   private long madeBytes;
   private long usedBytes;
   private long grantedBytes;
+  private boolean wasLarge;
 
   public OperatorContext() {
     time.add(0);
@@ -148,12 +159,48 @@ public final class OperatorContext {
       reservation.bytes = 0;
     }
     boolean grewVectors = vectors.end();
-    if (grantedBytes == 0) {
+    if (pages != null) {
+      pages.close();
+      pages = null;
+    }
+    if (!wasLarge) {
       return work <= LIGHT_WORK && !grewVectors;
     }
     memory.resize(grantedBytes, 0);
     grantedBytes = 0;
+    wasLarge = false;
     return false;
+  }
+
+  /** Returns whether an operator that holds so much had better divide its rows into parts. */
+  boolean shouldSpool(long bytes, int rows) {
+    Workspace workspace = memory.workspace();
+    return workspace != null
+        && bytes > workspace.partBytes() / PART_LEEWAY
+        && bytes <= rows * (memory.queryLimitBytes() / SPOOLED_ROWS_PER_LIMIT)
+        && (bytes > workspace.partBytes() || isCrowded(bytes));
+  }
+
+  /** Does the same for an operator that loses much by it, and so waits until memory is short. */
+  boolean mustSpool(long bytes, int rows) {
+    return shouldSpool(bytes, rows)
+        && (bytes > PART_LEEWAY * workspace().partBytes() || isCrowded(bytes));
+  }
+
+  /** An array that grows is there twice for a moment. */
+  private boolean isCrowded(long bytes) {
+    return usedBytes > memory.queryLimitBytes() / 2 || !memory.canSpare(bytes);
+  }
+
+  /** Returns the workspace of a run that can spill. */
+  Workspace workspace() {
+    return requireNonNull(memory.workspace());
+  }
+
+  PageStore pageStore() {
+    wasLarge = true;
+    pages = pages == null ? memory.newPageStore() : pages;
+    return pages;
   }
 
   /** Returns this run's way to make bulk reads. */
@@ -257,12 +304,13 @@ public final class OperatorContext {
     public void set(long newBytes) {
       usedBytes += newBytes - bytes;
       bytes = newBytes;
-      if (usedBytes >= grantedBytes + MEMORY_UNIT_BYTES) {
+      if (Math.abs(usedBytes - grantedBytes) >= MEMORY_UNIT_BYTES) {
         if (buffers != null) {
           buffers.setOperatorBytes(usedBytes);
         }
         memory.resize(grantedBytes, usedBytes);
         grantedBytes = usedBytes;
+        wasLarge = true;
       }
     }
   }

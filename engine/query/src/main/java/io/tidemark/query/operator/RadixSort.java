@@ -1,105 +1,58 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.types.DecimalVector;
-import io.tidemark.types.DoubleVector;
-import io.tidemark.types.LongVector;
-import io.tidemark.types.Vector;
-import io.tidemark.types.codec.Field;
-import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
-import java.util.List;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
 
 /**
- * A stable sort of row numbers by keys that each fit a long. It compares nothing, and makes one
- * pass for each 11 bits in which a key varies. It can pause between passes.
+ * A stable sort of row numbers by their {@link KeyCodec} strings. It sorts by the first few bytes, and
+ * then each stretch of rows that tie by the next few. It can pause between stretches.
  */
 final class RadixSort {
-  /** Two keys and two row numbers. */
-  static final int BYTES_PER_ROW = 2 * (Long.BYTES + Integer.BYTES);
+  /** Two words, two row numbers, and a string's place. */
+  static final int BYTES_PER_ROW = 32;
 
-  private static final int DIGIT_BITS = 11;
-  private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
+  /** Fewer rows are sorted by comparing them. */
+  private static final int MIN_COUNTED_ROWS = 128;
+
+  private static final int DIGITS = 1 << Byte.SIZE;
 
   private final OperatorContext execution;
+  private final BytesVector keys;
+  private final int[] rows;
+  private final int[] oldRows;
 
-  /** What to sort by, the last key first. */
-  private final List<IntToLongFunction> stages;
+  /** For each row of a stretch, some bytes of its key, and in the low bits its place before. */
+  private long[] words;
 
-  private int stage;
-  private int[] rows;
-  private int[] otherRows;
-  private long[] keys;
-  private long[] otherKeys;
+  private long[] otherWords;
 
-  /** The bits of the present keys that are left to sort by. */
-  private long unsorted;
+  /** The stretches that are left to sort: a start, an end, and how many leading bytes tie. */
+  private int[] stack = {};
 
-  private RadixSort(OperatorContext execution, List<IntToLongFunction> stages, int size) {
+  private int stackSize;
+
+  RadixSort(OperatorContext execution, BytesVector keys) {
     this.execution = execution;
-    this.stages = stages;
-    rows = IntStream.range(0, size).toArray();
-    otherRows = new int[size];
-    keys = new long[size];
-    otherKeys = new long[size];
-  }
-
-  /** Returns null unless each key fits a long. */
-  static @Nullable RadixSort of(
-      OperatorContext execution, List<Field> order, Vector[] columns, int size) {
-    List<IntToLongFunction> stages = new ArrayList<>();
-    for (Field field : order.reversed()) {
-      Vector column = columns[field.column()];
-      IntToLongFunction value = asLongs(column);
-      if (value == null) {
-        return null;
-      }
-      long flip = field.descending() ? -1 : 0;
-      stages.add(row -> column.nulls[row] ? 0 : value.applyAsLong(row) ^ flip);
-      if (column.hasNulls) {
-        stages.add(row -> column.nulls[row] == field.nullsFirst() ? 0 : 1);
-      }
-    }
-    return new RadixSort(execution, stages, size);
-  }
-
-  private static @Nullable IntToLongFunction asLongs(Vector column) {
-    return switch (column) {
-      case LongVector longs -> row -> longs.values[row];
-      case DoubleVector doubles ->
-          row -> {
-            // Adding zero turns -0 into 0. The bits of a negative number rise as it falls.
-            long bits = Double.doubleToLongBits(doubles.values[row] + 0.0);
-            return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
-          };
-      case DecimalVector decimals when hasOneScale(decimals) -> row -> decimals.unscaled[row];
-      default -> null;
-    };
-  }
-
-  private static boolean hasOneScale(DecimalVector decimals) {
-    IntSummaryStatistics scales =
-        IntStream.range(0, decimals.size)
-            .filter(row -> !decimals.nulls[row])
-            .map(row -> decimals.scales[row])
-            .summaryStatistics();
-    return scales.getMin() >= Math.max(0, scales.getMax());
+    this.keys = keys;
+    rows = new int[keys.size];
+    Arrays.setAll(rows, row -> row);
+    oldRows = new int[keys.size];
+    words = new long[keys.size];
+    otherWords = new long[keys.size];
+    push(0, keys.size, 0);
   }
 
   /** Sorts until it is done or must yield, and returns whether it is done. */
   boolean advance() {
-    while (unsorted != 0 || stage < stages.size()) {
+    while (stackSize > 0) {
       if (execution.shouldYield()) {
         return false;
       }
-      if (unsorted == 0) {
-        load(stages.get(stage++));
-      } else {
-        distribute(Long.numberOfTrailingZeros(unsorted));
-      }
-      execution.spend(rows.length);
+      stackSize -= 3;
+      sort(stack[stackSize], stack[stackSize + 1] - stack[stackSize], stack[stackSize + 2]);
     }
     return true;
   }
@@ -109,39 +62,88 @@ final class RadixSort {
     return rows;
   }
 
-  private void load(IntToLongFunction key) {
-    long least = Long.MAX_VALUE;
-    boolean inOrder = true;
-    for (int i = 0; i < rows.length; i++) {
-      keys[i] = key.applyAsLong(rows[i]);
-      least = Math.min(least, keys[i]);
-      inOrder &= i == 0 || keys[i - 1] <= keys[i];
-    }
-    for (int i = 0; !inOrder && i < rows.length; i++) {
-      keys[i] -= least;
-      unsorted |= keys[i];
+  /** No key is a prefix of another, so those that tie up to the end of one are equal. */
+  private void push(int from, int to, int offset) {
+    if (to - from > 1 && offset < keys.lengths[rows[from]]) {
+      stack = Scratch.atLeast(stack, stackSize + 3);
+      stack[stackSize++] = from;
+      stack[stackSize++] = to;
+      stack[stackSize++] = offset;
     }
   }
 
-  private void distribute(int shift) {
-    int[] starts = new int[DIGIT_MASK + 2];
-    for (long key : keys) {
-      starts[((int) (key >>> shift) & DIGIT_MASK) + 1]++;
+  private void sort(int from, int count, int offset) {
+    execution.spend(2L * count);
+    int keyBytes = Long.numberOfLeadingZeros(count - 1) / Byte.SIZE;
+    long placeMask = -1L >>> (Byte.SIZE * keyBytes);
+    long varying = load(from, count, offset, placeMask);
+    if (varying == 0) {
+      push(from, from + count, offset + keyBytes);
+      return;
     }
-    for (int digit = 0; digit < DIGIT_MASK; digit++) {
+    if (count < MIN_COUNTED_ROWS) {
+      Arrays.sort(words, 0, count);
+    } else {
+      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+        if (((varying >>> shift) & (DIGITS - 1)) != 0) {
+          distribute(count, shift);
+        }
+      }
+    }
+    reorder(from, count, offset + keyBytes, placeMask);
+  }
+
+  /** Fills {@link #words}, and returns the bits of the keys in which they differ. */
+  private long load(int from, int count, int offset, long placeMask) {
+    long[] into = words;
+    byte[] data = keys.data;
+    int[] starts = keys.starts;
+    int[] lengths = keys.lengths;
+    long some = 0;
+    long all = -1;
+    for (int i = 0; i < count; i++) {
+      int row = rows[from + i];
+      long word = Words.sortable(data, starts[row] + offset, lengths[row] - offset) & ~placeMask;
+      some |= word;
+      all &= word;
+      into[i] = word | i;
+      oldRows[i] = row;
+    }
+    return some ^ all;
+  }
+
+  private void distribute(int count, int shift) {
+    long[] from = words;
+    long[] to = otherWords;
+    int[] starts = new int[DIGITS + 1];
+    for (int i = 0; i < count; i++) {
+      starts[digit(from[i], shift) + 1]++;
+    }
+    for (int digit = 0; digit < DIGITS; digit++) {
       starts[digit + 1] += starts[digit];
     }
-    long[] sortedKeys = otherKeys;
-    int[] sortedRows = otherRows;
-    for (int i = 0; i < rows.length; i++) {
-      int to = starts[(int) (keys[i] >>> shift) & DIGIT_MASK]++;
-      sortedKeys[to] = keys[i];
-      sortedRows[to] = rows[i];
+    for (int i = 0; i < count; i++) {
+      to[starts[digit(from[i], shift)]++] = from[i];
     }
-    otherKeys = keys;
-    otherRows = rows;
-    keys = sortedKeys;
-    rows = sortedRows;
-    unsorted &= ~((long) DIGIT_MASK << shift);
+    words = to;
+    otherWords = from;
+  }
+
+  private static int digit(long word, int shift) {
+    return (int) ((word ^ Long.MIN_VALUE) >>> shift) & (DIGITS - 1);
+  }
+
+  /** Puts the rows in the order of their words, and notes those that tie. */
+  private void reorder(int from, int count, int nextOffset, long placeMask) {
+    long[] sorted = words;
+    int first = 0;
+    for (int i = 0; i < count; i++) {
+      rows[from + i] = oldRows[(int) (sorted[i] & placeMask)];
+      if (((sorted[i] ^ sorted[first]) & ~placeMask) != 0) {
+        push(from + first, from + i, nextOffset);
+        first = i;
+      }
+    }
+    push(from + first, from + count, nextOffset);
   }
 }

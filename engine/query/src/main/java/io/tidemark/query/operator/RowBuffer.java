@@ -57,18 +57,20 @@ public final class RowBuffer {
     size = 0;
   }
 
+  /** Makes room for this many rows in all. */
+  void reserve(int rows) {
+    for (int column : needed) {
+      columns[column].reserve(rows);
+    }
+  }
+
   public void addAll(Batch source) {
     addRange(source, 0, source.size());
   }
 
   public void addRange(Batch source, int from, int to) {
     for (int column : needed) {
-      Vector target = columns[column];
-      Vector values = source.column(column);
-      target.reserve(size + to - from);
-      for (int row = from; row < to; row++) {
-        target.addFrom(values, row);
-      }
+      columns[column].addRange(source.column(column), from, to);
     }
     for (int row = from; (weighted || source.weights() != null) && row < to; row++) {
       setWeight(size + row - from, source.weight(row));
@@ -147,6 +149,16 @@ public final class RowBuffer {
       bytes += stringBytes(source, rowAt.applyAsInt(taken));
     }
     return taken;
+  }
+
+  /** Returns about how much memory a row takes without its strings. */
+  static long fixedBytes(Shape shape) {
+    return Long.BYTES + (long) FIXED_VALUE_BYTES * shape.needed().cardinality();
+  }
+
+  /** Returns about how much memory a buffer takes without rows. */
+  static long emptyBytes(Shape shape) {
+    return (long) OBJECT_VALUE_BYTES * (1 + shape.types().size());
   }
 
   /** Returns about how much memory the rows take. */

@@ -1,6 +1,9 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
+import io.tidemark.types.Batch;
+import java.util.function.Consumer;
 
 /**
  * One operator of one execution. Its batches may have positive weights, and have empty vectors for
@@ -18,6 +21,15 @@ public interface RowSource {
 
   /** Works as {@link Cursor#next} does. After the end, it keeps returning the end. */
   Step next();
+
+  /** Hands over batches until it must wait or has ended, and returns that step. */
+  default Step drainTo(Consumer<Batch> consumer) {
+    Step step = next();
+    for (; step instanceof Step.Rows(Batch rows); step = next()) {
+      consumer.accept(rows);
+    }
+    return step;
+  }
 
   /** Makes an operator with its inputs. It is immutable, so executions share it. */
   interface Factory {

@@ -1,144 +1,163 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.query.Step;
+import io.tidemark.query.window.PagedRows;
 import io.tidemark.query.window.WindowFunction;
 import io.tidemark.query.window.WindowOperand;
 import io.tidemark.query.window.WindowRows;
 import io.tidemark.types.Batch;
-import io.tidemark.types.SqlType;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.RowOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Holds and sorts its input, which has no weights, and adds the results of window functions. */
+/**
+ * Adds the results of window functions to rows that come sorted and without weights. It holds a few
+ * whole partitions at a time, or one large one.
+ */
 public final class Windower implements RowSource {
-  /** Two arrays for the sort, and one for the starts of peer groups. */
-  private static final int INDEX_BYTES_PER_ROW = 3 * Integer.BYTES;
-
-  private static final int MIN_RADIX_ROWS = 2048;
-
   private final OperatorContext execution;
   private final RowSource input;
   private final Rel.Window plan;
-  private final List<Field> order;
   private final List<Field> peers;
-  private final MergeSort sort;
-  private final OperatorContext.Reservation rowMemory;
   private final OperatorContext.Reservation functionMemory;
-  private final RowBuffer held;
+  private final PartitionRows held;
+  private final WindowRows rows;
+  private final RowBuffer previous;
   private final RowBuffer output;
   private final Vector[] columns;
-  private int[] chosen = {};
-  private long functionBytes;
-  private boolean reading;
-  private @Nullable RadixSort radix;
-  private @Nullable WindowRows rows;
-  private List<WindowFunction> functions = List.of();
+  private final Map<Expr, Formula> constants = new HashMap<>();
 
-  public Windower(OperatorContext execution, RowSource input, Rel.Window plan) {
+  // For each row of the input's last batch, whether it differs from the one before.
+  private boolean[] startsPartition = {};
+  private boolean[] startsPeers = {};
+
+  /** The input's last batch, while its rows from {@link #restFrom} on are not yet held. */
+  private @Nullable Batch rest;
+
+  private int restFrom;
+  private boolean reading;
+  private long functionBytes;
+  private @Nullable List<WindowFunction> functions;
+
+  public Windower(OperatorContext execution, RowSource unsorted, Rel.Window plan) {
     this.execution = execution;
-    this.input = input;
     this.plan = plan;
-    List<SqlType> types = plan.input().types();
-    List<Field> keys = SortKey.fields(plan.order(), types);
-    order = new ArrayList<>(Field.of(types, plan.partition()));
+    Shape shape = Shape.whole(plan.input().types());
+    List<Field> keys = SortKey.fields(plan.order(), shape.types());
+    List<Field> order = new ArrayList<>(Field.of(shape.types(), plan.partition()));
     order.addAll(keys);
+    input = order.isEmpty() ? unsorted : Sorter.ofAll(execution, unsorted, order, shape);
     peers = keys.subList(0, plan.peerKeys());
-    sort = new MergeSort(execution, new RowOrder(order));
-    rowMemory = execution.newReservation();
     functionMemory = execution.newReservation();
-    held = new RowBuffer(Shape.whole(types));
-    output = new RowBuffer(Shape.whole(types));
+    held = new PartitionRows(execution, shape, plan.calls().size());
+    rows = new WindowRows(peers);
+    previous = new RowBuffer(shape);
+    output = new RowBuffer(shape);
     columns = Batch.vectorsOf(plan.types());
-    System.arraycopy(output.columns(), 0, columns, 0, types.size());
+    System.arraycopy(output.columns(), 0, columns, 0, shape.types().size());
   }
 
   @Override
   public void open() {
-    reading = true;
-    rows = null;
-    radix = null;
-    held.clear();
+    rest = null;
+    previous.clear();
+    beginReading();
     input.open();
   }
 
   @Override
   public Step next() {
-    while (reading) {
-      Step step = input.next();
-      switch (step) {
-        case Step.Wait _ -> {
-          return step;
-        }
-        case Step.Rows(Batch batch) -> take(batch);
-        case Step.Done _ -> {
-          beginSort();
-          reading = false;
-        }
-      }
-    }
-    if (held.size() == 0) {
-      return Step.DONE;
-    }
-    if (rows == null) {
-      if (!(radix == null ? sort.advance() : radix.advance())) {
-        return OperatorContext.YIELD;
-      }
-      rows = start(radix == null ? sort.sorted() : radix.sorted());
-      radix = null;
-      functionBytes = 0;
-      functionMemory.set(0);
-    }
     while (!execution.shouldYield()) {
-      if (rows.findPeers(BATCH_ROWS)) {
-        return emit(rows);
+      if (reading) {
+        Step step = input.next();
+        switch (step) {
+          case Step.Wait _ -> {
+            return step;
+          }
+          case Step.Rows(Batch batch) -> take(batch);
+          case Step.Done _ -> reading = false;
+        }
+      } else if (rows.hasNext()) {
+        functions = functions == null ? start() : functions;
+        return emit(functions);
+      } else if (rest != null) {
+        beginReading();
+        hold(rest, restFrom, rest.size());
+        rest = null;
+      } else {
+        held.clear();
+        return Step.DONE;
       }
-      execution.spend(BATCH_ROWS);
     }
     return OperatorContext.YIELD;
   }
 
+  private void beginReading() {
+    reading = true;
+    functions = null;
+    functionBytes = 0;
+    functionMemory.set(0);
+    held.clear();
+    rows.clear();
+  }
+
+  /** Holds a batch's rows, and stops before its last partition if another ends there. */
   private void take(Batch batch) {
-    chosen = Scratch.atLeast(chosen, batch.size());
-    Arrays.setAll(chosen, row -> row);
-    held.gather(batch, chosen, batch.size());
-    rowMemory.set(held.sizeBytes() + (long) INDEX_BYTES_PER_ROW * held.size());
+    int size = batch.size();
+    startsPartition = new boolean[size];
+    plan.partition().forEach(column -> markChanges(batch, column, startsPartition));
+    startsPartition[0] |= previous.size() == 0;
+    startsPeers = startsPartition.clone();
+    peers.forEach(key -> markChanges(batch, key.column(), startsPeers));
+    previous.clear();
+    previous.add(batch, size - 1, 1);
+    int last = size - 1;
+    while (last >= 0 && !startsPartition[last]) {
+      last--;
+    }
+    if (last > 0 || (last == 0 && rows.hasNext())) {
+      rest = batch;
+      restFrom = last;
+      reading = false;
+    }
+    hold(batch, 0, reading ? size : last);
+    execution.spend(size);
   }
 
-  /** The faster sort takes more memory, so it is for when there is room. */
-  private void beginSort() {
-    long extraBytes = (long) RadixSort.BYTES_PER_ROW * held.size();
-    if (held.size() >= MIN_RADIX_ROWS && functionMemory.trySet(extraBytes)) {
-      radix = RadixSort.of(execution, order, held.columns(), held.size());
+  private void markChanges(Batch batch, int column, boolean[] changes) {
+    Vector values = batch.column(column);
+    changes[0] |=
+        previous.size() > 0
+            && RowOrder.compareNullsLast(previous.columns()[column], 0, values, 0) != 0;
+    if (values instanceof LongVector longs && !longs.hasNulls) {
+      for (int row = 1; row < changes.length; row++) {
+        changes[row] |= longs.values[row - 1] != longs.values[row];
+      }
+      return;
     }
-    if (radix == null) {
-      functionMemory.set(0);
-      sort.begin(held.columns(), held.size());
+    for (int row = 1; row < changes.length; row++) {
+      changes[row] = changes[row] || RowOrder.compareNullsLast(values, row - 1, values, row) != 0;
     }
   }
 
-  private WindowRows start(int[] positions) {
-    WindowRows sorted =
-        new WindowRows(
-            held.columns(),
-            positions,
-            held.size(),
-            Field.of(plan.input().types(), plan.partition()),
-            peers);
-    functions =
-        plan.calls().stream()
-            .map(call ->
-                WindowFunction.of(call, sorted, expr -> operand(expr, sorted), this::charge))
-            .toList();
-    return sorted;
+  private void hold(Batch batch, int from, int to) {
+    held.add(batch, from, to);
+    rows.add(startsPartition, startsPeers, from, to);
+  }
+
+  private List<WindowFunction> start() {
+    return plan.calls().stream()
+        .map(call -> WindowFunction.of(call, rows, this::operand, this::charge))
+        .toList();
   }
 
   private void charge(long moreBytes) {
@@ -146,38 +165,36 @@ public final class Windower implements RowSource {
     functionMemory.set(functionBytes);
   }
 
-  private WindowOperand operand(Expr expr, WindowRows sorted) {
+  private WindowOperand operand(Expr expr) {
     return expr instanceof Expr.ColumnRef column
-        ? new WindowOperand(held.columns()[column.index()], sorted.order())
-        : new WindowOperand(new Formula(execution, List.of(expr)).evaluateOnce()[0], null);
+        ? WindowOperand.ofColumn(held, column.index())
+        : WindowOperand.ofConstant(
+            constants.computeIfAbsent(expr, _ -> new Formula(execution, List.of(expr)))
+                .evaluateOnce()[0]);
   }
 
-  private Step emit(WindowRows sorted) {
-    int first = columns.length - functions.size();
+  private Step emit(List<WindowFunction> calls) {
+    int first = columns.length - calls.size();
     for (int i = first; i < columns.length; i++) {
       columns[i].clear();
     }
-    chosen = Scratch.atLeast(chosen, BATCH_ROWS);
+    PagedRows.Page page = held.pageAt(rows.position() + 1);
+    int from = rows.position() + 1 - page.start();
+    int most = output.fitting(page.rows(), i -> from + i, page.rows().size() - from);
     int count = 0;
     long bytes = 0;
-    long heldBytes = 0;
-    Batch all = held.batch();
-    while (count < BATCH_ROWS && bytes < BATCH_BYTES && sorted.advance()) {
-      chosen[count++] = sorted.order()[sorted.position()];
-      heldBytes += output.stringBytes(all, chosen[count - 1]);
-      bytes = heldBytes;
-      for (int i = 0; i < functions.size(); i++) {
-        functions.get(i).append(columns[first + i]);
+    for (; count < most && bytes < BATCH_BYTES; count++) {
+      rows.advance();
+      bytes = 0;
+      for (int i = 0; i < calls.size(); i++) {
+        calls.get(i).append(columns[first + i]);
         // One long text may be the result for every row.
-        bytes += functions.get(i).resultBytes(columns[first + i]);
+        bytes += calls.get(i).resultBytes(columns[first + i]);
       }
     }
-    if (count == 0) {
-      return Step.DONE;
-    }
     output.clear();
-    output.gather(all, chosen, count);
-    execution.spend((long) count * (1 + functions.size()) + bytes / Long.BYTES);
+    output.addRange(page.rows(), from, from + count);
+    execution.spend((long) count * (1 + calls.size()) + bytes / Long.BYTES);
     return new Step.Rows(new Batch(columns, count));
   }
 }

@@ -13,7 +13,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Chooses which side of a join streams, and whether the other is looked up or held whole. */
 final class JoinPlanner {
@@ -81,19 +80,13 @@ final class JoinPlanner {
   }
 
   private RowSource.Factory inOrder(Rel.Join join, Optional<KeyAccess> lookup, BitSet needed) {
-    int leftWidth = join.left().types().size();
-    BitSet tested = Expressions.columns(new BitSet(), Stream.ofNullable(join.condition()));
-    BitSet read = (BitSet) needed.clone();
-    read.or(tested);
-    BitSet rightColumns =
-        Steps.with(read.get(leftWidth, leftWidth + join.right().types().size()), join.rightKeys());
-    RowSource.Factory left =
-        inputs.apply(join.left(), Steps.with(read.get(0, leftWidth), join.leftKeys()));
+    HashJoin.Plan plan = new HashJoin.Plan(join, lookup.isPresent(), needed);
+    BitSet rightColumns = plan.rightShape().needed();
+    RowSource.Factory left = inputs.apply(join.left(), plan.leftShape().needed());
     RowSource.Factory right =
         lookup
             .map(access -> access.plan(rightColumns, trace))
             .orElseGet(() -> inputs.apply(join.right(), rightColumns));
-    HashJoin.Plan plan = new HashJoin.Plan(join, lookup.isPresent(), needed, tested, rightColumns);
     return execution ->
         new HashJoin(execution, plan, left.create(execution), right.create(execution));
   }

@@ -5,19 +5,15 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.operator.OperatorContext;
+import io.tidemark.query.operator.PageCodec;
 import io.tidemark.query.operator.RowSource;
-import io.tidemark.query.operator.Shape;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
-import io.tidemark.types.Vector;
-import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +36,7 @@ public final class ShardScan implements RowSource {
   private final byte[] encodedFragment;
   private final StoredLayout layout;
   private final SpanValues span;
-  private final RowCodec codec;
-  private final Vector[] sent;
-  private final Vector[] columns;
+  private final PageCodec codec;
   private final Deque<int[]> unasked = new ArrayDeque<>();
   private final Deque<Page> inFlight = new ArrayDeque<>();
   private long heldBytes;
@@ -64,15 +58,13 @@ public final class ShardScan implements RowSource {
       byte[] encoded,
       StoredLayout layout,
       KeySpan span) {
-    Shape shape = fragment.shape();
+    
     this.execution = execution;
     this.fragment = fragment;
     this.encodedFragment = encoded;
     this.layout = layout;
     this.span = new SpanValues(execution, span.skipped().isEmpty() ? span : KeySpan.ALL);
-    this.codec = RowCodec.of(shape.types(), shape.neededColumns());
-    this.columns = Batch.vectorsOf(shape.types());
-    this.sent = shape.needed().stream().mapToObj(column -> columns[column]).toArray(Vector[]::new);
+    this.codec = new PageCodec(fragment.shape());
     execution.atEachEnd(this::cancelPages);
   }
 
@@ -135,11 +127,7 @@ public final class ShardScan implements RowSource {
   }
 
   private void dropPage() {
-    for (Vector column : sent) {
-      if (column instanceof BytesVector strings) {
-        strings.clearAndShrink();
-      }
-    }
+    codec.shrink();
     hold(0);
   }
 
@@ -175,9 +163,9 @@ public final class ShardScan implements RowSource {
     } else {
       goOn(page.shards(), finished, lastKey);
     }
-    Batch rows = codec.decodeBatch(in.readBytes(), List.of(), sent);
+    Batch rows = codec.decode(in.readBytes());
     hold(answer.length);
-    return new Batch(columns, rows.size(), rows.weights());
+    return rows;
   }
 
   /** Asks for what a page has left of its shards, in two halves if there is room for both. */

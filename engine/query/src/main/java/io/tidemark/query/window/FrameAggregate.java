@@ -18,13 +18,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A count, sum, minimum or maximum over a moving frame. It combines each row at most twice, however
+ * A count, sum, minimum or maximum over a moving frame. It combines each row at most three times, however
  * wide the frame is, and never subtracts one, which extremes would not allow.
  *
  * @param <T> a partial result
  */
 final class FrameAggregate<T> implements WindowFunction {
   private static final int BYTES_PER_PARTIAL = 48;
+
+  /** Of a wider frame, only one block of this many rows has a partial result for each row. */
+  private static final int BLOCK_ROWS = 1 << 14;
 
   private final WindowOperand argument;
   private final FrameCursor frame;
@@ -77,7 +80,7 @@ final class FrameAggregate<T> implements WindowFunction {
         value,
         frame,
         meter,
-        position -> SumTerms.of(value.values, value.row(position)),
+        position -> SumTerms.of(value.vector(position), value.row(position)),
         NonFinite::add,
         (total, out) -> SumTerms.append(total, call.type(), out),
         null);
@@ -116,9 +119,13 @@ final class FrameAggregate<T> implements WindowFunction {
 
   /** A queue of rows, as two stacks. Rows enter the back, which is turned over when one leaves. */
   private final class Run {
-    /** The results of the last one, two and more rows before {@link #middle}. */
+    /** The results from each row of the first block up to {@link #middle}, the last row's first. */
     private final List<@Nullable T> front = new ArrayList<>();
 
+    /** The results of the last none, one, two and more whole blocks before {@link #middle}. */
+    private final List<@Nullable T> blocks = new ArrayList<>();
+
+    private int frontEnd;
     private long frontBytes;
     private @Nullable T back;
     private int middle;
@@ -126,25 +133,41 @@ final class FrameAggregate<T> implements WindowFunction {
 
     @Nullable T moveTo(int from, int to) {
       if (from > middle) {
-        front.clear();
-        meter.accept(-frontBytes);
-        frontBytes = 0;
-        T total = null;
-        for (int position = end - 1; position >= from; position--) {
-          total = both(valueAt(position), total);
-          long bytes = bytesOf(total);
-          frontBytes += bytes;
-          meter.accept(bytes);
-          front.add(total);
-        }
         end = Math.max(end, from);
         middle = end;
         back = null;
+        blocks.clear();
+        blocks.add(null);
+        frontEnd = from;
+      }
+      if (from >= frontEnd && from < middle) {
+        int block = (middle - 1 - from) / BLOCK_ROWS;
+        while (blocks.size() <= block) {
+          blocks.add(fillFront(blocks.size() - 1, from));
+        }
+        fillFront(block, from);
       }
       for (; end < to; end++) {
         back = both(back, valueAt(end));
       }
-      return from == middle ? back : both(front.get(middle - 1 - from), back);
+      return from == middle ? back : both(front.get(frontEnd - 1 - from), back);
+    }
+
+    /** Makes a block the first, as far as the queue has its rows, and returns the widest result. */
+    private @Nullable T fillFront(int block, int from) {
+      front.clear();
+      meter.accept(-frontBytes);
+      frontBytes = 0;
+      frontEnd = middle - block * BLOCK_ROWS;
+      T total = blocks.get(block);
+      for (int position = frontEnd - 1; position >= Math.max(from, frontEnd - BLOCK_ROWS); position--) {
+        total = both(valueAt(position), total);
+        long bytes = bytesOf(total);
+        frontBytes += bytes;
+        meter.accept(bytes);
+        front.add(total);
+      }
+      return total;
     }
   }
 }

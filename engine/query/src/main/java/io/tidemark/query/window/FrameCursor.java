@@ -6,6 +6,7 @@ import io.tidemark.plan.WindowCall.Exclusion;
 import io.tidemark.plan.WindowCall.Side;
 import io.tidemark.plan.WindowCall.Unit;
 import io.tidemark.types.codec.Field;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 
@@ -24,6 +25,9 @@ final class FrameCursor {
   private int start;
   private int end;
 
+  /** For the start and the end, how many of the partition's groups of peers lie before it. */
+  private final int[] groupsBefore = new int[2];
+
   FrameCursor(WindowCall.Frame frame, WindowRows rows, Function<Expr, WindowOperand> operands) {
     this.rows = rows;
     this.frame = frame;
@@ -35,6 +39,9 @@ final class FrameCursor {
 
   /** Follows the rows, for each of which it must be called. */
   void advance() {
+    if (rows.position() == rows.start()) {
+      Arrays.fill(groupsBefore, 0);
+    }
     start = locate(frame.start().side(), startValues, Math.max(start, rows.start()), 0);
     end = locate(frame.end().side(), endValues, Math.max(end, rows.start()), 1);
     int last = Math.max(start, end);
@@ -85,7 +92,15 @@ final class FrameCursor {
     long shift = (side == Side.PRECEDING ? -offset : offset) + past;
     return frame.unit() == Unit.ROWS
         ? Math.clamp(rows.position() + shift, rows.start(), rows.end())
-        : rows.startOf(Math.clamp(rows.group + shift, rows.firstGroup, rows.endGroup));
+        : startOfGroup(rows.group() + shift, previous, past);
+  }
+
+  private int startOfGroup(long group, int previous, int past) {
+    int position = previous;
+    for (; groupsBefore[past] < group && position < rows.end(); groupsBefore[past]++) {
+      position = rows.endOfPeers(position);
+    }
+    return position;
   }
 
   private int seek(WindowOperand limit, WindowOperand key, int previous, int past) {

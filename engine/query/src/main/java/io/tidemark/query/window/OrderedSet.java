@@ -39,11 +39,11 @@ final class OrderedSet implements WindowFunction {
       out.addNull();
       return;
     }
-    int endGroup = rows.endGroup - (value.isNull(rows.end() - 1) ? 1 : 0);
-    int count = rows.startOf(endGroup) - first;
+    int end = value.isNull(rows.end() - 1) ? rows.startOfPeers(rows.end() - 1) : rows.end();
+    int count = end - first;
     if (call.function() == WindowCall.Function.MODE) {
-      value.copy(rows.startOf(largestGroup(endGroup)), out);
-    } else if (fractions.values instanceof ObjectVector arrays) {
+      value.copy(startOfLargestGroup(end), out);
+    } else if (fractions.vector(first) instanceof ObjectVector arrays) {
       Vector each = (Vector) arrays.values[fractions.row(first)];
       Vector results = Vector.of(requireNonNullElse(call.type().element(), call.type()));
       for (int i = 0; i < each.size; i++) {
@@ -51,20 +51,21 @@ final class OrderedSet implements WindowFunction {
       }
       ((ObjectVector) out).add(results);
     } else {
-      percentile(fractions.values, fractions.row(first), count, out);
+      percentile(fractions.vector(first), fractions.row(first), count, out);
     }
   }
 
-  private int largestGroup(int endGroup) {
-    int largest = rows.firstGroup;
-    for (int group = largest + 1; group < endGroup; group++) {
-      largest = sizeOf(group) > sizeOf(largest) ? group : largest;
+  private int startOfLargestGroup(int end) {
+    int largest = rows.start();
+    for (int start = largest, most = 0; start < end; ) {
+      int size = rows.endOfPeers(start) - start;
+      if (size > most) {
+        largest = start;
+        most = size;
+      }
+      start += size;
     }
     return largest;
-  }
-
-  private int sizeOf(int group) {
-    return rows.startOf(group + 1) - rows.startOf(group);
   }
 
   private void percentile(Vector given, int row, int count, Vector out) {
@@ -82,9 +83,9 @@ final class OrderedSet implements WindowFunction {
     double share = place - Math.floor(place);
     if (share == 0) {
       value.copy(below, out);
-    } else if (value.values instanceof DoubleVector numbers) {
-      double low = numbers.values[value.row(below)];
-      ((DoubleVector) out).add(low + share * (numbers.values[value.row(below + 1)] - low));
+    } else if (out instanceof DoubleVector numbers) {
+      double low = value.real(below);
+      numbers.add(low + share * (value.real(below + 1) - low));
     } else {
       Expr low = interval(below);
       Expr gap = Functions.call("-", List.of(interval(below + 1), low));

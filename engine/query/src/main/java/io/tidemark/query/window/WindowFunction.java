@@ -47,7 +47,7 @@ public interface WindowFunction {
     return switch (call.function()) {
       case ROW_NUMBER -> integer(() -> rows.position() - rows.start() + 1);
       case RANK -> integer(() -> rows.peerStart() - rows.start() + 1);
-      case DENSE_RANK -> integer(() -> rows.group - rows.firstGroup + 1);
+      case DENSE_RANK -> integer(() -> rows.group() + 1);
       case PERCENT_RANK ->
           real(() ->
               (double) (rows.peerStart() - rows.start())

@@ -1,5 +1,6 @@
 package io.tidemark.query.window;
 
+import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
@@ -7,32 +8,71 @@ import org.jspecify.annotations.Nullable;
 
 /** A column or a constant, read by position among the sorted rows. */
 public final class WindowOperand {
-  final Vector values;
-  private final int @Nullable [] order;
+  /** Null for a constant. */
+  private final @Nullable PagedRows rows;
 
-  /** Takes the row at each position, or null for a constant. */
-  public WindowOperand(Vector values, int @Nullable [] order) {
+  private final int column;
+
+  // The page that was last read.
+  private Vector values;
+  private int start;
+  private int end;
+
+  private WindowOperand(@Nullable PagedRows rows, int column, Vector values) {
+    this.rows = rows;
+    this.column = column;
     this.values = values;
-    this.order = order;
+  }
+
+  public static WindowOperand ofColumn(PagedRows rows, int column) {
+    return new WindowOperand(rows, column, rows.pageAt(0).rows().column(column));
+  }
+
+  public static WindowOperand ofConstant(Vector value) {
+    return new WindowOperand(null, 0, value);
+  }
+
+  /** Returns the vector that has a position's value, at its {@link #row}. */
+  Vector vector(int position) {
+    int _ = row(position);
+    return values;
   }
 
   int row(int position) {
-    return order == null ? 0 : order[position];
+    if (rows == null) {
+      return 0;
+    }
+    if (position < start || position >= end) {
+      PagedRows.Page page = rows.pageAt(position);
+      values = page.rows().column(column);
+      start = page.start();
+      end = start + page.rows().size();
+    }
+    return position - start;
   }
 
   boolean isNull(int position) {
-    return values.isNull(row(position));
+    int row = row(position);
+    return values.isNull(row);
   }
 
   long integer(int position) {
-    return ((LongVector) values).values[row(position)];
+    int row = row(position);
+    return ((LongVector) values).values[row];
+  }
+
+  double real(int position) {
+    int row = row(position);
+    return ((DoubleVector) values).values[row];
   }
 
   void copy(int position, Vector out) {
-    out.addFrom(values, row(position));
+    int row = row(position);
+    out.addFrom(values, row);
   }
 
   int compare(int position, WindowOperand other, int otherPosition) {
-    return RowOrder.compareNullsLast(values, row(position), other.values, other.row(otherPosition));
+    return RowOrder.compareNullsLast(
+        vector(position), row(position), other.vector(otherPosition), other.row(otherPosition));
   }
 }

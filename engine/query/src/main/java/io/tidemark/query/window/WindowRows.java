@@ -1,100 +1,104 @@
 package io.tidemark.query.window;
 
-import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
-import io.tidemark.types.codec.RowOrder;
 import java.util.BitSet;
 import java.util.List;
 
 /**
- * Sorted rows, divided into partitions and groups of peers, and the current one among them. All
- * ends lie one past the last row or group.
+ * Where sorted rows divide into partitions and groups of peers, and the current row among them. All
+ * ends lie one past the last row.
  */
 public final class WindowRows {
-  private final Vector[] columns;
-  private final int[] order;
-  private final int size;
-  private final RowOrder partition;
-  private final RowOrder peers;
   final List<Field> peerKeys;
-
-  /** The position of each group's first row, and at last the number of rows. */
-  private int[] groupStarts = {};
-
-  private final BitSet firstGroups = new BitSet();
-  private int groupCount;
-  private int examined;
-
+  private final BitSet partitionStarts = new BitSet();
+  private final BitSet peerStarts = new BitSet();
+  private int size;
   private int position = -1;
-  int group = -1;
-  int firstGroup;
-  int endGroup;
+  private int start;
+  private int end;
+  private int peerStart;
+  private int peerEnd;
+  private int group;
 
-  public WindowRows(
-      Vector[] columns, int[] order, int size, List<Field> partition, List<Field> peerKeys) {
-    this.columns = columns;
-    this.order = order;
-    this.size = size;
-    this.partition = new RowOrder(partition);
+  public WindowRows(List<Field> peerKeys) {
     this.peerKeys = peerKeys;
-    peers = new RowOrder(peerKeys);
   }
 
-  /** Looks for the boundaries among so many more rows, and returns whether all are known. */
-  public boolean findPeers(int rows) {
-    for (int stop = Math.min(size + 1, examined + rows); examined < stop; examined++) {
-      boolean startsPartition = examined == 0 || examined == size || differs(partition);
-      if (startsPartition || differs(peers)) {
-        firstGroups.set(groupCount, startsPartition);
-        groupStarts = Scratch.atLeast(groupStarts, groupCount + 1);
-        groupStarts[groupCount++] = examined;
+  public void clear() {
+    partitionStarts.clear();
+    peerStarts.clear();
+    size = 0;
+    position = -1;
+    end = 0;
+    peerEnd = 0;
+  }
+
+  /** Adds a range of rows, given whether each starts a partition, and whether a group of peers. */
+  public void add(boolean[] startsPartition, boolean[] startsPeers, int from, int to) {
+    for (int row = from; row < to; row++, size++) {
+      if (startsPeers[row]) {
+        peerStarts.set(size);
+        if (startsPartition[row]) {
+          partitionStarts.set(size);
+        }
       }
     }
-    return examined > size;
   }
 
-  private boolean differs(RowOrder keys) {
-    return keys.compare(columns, order[examined - 1], columns, order[examined]) != 0;
+  public boolean hasNext() {
+    return position + 1 < size;
   }
 
-  /** Moves to the next row, if there is one. */
-  public boolean advance() {
-    if (position + 1 == size) {
-      return false;
+  /** Moves to the next row. All of its partition must have been added. */
+  public void advance() {
+    if (++position < peerEnd) {
+      return;
     }
-    if (++position == groupStarts[group + 1] && ++group == endGroup) {
-      firstGroup = group;
-      endGroup = firstGroups.nextSetBit(group + 1);
+    peerStart = position;
+    peerEnd = endOfPeers(position);
+    group++;
+    if (position == end) {
+      start = position;
+      end = nextOf(partitionStarts, position);
+      group = 0;
     }
-    return true;
-  }
-
-  public int[] order() {
-    return order;
   }
 
   public int position() {
     return position;
   }
 
-  int startOf(int someGroup) {
-    return groupStarts[someGroup];
+  int endOfPeers(int row) {
+    return nextOf(peerStarts, row);
+  }
+
+  int startOfPeers(int row) {
+    return peerStarts.previousSetBit(row);
+  }
+
+  private int nextOf(BitSet starts, int row) {
+    int next = starts.nextSetBit(row + 1);
+    return next < 0 ? size : next;
   }
 
   int start() {
-    return groupStarts[firstGroup];
+    return start;
   }
 
   int end() {
-    return groupStarts[endGroup];
+    return end;
   }
 
   int peerStart() {
-    return groupStarts[group];
+    return peerStart;
   }
 
   int peerEnd() {
-    return groupStarts[group + 1];
+    return peerEnd;
+  }
+
+  /** Returns how many groups of peers the partition has before the current one. */
+  int group() {
+    return group;
   }
 }

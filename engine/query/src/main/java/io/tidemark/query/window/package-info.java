@@ -1,4 +1,4 @@
-/** Window functions, and the aggregates of sorted values, over rows that are held in memory. */
+/** Window functions, and the aggregates of sorted values. */
 @NullMarked
 package io.tidemark.query.window;
 

@@ -4,6 +4,7 @@ import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Bindings;
 import io.tidemark.query.operator.OperatorContext;
+import io.tidemark.query.operator.PageCodec;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -14,7 +15,6 @@ import io.tidemark.query.read.PageRequest;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.WorkLimit;
-import io.tidemark.types.codec.RowCodec;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ final class PageRunner {
 
   private final QueryMemory memory;
   private final Fragment fragment;
-  private final RowCodec codec;
+  private final PageCodec codec;
   private final RowBuffer output;
   private final PageReader reader;
   private final RowSource root;
@@ -36,7 +36,7 @@ final class PageRunner {
     this.memory = memory;
     Shape shape = fragment.shape();
     this.fragment = fragment;
-    this.codec = RowCodec.of(shape.types(), shape.neededColumns());
+    this.codec = new PageCodec(shape);
     this.output = new RowBuffer(shape);
     this.reader = new PageReader(execution, plan);
     this.root = plan.over(reader).create(execution);
@@ -81,6 +81,6 @@ final class PageRunner {
         .buffers()
         .resize(0, output.sizeBytes() > MAX_OUTPUT_BYTES ? 2 * output.sizeBytes() : 0);
     return PageRequest.answer(
-        reader.finished(), reader.lastKey(), codec.encodeBatch(output.batch()));
+        reader.finished(), reader.lastKey(), codec.encode(output.batch()));
   }
 }
