@@ -17,6 +17,7 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.rewrite.AggregateJoinRewrite;
 import io.tidemark.dataflow.rewrite.ConstantJoin;
 import io.tidemark.dataflow.rewrite.EagerAggregation;
+import io.tidemark.dataflow.rewrite.IdentifyingColumns;
 import io.tidemark.dataflow.rewrite.KeptRows;
 import io.tidemark.dataflow.rewrite.MovingBound;
 import io.tidemark.dataflow.rewrite.ReuseErrorMasking;
@@ -168,7 +169,7 @@ public final class ViewCompiler {
         && showsItsLists(listing, rows.getFirst().pipeline())) {
       return storedIn(listing, rows.getFirst());
     }
-    return storedApart(rows);
+    return storedApart(rows, view.plan());
   }
 
   /**
@@ -216,8 +217,8 @@ public final class ViewCompiler {
         listing.forgetsLosers());
   }
 
-  /** Stores the rows in the shards where they already are, if their columns tell which. */
-  private Output storedApart(List<Edge> rows) {
+  /** Stores the rows in the shards where they already are, if the columns that identify them tell which. */
+  private Output storedApart(List<Edge> rows, Rel plan) {
     NodeInput input = leftInPlace(rows);
     List<Integer> uniqueKey = input.traits().uniqueKey();
     if (input.placement().equals(Distribution.singleton()) && uniqueKey != null) {
@@ -225,12 +226,27 @@ public final class ViewCompiler {
       return stored(new NodeInput(rows, input.placement(), SortKey.ascending(uniqueKey)));
     }
     if (input.traits().retractable()) {
-      return stored(input);
+      boolean liesByJoinKey = !nodes.isEmpty() && nodes.getLast() instanceof OperatorNode.Joining;
+      return stored(input.key().isEmpty() || liesByJoinKey ? identified(input, plan) : input);
     }
     nodes.add(
         new OperatorNode.Appending(
             input, tables.rowsOf(nodes.size(), !input.key().isEmpty()), newTable(false)));
     return new Output(Pipeline.identity(input.types()), input.traits());
+  }
+
+  private NodeInput identified(NodeInput input, Rel plan) {
+    List<Integer> key =
+        uses(Optimization.IDENTIFYING_COLUMNS)
+            ? new IdentifyingColumns(id -> others.scan(id).traits()).of(plan)
+            : List.of();
+    List<Integer> present = input.placement().shardColumns();
+    if (key.isEmpty() || (!present.isEmpty() && key.containsAll(present))) {
+      return input;
+    }
+    return input.placement().equals(Distribution.singleton())
+        ? new NodeInput(input.edges(), input.placement(), SortKey.ascending(key))
+        : new NodeInput(input.edges(), new Distribution.ByColumns(key));
   }
 
   private Output stored(NodeInput input) {
@@ -296,7 +312,7 @@ public final class ViewCompiler {
     }
     Optional<Rel> kept = KeptRows.under(rel);
     if (kept.isPresent()) {
-      Traits traits = storedApart(emitted(kept.get())).traits();
+      Traits traits = storedApart(emitted(kept.get()), kept.get()).traits();
       return List.of(
           new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
     }

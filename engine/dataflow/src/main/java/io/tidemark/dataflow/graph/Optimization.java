@@ -24,7 +24,9 @@ public enum Optimization {
   /** Spreads groups and indexes over bands of shards. */
   BANDS,
   /** Keeps the values of a retractable min or max by hash, and not in order. */
-  HASHED_EXTREMES;
+  HASHED_EXTREMES,
+  /** Stores rows by the columns that identify them, and not where they arise. */
+  IDENTIFYING_COLUMNS;
 
   /** Those of new views. */
   public static final List<Optimization> ALL = List.of(values());

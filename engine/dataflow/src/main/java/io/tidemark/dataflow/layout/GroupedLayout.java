@@ -4,18 +4,23 @@ import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SortKey;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.codec.Field;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A view whose table is its aggregate's state. What lies above the aggregate runs at each read. */
-record GroupedLayout(Relation relation, OperatorNode.Grouping grouping, Pipeline output)
+record GroupedLayout(Relation relation, OperatorNode.Grouping grouping, Pipeline output, ShownKey key)
     implements StoredLayout {
+  GroupedLayout(Relation relation, OperatorNode.Grouping grouping, Pipeline output) {
+    this(relation, grouping, output, ShownKey.of(output, grouping.spec().keyTypes()));
+  }
+
   @Override
   public TableId table() {
     return grouping.table();
@@ -23,7 +28,18 @@ record GroupedLayout(Relation relation, OperatorNode.Grouping grouping, Pipeline
 
   @Override
   public List<Integer> keyColumns() {
-    return output.copiesOf(IntStream.range(0, grouping.spec().keys().size()).boxed().toList());
+    return key.columns();
+  }
+
+  @Override
+  public List<SortKey> keyOrder() {
+    return SortKey.ascending(keyColumns().subList(0, key.sameBytesCount()));
+  }
+
+  @Override
+  public KeyEncoder newKeyEncoder(int columnCount, int shardCount) {
+    List<Field> stored = Field.all(key.storedTypes().subList(0, columnCount));
+    return key.encoder(columnCount, new PrefixEncoder(this, stored, shardCount));
   }
 
   @Override

@@ -86,7 +86,7 @@ public sealed interface StoredLayout
   /** Returns the columns that each stored key starts with, in order. There may be none. */
   List<Integer> keyColumns();
 
-  /** Returns how the {@link #keyColumns} sort. */
+  /** Returns how the {@link #keyColumns} sort, up to the first that is stored as another type. */
   default List<SortKey> keyOrder() {
     return SortKey.ascending(keyColumns());
   }

@@ -93,7 +93,7 @@ final class KeySpans {
 
   private static KeySpan.@Nullable Bounds bounds(ScanChain chain, int position) {
     List<Field> key = SortKey.fields(chain.layout().keyOrder(), chain.scan().types());
-    if (position == key.size()) {
+    if (position >= key.size()) {
       return null;
     }
     Field column = key.get(position);
@@ -155,8 +155,7 @@ final class KeySpans {
         return false;
       }
       if (!constant.contains(column)
-          && (position == key.size()
-              || !key.get(position++)
+          && (position >= key.size() || !key.get(position++)
                   .equals(
                       new SortKey(
                           column,
