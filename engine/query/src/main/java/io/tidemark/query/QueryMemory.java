@@ -71,6 +71,11 @@ public final class QueryMemory {
     return bytes + pool.limitBytes() / 3 <= pool.availableBytes();
   }
 
+  /** Returns how much a scan may ask for ahead of its need, only to be faster. */
+  public long readAheadBytes() {
+    return workspace != null && canSpare(4 * workspace.partBytes()) ? workspace.partBytes() : 0;
+  }
+
   /**
    * Changes one query's share.
    *

@@ -110,6 +110,11 @@ public interface ShardReader {
     return new Bisection(this, table, keys, values).appendLast(range.from(), range.to(), limit);
   }
 
+  /** Returns about how many rows a table has now, without reading any, or 0 if it cannot tell. */
+  default long approximateRows(TableId table) {
+    return 0;
+  }
+
   /** Returns all tables that may have rows. Only a store's own readers can tell. */
   default List<TableId> tables() {
     throw new UnsupportedOperationException();

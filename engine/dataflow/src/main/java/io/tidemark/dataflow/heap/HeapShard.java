@@ -33,6 +33,11 @@ public final class HeapShard implements ShardWriter {
     largestGetBytes = Math.max(largestGetBytes, values.used - before);
   }
 
+  @Override
+  public long approximateRows(TableId table) {
+    return rowsOf(table).size();
+  }
+
   static void add(byte @Nullable [] value, BytesVector values) {
     if (value == null) {
       values.addNull();

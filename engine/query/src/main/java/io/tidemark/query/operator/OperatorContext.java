@@ -140,9 +140,22 @@ public final class OperatorContext {
     endings.add(action);
   }
 
+  /** Stops the run's operators and takes back what they hold. They may then be opened again. */
+  public void restart() {
+    endings.forEach(Runnable::run);
+    usedBytes = 0;
+    for (Reservation reservation : reservations) {
+      reservation.bytes = 0;
+    }
+    if (pages != null) {
+      pages.close();
+      pages = null;
+    }
+  }
+
   /** Ends the run, and returns whether the tree is small enough to keep for another. */
   public boolean end() {
-    endings.forEach(Runnable::run);
+    restart();
     if (scan != null) {
       scan.close();
       scan = null;
@@ -154,15 +167,9 @@ public final class OperatorContext {
     systemRows.clear();
     context = null;
     outerRows = null;
-    usedBytes = 0;
-    for (Reservation reservation : reservations) {
-      reservation.bytes = 0;
-    }
+    
     boolean grewVectors = vectors.end();
-    if (pages != null) {
-      pages.close();
-      pages = null;
-    }
+    
     if (!wasLarge) {
       return work <= LIGHT_WORK && !grewVectors;
     }

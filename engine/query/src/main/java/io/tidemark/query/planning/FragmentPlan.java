@@ -1,6 +1,7 @@
 package io.tidemark.query.planning;
 
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.query.operator.Grouper;
@@ -9,6 +10,7 @@ import io.tidemark.query.operator.Shape;
 import io.tidemark.query.read.Fragment;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** The operators with which a worker runs a {@link Fragment}. It makes no choices. */
@@ -17,12 +19,14 @@ public final class FragmentPlan {
   private final BitSet needed;
   private final StoredLayout layout;
   private final BitSet storedColumns;
+  private final Catalog catalog;
 
   public FragmentPlan(Fragment fragment) {
     plan = fragment.plan();
     needed = Steps.with(new BitSet(), fragment.columns());
-    Rel bottom = plan;
-    BitSet columns = needed;
+    catalog = fragment.catalog();
+    Rel bottom = ShardJoins.belowJoins(plan);
+    BitSet columns = ShardJoins.chainColumns(plan, needed);
     while (bottom instanceof Rel.Unary unary) {
       columns = Steps.inputColumns(unary, columns);
       bottom = unary.input();
@@ -42,18 +46,20 @@ public final class FragmentPlan {
 
   /** Returns the conditions that filter the stored rows directly. */
   public List<Expr> storedConditions() {
-    return ScanChain.storedConditions(plan);
+    return ScanChain.storedConditions(ShardJoins.belowJoins(plan));
   }
 
   /** Plans the operators above the one that reads a page's stored rows. */
   public RowSource.Factory over(RowSource page) {
     Function<Shape, RowSource.Factory> source = shape -> Steps.stored(layout, shape, _ -> page);
+    ShardJoins joins = new ShardJoins(new Layouts(catalog));
+    BiFunction<Rel, BitSet, RowSource.Factory> chain = (rel, read) -> Steps.chain(rel, read, source);
     Function<Rel.Unary, RowSource.Factory> inputOf =
-        top -> Steps.chain(top.input(), Steps.inputColumns(top, needed), source);
+        top -> joins.plan(top.input(), Steps.inputColumns(top, needed), chain);
     return switch (plan) {
       case Rel.Aggregate top -> Steps.group(top, Grouper.Role.PARTIAL, inputOf.apply(top));
       case Rel.Sort top -> Steps.leadingRows(top, needed, inputOf.apply(top));
-      default -> Steps.chain(plan, needed, source);
+      default -> joins.plan(plan, needed, chain);
     };
   }
 }

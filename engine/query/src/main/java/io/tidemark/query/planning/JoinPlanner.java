@@ -2,8 +2,10 @@ package io.tidemark.query.planning;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.Rels;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.HashJoin;
+import io.tidemark.query.operator.LookupThenScan;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
@@ -16,6 +18,12 @@ import java.util.stream.IntStream;
 
 /** Chooses which side of a join streams, and whether the other is looked up or held whole. */
 final class JoinPlanner {
+  /** So the look-ups before a change to a scan add about a fifth to its time. */
+  private static final int SCANNED_ROWS_PER_LOOKUP = 64;
+
+  /** These take a few milliseconds, as the start of a scan does. */
+  private static final int LEAST_LOOKUPS = 16_384;
+
   private final Layouts layouts;
   private final RowEstimates estimates;
   private final Trace trace;
@@ -33,19 +41,30 @@ final class JoinPlanner {
   }
 
   RowSource.Factory plan(Rel.Join join, BitSet needed) {
-    if (join.kind() == Rel.JoinKind.INNER && isBetterReversed(join)) {
-      return reversed(join, needed);
+    return oriented(join) instanceof Rel.Project wanted
+        ? Steps.over(
+            wanted, needed, inOrder((Rel.Join) wanted.input(), Steps.inputColumns(wanted, needed)))
+        : inOrder(join, needed);
+  }
+
+  /** Returns the join, or a projection of one whose right side leads, if that is better. */
+  Rel oriented(Rel.Join join) {
+    if (isBetterReversed(join)) {
+      return new Rel.Project(mirror(join), columnsInMirror(join));
     }
     if (join.kind() == Rel.JoinKind.SEMI && join.condition() == null) {
       Rel.Join inner = asInnerJoin(join);
       if (looksUpLeft(inner) && estimates.of(join.right()) < estimates.of(join.left())) {
-        return reversed(inner, needed);
+        return new Rel.Project(mirror(inner), columnsInMirror(inner).subList(0, join.types().size()));
       }
     }
-    return inOrder(join, needed);
+    return join;
   }
 
   private boolean isBetterReversed(Rel.Join join) {
+    if (join.kind() != Rel.JoinKind.INNER) {
+      return false;
+    }
     boolean looksUpRight = lookup(join).isPresent();
     if (looksUpLeft(join) != looksUpRight) {
       return !looksUpRight;
@@ -71,12 +90,11 @@ final class JoinPlanner {
 
   private RowSource.Factory inOrder(Rel.Join join, BitSet needed) {
     Optional<KeyAccess> lookup = lookup(join);
-    String label =
-        "%s join (%s)"
-            .formatted(
-                lookup.isPresent() ? "Look-up" : "Hash",
-                join.kind().name().toLowerCase(Locale.ROOT));
-    return trace.operator(label, () -> inOrder(join, lookup, needed));
+    return trace.operator(label(join, lookup.isPresent()), () -> inOrder(join, lookup, needed));
+  }
+
+  static String label(Rel.Join join, boolean looksUp) {
+    return "%s join (%s)".formatted(looksUp ? "Look-up" : "Hash", join.kind().name().toLowerCase(Locale.ROOT));
   }
 
   private RowSource.Factory inOrder(Rel.Join join, Optional<KeyAccess> lookup, BitSet needed) {
@@ -87,15 +105,21 @@ final class JoinPlanner {
         lookup
             .map(access -> access.plan(rightColumns, trace))
             .orElseGet(() -> inputs.apply(join.right(), rightColumns));
+    Optional<Long> storedRows = lookup.flatMap(_ -> estimates.countOf(Rels.scanned(join.right()).first()));
+    if (storedRows.isEmpty()) {
+      return execution -> new HashJoin(execution, plan, left.create(execution), right.create(execution));
+    }
+    HashJoin.Plan hashed = new HashJoin.Plan(join, false, needed);
+    RowSource.Factory all = inputs.apply(join.right(), rightColumns);
     return execution ->
-        new HashJoin(execution, plan, left.create(execution), right.create(execution));
+        new LookupThenScan(
+            left.create(execution),
+            Math.max(LEAST_LOOKUPS, storedRows.get() / SCANNED_ROWS_PER_LOOKUP),
+            rows -> new HashJoin(execution, plan, rows, right.create(execution)),
+            rows -> new HashJoin(execution, hashed, rows, all.create(execution)));
   }
 
-  private RowSource.Factory reversed(Rel.Join join, BitSet needed) {
-    Rel.Join mirror = mirror(join);
-    Rel.Project wanted = new Rel.Project(mirror, columnsInMirror(join));
-    return Steps.over(wanted, needed, inOrder(mirror, Steps.inputColumns(wanted, needed)));
-  }
+  
 
   /** Returns a join of the left rows with each of the right's keys once. */
   private static Rel.Join asInnerJoin(Rel.Join semi) {

@@ -63,6 +63,11 @@ record KeyAccess(
                 || (alone.get().chain.readsIndex() && access.merit() > alone.get().merit()));
   }
 
+  /** Does the same for the relation's own key, if all of that is given. */
+  static Optional<KeyAccess> byWholeKey(ScanChain chain, List<Integer> joined, List<Integer> outer) {
+    return inLayout(chain, joined, outer, null).filter(access -> isWhole(chain.layout(), access.parts));
+  }
+
   private static Optional<KeyAccess> best(
       ScanChain chain, List<Integer> joined, List<Integer> outer, Rel.@Nullable Sort sort) {
     return chain
@@ -100,8 +105,12 @@ record KeyAccess(
   }
 
   RowSource.Factory plan(BitSet needed, Trace trace) {
-    trace.lookUp(chain, parts, isWhole(chain.layout(), parts), span, !remaining.isEmpty());
+    note(trace);
     return read(needed);
+  }
+
+  void note(Trace trace) {
+    trace.lookUp(chain, parts, isWhole(chain.layout(), parts), span, !remaining.isEmpty());
   }
 
   /** Plans the read alone. */

@@ -8,6 +8,7 @@ import io.tidemark.plan.Defect;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.WindowCall;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.ShardAccess;
@@ -17,14 +18,15 @@ import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Spares;
 import io.tidemark.query.read.JointRun;
-import io.tidemark.types.DoubleVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.Vector;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.WorkLimit;
+import io.tidemark.types.codec.KeyCodec;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,11 +72,14 @@ public final class PlannedQuery implements PreparedQuery {
 
   public PlannedQuery(Rel plan, Catalog catalog) {
     Trace trace = new Trace();
-    Planner planner = new Planner(catalog, trace);
+    Planner planner = new Planner(catalog, trace, Map.of());
     Shape shape = Shape.whole(plan.types());
-    RowSource.Factory root = Steps.unweighted(planner.plan(plan, shape.needed()), shape);
+    RowSource.Factory guessed = planner.plan(plan, shape.needed());
     mayScan = trace.scans();
     needsFixedOrder = dependsOnOrder(plan);
+    boolean goesByCounts = mayScan && !needsFixedOrder && ShardJoins.hasJoin(plan);
+    RowSource.Factory root =
+        Steps.unweighted(goesByCounts ? new CountedPlans(plan, catalog, guessed)::create : guessed, shape);
     lastRun = mayScan ? Extent.SCAN : Extent.FEW_ROWS;
     sharing = trace.isWorthSharing() ? new Sharing(plan, trace.layouts(), mayScan) : null;
     reads = List.copyOf(Rels.scanned(plan));
@@ -106,22 +111,29 @@ public final class PlannedQuery implements PreparedQuery {
         switch (plan) {
           case Rel.Sort sort ->
               sort.order().isEmpty() && (sort.limit() != null || sort.offset() != null);
-          case Rel.Window _ -> true;
+          case Rel.Window window -> seesArrival(window);
           case Rel.Aggregate aggregate ->
               aggregate.calls().stream()
                   .anyMatch(call ->
-                      call.function() == AggregateCall.Function.COLLECT
-                          || (call.function() == AggregateCall.Function.SUM
-                              && Vector.of(call.type()) instanceof DoubleVector));
+                      call.function() == AggregateCall.Function.COLLECT);
           default -> false;
         };
     return own || plan.inputs().stream().anyMatch(PlannedQuery::dependsOnOrder);
   }
 
+  private static boolean seesArrival(Rel.Window window) {
+    List<SqlType> types = window.input().types();
+    Set<Integer> sorted = new HashSet<>(window.partition());
+    window.order().forEach(key -> sorted.add(key.column()));
+    // Rows that tie in all columns may still differ, as 1.0 and 1.00 do.
+    return !types.stream().allMatch(KeyCodec::isLossless)
+        || (sorted.size() < types.size() && window.calls().stream().anyMatch(WindowCall::seesTies));
+  }
+
   /** Describes how a query would run, each operator above its inputs. */
   public static List<String> explain(Rel plan, Catalog catalog) {
     Trace trace = new Trace();
-    new Planner(catalog, trace).plan(plan, Shape.whole(plan.types()).needed());
+    new Planner(catalog, trace, Map.of()).plan(plan, Shape.whole(plan.types()).needed());
     return trace.lines();
   }
 

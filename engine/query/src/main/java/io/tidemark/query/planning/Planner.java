@@ -20,9 +20,11 @@ import io.tidemark.query.read.KeyPart;
 import io.tidemark.query.read.KeySpan;
 import io.tidemark.query.read.NarrowRange;
 import io.tidemark.query.read.ShardScan;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -36,11 +38,15 @@ final class Planner {
   private final Trace trace;
   private final JoinPlanner joins;
 
-  Planner(Catalog catalog, Trace trace) {
+  private final ShardJoins shardJoins;
+
+  /** Takes the counts of the relations' rows, or none. */
+  Planner(Catalog catalog, Trace trace, Map<RelationId, Long> counts) {
     this.catalog = catalog;
     this.layouts = new Layouts(catalog);
     this.trace = trace;
-    this.joins = new JoinPlanner(layouts, new RowEstimates(catalog, layouts), trace, this::plan);
+    this.joins = new JoinPlanner(layouts, new RowEstimates(catalog, layouts, counts), trace, this::plan);
+    this.shardJoins = new ShardJoins(layouts);
   }
 
   RowSource.Factory plan(Rel rel, BitSet needed) {
@@ -52,6 +58,10 @@ final class Planner {
             ScanAccess access = ScanAccess.best(chain.get(), null);
             return adaptive(access, needed, rows -> rows, scan(access, rel, needed));
           });
+    }
+    Optional<RowSource.Factory> inShards = joinedInShards(rel, needed);
+    if (inShards.isPresent()) {
+      return inShards.get();
     }
     return switch (rel) {
       case Rel.Scan scan -> unstored(catalog.get(scan.relation()));
@@ -65,6 +75,33 @@ final class Planner {
           Steps.over(project, needed, plan(project.input(), Steps.inputColumns(project, needed)));
       case Rel.Unary unary -> unary(unary, needed);
     };
+  }
+
+  /** Plans joins that the shards can do alone, perhaps under an operator that they do most of. */
+  private Optional<RowSource.Factory> joinedInShards(Rel rel, BitSet needed) {
+    boolean isSplit = rel instanceof Rel.Unary unary && isSplit(unary);
+    ShardJoins.Joined joined =
+        shardJoins.find(isSplit ? rel.inputs().getFirst() : rel, joins::oriented).orElse(null);
+    if (joined == null || KeyAccess.find(joined.scanned()).isPresent()) {
+      return Optional.empty();
+    }
+    ScanAccess access = ScanAccess.best(joined.scanned(), null);
+    if (access.chain().readsIndex()) {
+      return Optional.empty();
+    }
+    Rel top = isSplit ? Rels.withInputs(rel, List.of(joined.top())) : joined.top();
+    return Optional.of(
+        isSplit
+            ? trace.operator(
+                label((Rel.Unary) top) + ", first in each shard",
+                () -> overJoins(top, needed, access, atShards(access, (Rel.Unary) top, needed)))
+            : overJoins(top, needed, access, scan(access, top, needed)));
+  }
+
+  private RowSource.Factory overJoins(Rel top, BitSet needed, ScanAccess access, RowSource.Factory atShards) {
+    BitSet read = ShardJoins.chainColumns(top, needed);
+    return shardJoins.traced(
+        top, trace, () -> adaptive(access, read, rows -> shardJoins.plan(top, needed, (_, _) -> rows), atShards));
   }
 
   /** Returns what makes joint runs of a whole query, if it can have any. */
@@ -216,10 +253,10 @@ final class Planner {
 
   private RowSource.Factory scan(ScanAccess access, Rel wanted, BitSet needed) {
     ScanChain chain = access.chain();
-    Rel pushed = Rels.rescanned(wanted, _ -> chain.scan().relation());
+    Rel pushed = chain.readsIndex() ? Rels.rescanned(wanted, _ -> chain.scan().relation()) : wanted;
     Fragment fragment =
         new Fragment(
-            RelationsRead.catalogToScan(chain.scan().relation(), catalog),
+            RelationsRead.catalogToScan(pushed, catalog),
             pushed,
             needed.stream().boxed().toList(),
             Expressions.parameters(Rels.expressions(pushed).stream()));

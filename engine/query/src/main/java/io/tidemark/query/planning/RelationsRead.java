@@ -11,8 +11,11 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Finds the relations that a plan reads. */
 public final class RelationsRead {
@@ -44,6 +47,19 @@ public final class RelationsRead {
   static Catalog catalogFor(Rel plan, Catalog catalog) {
     Set<RelationId> read = all(plan, catalog);
     read.addAll(behindSkippedRows(plan, catalog));
+    return only(read, catalog);
+  }
+
+  /** Returns the same with the indexes that the plan could use. */
+  static Catalog catalogWithIndexes(Rel plan, Catalog catalog) {
+    Stream<Rel> indexes =
+        Rels.scanned(plan).stream()
+            .flatMap(id -> catalog.indexesOf(id).stream())
+            .map(index -> new Rel.Scan(index.id(), index.types()));
+    return catalogFor(new Rel.Union(Stream.concat(Stream.of(plan), indexes).toList()), catalog);
+  }
+
+  private static Catalog only(Set<RelationId> read, Catalog catalog) {
     return new Catalog(
         catalog.version(),
         catalog.nextId(),
@@ -51,13 +67,23 @@ public final class RelationsRead {
   }
 
   /**
-   * Returns what a worker needs to decode a relation's rows. That goes with every request of a
+   * Returns what a worker needs to decode the rows that a plan reads. That goes with every request of a
    * scan, so a view comes with its graph but no plan, and with only the columns of its inputs.
    */
-  static Catalog catalogToScan(RelationId id, Catalog catalog) {
+  static Catalog catalogToScan(Rel plan, Catalog catalog) {
+    SortedMap<RelationId, Relation> needed = new TreeMap<>();
+    for (RelationId id : Rels.scanned(plan)) {
+      for (Relation relation : relationsToScan(id, catalog)) {
+        needed.merge(relation.id(), relation, (old, other) -> old instanceof Relation.Virtual ? other : old);
+      }
+    }
+    return new Catalog(catalog.version(), catalog.nextId(), List.copyOf(needed.values()));
+  }
+
+  private static List<Relation> relationsToScan(RelationId id, Catalog catalog) {
     Relation relation = catalog.get(id);
     if (!(relation instanceof Relation.View view) || view.graph() == null) {
-      return catalogFor(new Rel.Scan(id, relation.types()), catalog);
+      return catalogFor(new Rel.Scan(id, relation.types()), catalog).userRelations();
     }
     List<Relation> needed = new ArrayList<>();
     view.reads()
@@ -67,6 +93,6 @@ public final class RelationsRead {
         view.inheriting(
                 new Rel.Values(List.of(), List.of()), view.layoutVersion(), view.inheritance())
             .withGraph(view.graph()));
-    return new Catalog(catalog.version(), catalog.nextId(), needed);
+    return needed;
   }
 }

@@ -5,10 +5,12 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
- * Guesses row counts from the form of a plan alone. They only decide which side of a join leads.
+ * Guesses row counts from the form of a plan, and from the counts of its relations if those are known. They decide which side of a join leads, and when look-ups no longer pay.
  */
 final class RowEstimates {
   private static final double SOURCE_ROWS = 1e9;
@@ -23,12 +25,31 @@ final class RowEstimates {
   private final Layouts layouts;
   private final Map<RelationId, Double> relations = new HashMap<>();
 
-  RowEstimates(Catalog catalog, Layouts layouts) {
+  private final Map<RelationId, Long> counts;
+  private final IdentityHashMap<Rel, Double> plans = new IdentityHashMap<>();
+
+  RowEstimates(Catalog catalog, Layouts layouts, Map<RelationId, Long> counts) {
     this.catalog = catalog;
     this.layouts = layouts;
+    this.counts = counts;
+    counts.forEach((id, rows) -> relations.put(id, (double) rows));
+  }
+
+  /** Returns how many rows a relation has, if they have been counted. */
+  Optional<Long> countOf(RelationId id) {
+    return Optional.ofNullable(counts.get(id));
   }
 
   double of(Rel rel) {
+    Double rows = plans.get(rel);
+    if (rows == null) {
+      rows = estimate(rel);
+      plans.put(rel, rows);
+    }
+    return rows;
+  }
+
+  private double estimate(Rel rel) {
     if (ScanChain.of(rel, layouts).flatMap(KeyAccess::find).isPresent()) {
       return LOOKUP_ROWS;
     }
@@ -50,13 +71,18 @@ final class RowEstimates {
     };
   }
 
-  private static double of(Rel.JoinKind kind, boolean hasKeys, double left, double right) {
+  private double of(Rel.JoinKind kind, boolean hasKeys, double left, double right) {
     return switch (kind) {
-      case INNER -> hasKeys ? Math.min(left, right) : left * right;
+      case INNER -> hasKeys ? matches(Math.min(left, right), Math.max(left, right)) : left * right;
       case SEMI -> hasKeys ? Math.min(left, right) : left;
       case LEFT, ANTI -> left;
       case FULL -> left + right;
     };
+  }
+
+  /** Most rows of a large relation find a partner in another, unless that is cut down to a few. */
+  private double matches(double smaller, double larger) {
+    return counts.isEmpty() || smaller <= LIMIT_ROWS ? smaller : larger;
   }
 
   private double of(RelationId id) {

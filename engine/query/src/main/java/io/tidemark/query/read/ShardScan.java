@@ -28,6 +28,8 @@ public final class ShardScan implements RowSource {
   /** Fewer pages are asked for if they are large, since a slow client makes them wait here. */
   private static final int BYTES_IN_FLIGHT = 1 << 20;
 
+  
+
   private static final int WORK_PER_PAGE = 256;
   private static final int BYTES_PER_WORK_UNIT = 8;
 
@@ -152,7 +154,9 @@ public final class ShardScan implements RowSource {
   private Batch take(Page page) {
     byte[] answer = page.answer().take();
     execution.spend(WORK_PER_PAGE + answer.length / BYTES_PER_WORK_UNIT);
-    window = Math.min(window + 1, Math.clamp(BYTES_IN_FLIGHT / answer.length, 1, MAX_IN_FLIGHT));
+    // While memory is plentiful, all of the workers' threads should have a page to read.
+    long room = Math.max(BYTES_IN_FLIGHT, execution.memory().readAheadBytes());
+    window = Math.min(window + 1, Math.clamp(room / answer.length, 1, MAX_IN_FLIGHT));
     // The page is there twice until it has been decoded.
     hold(2L * answer.length);
     WireReader in = new WireReader(answer);

@@ -11,6 +11,7 @@ public enum RequestKind {
   SCAN_PAGE(3),
   SWEEP(7),
   READ_RANGE(8),
+  COUNT_ROWS(9),
   READ_CHANGED(16),
   CHANGE_ROWS(4),
   RUN_STATEMENT(5),

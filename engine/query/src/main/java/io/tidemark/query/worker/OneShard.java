@@ -5,15 +5,21 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.WorkLimit;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A shard that is at hand, as the only one there is. Every read is done when it returns. */
 public final class OneShard implements ShardAccess {
   private static final ShardReads READS = new ShardReads(QueryMemory.DETACHED);
 
-  private final ShardReader reader;
+  private final Supplier<ShardReader> reader;
 
   public OneShard(ShardReader reader) {
-    this.reader = reader;
+    this.reader = () -> reader;
+  }
+
+  /** Stands for the shard of a page's latest rows. */
+  OneShard(PageReader page) {
+    reader = page::lastShard;
   }
 
   @Override
@@ -23,12 +29,12 @@ public final class OneShard implements ShardAccess {
 
   @Override
   public ShardReader local(int shard) {
-    return reader;
+    return reader.get();
   }
 
   @Override
   public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
     return CompletableFuture.completedFuture(
-        READS.read(request, reader, _ -> null, _ -> WorkLimit.NONE));
+        READS.read(request, reader.get(), _ -> null, _ -> WorkLimit.NONE));
   }
 }

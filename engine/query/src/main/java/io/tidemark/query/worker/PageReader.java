@@ -1,5 +1,7 @@
 package io.tidemark.query.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.OperatorContext;
@@ -40,6 +42,7 @@ final class PageReader implements RowSource {
   private final BytesVector keys = new BytesVector();
   private final BytesVector values = new BytesVector();
   private @Nullable ShardReader shard;
+  private @Nullable ShardReader lastShard;
   private byte @Nullable [] lastKey;
   private KeyRange range = KeyRange.ALL;
   private IntFunction<@Nullable ShardReader> others = _ -> null;
@@ -89,6 +92,17 @@ final class PageReader implements RowSource {
     others = _ -> null;
   }
 
+  /** Lets go of the shards. */
+  void close() {
+    stop();
+    lastShard = null;
+  }
+
+  /** Returns the shard that the latest rows are from. */
+  ShardReader lastShard() {
+    return requireNonNull(lastShard);
+  }
+
   /** Returns how many of the request's shards have been read to their end. */
   int finished() {
     return finished;
@@ -109,6 +123,7 @@ final class PageReader implements RowSource {
         stop();
         break;
       }
+      lastShard = shard;
       readChunk(shard);
       Batch rows = decoder.decode(keys, values);
       if (rows.size() > 0) {

@@ -50,13 +50,14 @@ final class PageRunner {
       @Nullable WorkLimit time,
       Spares<PageRunner> spares) {
     execution.begin(
-        Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(shard)),
+        Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(reader)),
         memory);
     byte[] answer;
     try {
       reader.seek(request, shard, others, time);
       answer = execution.counting(this::readPage);
     } finally {
+      reader.close();
       execution.end();
     }
     spares.giveBack(this);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
 import io.tidemark.query.QueryMemory;
+import io.tidemark.query.ShardRequests;
 import io.tidemark.query.operator.Spares;
 import io.tidemark.query.planning.FragmentPlan;
 import io.tidemark.query.read.Fragment;
@@ -11,6 +12,7 @@ import io.tidemark.query.read.KeyRead;
 import io.tidemark.query.read.PageRequest;
 import io.tidemark.query.read.RangeRead;
 import io.tidemark.query.read.Sweep;
+import io.tidemark.query.read.TableSize;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.runtime.codec.Codec;
@@ -70,6 +72,7 @@ public final class ShardReads {
       }
       case READ_RANGE -> RangeRead.serve(in, shard);
       case SWEEP -> Sweep.serve(in, shard, others);
+      case COUNT_ROWS -> TableSize.serve(in, shard, others);
       case SCAN_PAGE -> page(PageRequest.decode(in), shard, others, timer);
       case BACKUP_PAGE -> BackupPages.serve(in, shard);
       case CHANGE_ROWS,

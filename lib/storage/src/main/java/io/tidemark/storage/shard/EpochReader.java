@@ -3,6 +3,7 @@ package io.tidemark.storage.shard;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.segment.Directory;
 import io.tidemark.storage.segment.SegmentLookup;
 import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.table.Probes;
@@ -41,6 +42,19 @@ class EpochReader implements ShardReader {
     long ticket = tables.beginRead(epoch, mayBlock);
     try {
       return tables.all().stream().map(table -> table.id).toList();
+    } finally {
+      tables.endRead(ticket);
+    }
+  }
+
+  @Override
+  public long approximateRows(TableId id) {
+    long ticket = tables.beginRead(epoch, mayBlock);
+    try {
+      Table table = tables.findToRead(id);
+      return table == null
+          ? 0
+          : Math.max(table.rows.size(), table.isPartial ? tables.stack.sum(id, Directory.Part::keys) : 0);
     } finally {
       tables.endRead(ticket);
     }
