@@ -12,6 +12,7 @@ import io.tidemark.types.text.Zone;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Writes the lines of COPY TO. */
 public final class CopyWriter {
@@ -20,15 +21,27 @@ public final class CopyWriter {
 
   static final String CONTROL_LETTERS = "bfnrtv";
 
+  private static final int SHORT_LINE_BYTES = 1024;
+
   private final CopyOptions options;
   private final List<Column> columns;
   private final Zone zone;
   private final BytesVector fields = newRowText();
 
+  /** The bytes that keep a field from being written as it is, if it has one. */
+  private final boolean[] special = new boolean[1 << Byte.SIZE];
+
+  /** Each call of a {@link ByteBuf} checks much, so a usual line is put together here first. */
+  private final byte[] shortLine = new byte[SHORT_LINE_BYTES];
+
   public CopyWriter(CopyOptions options, List<Column> columns, Zone zone) {
     this.options = options;
     this.columns = columns;
     this.zone = zone;
+    (options.csv() ? "\n\r" : CONTROLS).chars().forEach(control -> special[control] = true);
+    IntStream.of('\\', options.delimiter(), CopyReader.BYTE_ORDER_MARK[0])
+        .forEach(each -> special[each & 0xff] = true);
+    special[options.quote() & 0xff] |= options.csv();
   }
 
   /** Returns a vector for the text of a result's row, which may take as much as one query. */
@@ -83,7 +96,38 @@ public final class CopyWriter {
     out.writerIndex(start).writeBytes(encoded);
   }
 
+  /** Returns the length of the line in {@link #shortLine}, or -1 if it is long or needs care. */
+  private int fillShortLine() {
+    byte[] data = fields.data;
+    int end = 0;
+    boolean needsCare = fields.size == 0;
+    for (int i = 0; i < fields.size; i++) {
+      int from = fields.starts[i];
+      int length = fields.isNull(i) ? options.nullText().length : fields.lengths[i];
+      if (length >= shortLine.length - end) {
+        return -1;
+      }
+      if (fields.isNull(i)) {
+        System.arraycopy(options.nullText(), 0, shortLine, end, length);
+      } else {
+        needsCare |= options.meansNull(data, from, from + length);
+        for (int at = 0; at < length; at++) {
+          shortLine[end + at] = data[from + at];
+          needsCare |= special[data[from + at] & 0xff];
+        }
+      }
+      end += length;
+      shortLine[end++] = i == fields.size - 1 ? (byte) '\n' : options.delimiter();
+    }
+    return needsCare ? -1 : end;
+  }
+
   private void writeUtf8Line(ByteBuf out) {
+    int length = fillShortLine();
+    if (length >= 0) {
+      out.writeBytes(shortLine, 0, length);
+      return;
+    }
     for (int i = 0; i < fields.size; i++) {
       if (i > 0) {
         out.writeByte(options.delimiter());

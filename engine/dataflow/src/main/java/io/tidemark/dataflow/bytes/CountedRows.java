@@ -7,8 +7,11 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Weighted rows as keys and values: the whole row, and its weight. Rows travel between operators in
@@ -48,6 +51,11 @@ public final class CountedRows {
 
   /** Returns the rows whose count is not NULL, valid until the next call of any method. */
   public Batch decode(BytesVector keys, BytesVector values) {
+    return decode(keys, values, null);
+  }
+
+  /** Does the same for some columns, or with null for all. The others may be empty. */
+  public Batch decode(BytesVector keys, BytesVector values, @Nullable BitSet wanted) {
     rows = Scratch.atLeast(rows, keys.size);
     weights = Scratch.atLeast(weights, keys.size);
     int count = 0;
@@ -59,7 +67,8 @@ public final class CountedRows {
         allOnes &= weights[count++] == 1;
       }
     }
-    return new Batch(format.decodeWhole(keys, rows, count), count, allOnes ? null : weights);
+    Vector[] columns = wanted == null ? format.decodeWhole(keys, rows, count) : format.decodeWhole(keys, rows, count, wanted);
+    return new Batch(columns, count, allOnes ? null : weights);
   }
 
   /** Returns where more follows a row of the last {@link #decode} in its key, or -1. */

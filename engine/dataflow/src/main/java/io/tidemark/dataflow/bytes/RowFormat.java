@@ -10,6 +10,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.types.codec.RowCodec;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * one thread.
  */
 public final class RowFormat {
+  private final List<Integer> key;
+  private final List<Integer> rest;
   private final KeyCodec keyCodec;
   private final RowCodec restCodec;
   private final @Nullable AddedColumns added;
@@ -71,8 +74,8 @@ public final class RowFormat {
   private RowFormat(
       List<SqlType> types, List<Integer> key, KeyCodec keyCodec, @Nullable AddedColumns added) {
     this.added = added;
-    List<Integer> rest =
-        IntStream.range(0, types.size())
+    this.key = key;
+    rest = IntStream.range(0, types.size())
             .filter(column -> !key.contains(column) || !KeyCodec.isLossless(types.get(column)))
             .filter(column -> added == null || !added.has(column))
             .boxed()
@@ -141,7 +144,7 @@ public final class RowFormat {
     clearColumns();
     keyCodec.decode(fromKeys, rows, count, keyColumns);
     pointAt(fromRests, rows, count);
-    decodeRests(fromRests, rows, count);
+    decodeRests(fromRests, rows, count, restColumns);
     return columns;
   }
 
@@ -150,8 +153,25 @@ public final class RowFormat {
     clearColumns();
     pointAt(from, rows, count);
     keyCodec.decodeAt(from.data, cursors, count, keyColumns);
-    decodeRests(from, rows, count);
+    decodeRests(from, rows, count, restColumns);
     return columns;
+  }
+
+  /** Does the same, but passes over the columns that are not wanted, which stay empty. */
+  public Vector[] decodeWhole(BytesVector from, int[] rows, int count, BitSet wanted) {
+    clearColumns();
+    pointAt(from, rows, count);
+    keyCodec.decodeAt(from.data, cursors, count, only(keyColumns, key, wanted));
+    decodeRests(from, rows, count, only(restColumns, rest, wanted));
+    return columns;
+  }
+
+  private static @Nullable Vector[] only(Vector[] vectors, List<Integer> theirColumns, BitSet wanted) {
+    @Nullable Vector[] some = new Vector[vectors.length];
+    for (int i = 0; i < some.length; i++) {
+      some[i] = wanted.get(theirColumns.get(i)) ? vectors[i] : null;
+    }
+    return some;
   }
 
   private void pointAt(BytesVector from, int @Nullable [] rows, int count) {
@@ -162,8 +182,8 @@ public final class RowFormat {
     }
   }
 
-  private void decodeRests(BytesVector from, int @Nullable [] rows, int count) {
-    restCodec.decodeAt(from.data, cursors, count, restColumns);
+  private void decodeRests(BytesVector from, int @Nullable [] rows, int count, @Nullable Vector[] into) {
+    restCodec.decodeAt(from.data, cursors, count, into);
     if (added != null) {
       added.decode(from, rows, cursors, count);
     }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
 /** The records of one stage of one shard, by channel: from parcels, and from nodes of that run. */
@@ -32,18 +33,25 @@ public final class Inbox {
 
   /** Fills an empty inbox. */
   public void open(List<byte[]> parcels) {
-    long total = Words.SLACK;
+    long length = 0;
     for (byte[] parcel : parcels) {
-      total += parcel.length;
+      length += parcel.length;
     }
-    HeapGuard.admitReceived(total, COPIES_OF_INPUT);
-    data = Scratch.atLeast(data, Math.toIntExact(total));
-    int end = 0;
-    for (byte[] parcel : parcels) {
-      System.arraycopy(parcel, 0, data, end, parcel.length);
-      end += parcel.length;
-    }
-    Records.split(data, end, received);
+    open(length, records -> {
+      int end = 0;
+      for (byte[] parcel : parcels) {
+        System.arraycopy(parcel, 0, records, end, parcel.length);
+        end += parcel.length;
+      }
+    });
+  }
+
+  /** Fills an empty inbox with so many bytes of records, which are written to an array's start. */
+  public void open(long length, Consumer<byte[]> writer) {
+    HeapGuard.admitReceived(length + Words.SLACK, COPIES_OF_INPUT);
+    data = Scratch.atLeast(data, Math.toIntExact(length + Words.SLACK));
+    writer.accept(data);
+    Records.split(data, (int) length, received);
   }
 
   /** Returns the channel that has the most bytes in parcels that were too much to open at once. */

@@ -32,7 +32,7 @@ record ChunkedLayout(Relation relation, TableId table, Distribution placement)
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    return RowReader.of(relation, new Chunks(relation.types(), keyOrder()));
+    return RowReader.of(relation, new Chunks(relation.types(), keyOrder()).decoding(wanted));
   }
 
   @Override

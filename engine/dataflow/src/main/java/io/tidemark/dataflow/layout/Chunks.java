@@ -8,6 +8,7 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Varints;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -36,6 +37,12 @@ public final class Chunks implements RowReader {
   public Chunks(List<SqlType> types, List<SortKey> key, int maxRows) {
     this.maxRows = maxRows;
     rows = new CountedReader(types, key);
+  }
+
+  /** Lets all other columns be empty when they are read. */
+  Chunks decoding(BitSet columns) {
+    rows.decoding(columns);
+    return this;
   }
 
   /**
@@ -75,9 +82,7 @@ public final class Chunks implements RowReader {
       BytesVector changedChunks,
       BytesVector removed) {
     for (int chunk = 0; chunk < chunks.size; chunk++) {
-      inbox.clear();
-      inbox.open(List.of(expand(chunks, chunk)));
-      Records records = inbox.take(0);
+      Records records = expand(chunks, chunk, chunk + 1);
       BytesVector texts = (BytesVector) rows.read(records.keys, records.values).columns()[0];
       int[] next = new int[records.size()];
       int first = -1;
@@ -105,13 +110,7 @@ public final class Chunks implements RowReader {
 
   @Override
   public Batch read(BytesVector keys, BytesVector chunks) {
-    inbox.clear();
-    inbox.open(
-        IntStream.range(0, chunks.size)
-            .filter(chunk -> !chunks.isNull(chunk))
-            .mapToObj(chunk -> expand(chunks, chunk))
-            .toList());
-    Records records = inbox.take(0);
+    Records records = expand(chunks, 0, chunks.size);
     return rows.read(records.keys, records.values);
   }
 
@@ -122,12 +121,25 @@ public final class Chunks implements RowReader {
         .sum();
   }
 
-  private static byte[] expand(BytesVector chunks, int chunk) {
+  /** Returns the records of a range of chunks, valid until the next call. */
+  private Records expand(BytesVector chunks, int from, int to) {
+    long length = 0;
+    for (int chunk = from; chunk < to; chunk++) {
+      length += chunks.isNull(chunk) ? 0 : Varints.read(chunks.data, chunks.starts[chunk]);
+    }
+    inbox.clear();
+    inbox.open(length, records -> {
+      for (int chunk = from, end = 0; chunk < to; chunk++) {
+        end += chunks.isNull(chunk) ? 0 : expand(chunks, chunk, records, end);
+      }
+    });
+    return inbox.take(0);
+  }
+
+  private static int expand(BytesVector chunks, int chunk, byte[] into, int offset) {
     int at = Varints.skip(chunks.data, chunks.starts[chunk]);
-    byte[] records = new byte[(int) Varints.read(chunks.data, chunks.starts[chunk])];
-    LZ4.safeDecompressor()
-        .decompress(chunks.data, at, chunks.starts[chunk] + chunks.lengths[chunk] - at, records, 0);
-    return records;
+    return LZ4.safeDecompressor()
+        .decompress(chunks.data, at, chunks.starts[chunk] + chunks.lengths[chunk] - at, into, offset);
   }
 
   @Override

@@ -16,6 +16,7 @@ import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads counted rows, among which some may have failed. Such a row has NULL in each column that is
@@ -29,6 +30,7 @@ public final class CountedReader implements RowReader {
   private final List<SqlType> types;
   private final CountedRows codec;
   private BitSet wanted;
+  private @Nullable BitSet decoded;
   private final List<FailedRow> failures = new ArrayList<>();
 
   public CountedReader(List<SqlType> types, List<SortKey> key) {
@@ -45,6 +47,12 @@ public final class CountedReader implements RowReader {
   /** Has a row count as sound if it fails only in other columns than these. */
   CountedReader wanting(BitSet columns) {
     wanted = (BitSet) columns.clone();
+    return this;
+  }
+
+  /** Lets all other columns be empty. */
+  CountedReader decoding(BitSet columns) {
+    decoded = (BitSet) columns.clone();
     return this;
   }
 
@@ -86,10 +94,10 @@ public final class CountedReader implements RowReader {
   @Override
   public Batch read(BytesVector keys, BytesVector values) {
     failures.clear();
-    Batch rows = codec.decode(keys, values);
+    Batch rows = codec.decode(keys, values, decoded);
     for (int row = 0; row < rows.size(); row++) {
       if (codec.trailerAt(keys, row) >= 0) {
-        return withoutFailed(rows, keys);
+        return withoutFailed(codec.decode(keys, values), keys);
       }
     }
     return rows;

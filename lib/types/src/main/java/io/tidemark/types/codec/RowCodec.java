@@ -267,4 +267,43 @@ public final class RowCodec extends TupleCodec {
       case INTERVAL, ARRAY -> super.skip(field, data, at);
     };
   }
+
+  @Override
+  int readUsual(byte[] data, int[] cursors, int count, Vector into) {
+    if (!(into instanceof DecimalVector decimals)) {
+      return 0;
+    }
+    int i = 0;
+    for (; i < count && hasSmallHead(data, cursors[i], DecimalVector.MAX_COMPACT_SCALE); i++) {
+      int at = cursors[i];
+      decimals.set(decimals.size + i, Varints.read(data, at + 1), Varints.readSmall(data, at));
+      cursors[i] = Varints.skip(data, at + 1);
+    }
+    decimals.size += i;
+    return i;
+  }
+
+  @Override
+  int skipUsual(Field field, byte[] data, int[] cursors, int count) {
+    int i = 0;
+    switch (field.type().kind()) {
+      case NUMERIC -> {
+        for (; i < count && hasSmallHead(data, cursors[i], NON_FINITE); i++) {
+          cursors[i] = Varints.skip(data, cursors[i] + 1);
+        }
+      }
+      case TEXT, VARCHAR, BYTEA, UUID, JSON, JSONB -> {
+        for (; i < count && hasSmallHead(data, cursors[i], Byte.MAX_VALUE); i++) {
+          cursors[i] += 1 + Varints.readSmall(data, cursors[i]);
+        }
+      }
+      default -> i = super.skipUsual(field, data, cursors, count);
+    }
+    return i;
+  }
+
+  /** Returns whether a value is there, and its first varint lies between zero and a small bound. */
+  private static boolean hasSmallHead(byte[] data, int at, int most) {
+    return at >= 0 && Integer.compareUnsigned(Varints.readSmall(data, at), most) <= 0;
+  }
 }

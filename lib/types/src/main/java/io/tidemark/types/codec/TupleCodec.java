@@ -147,24 +147,54 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
       Field field = fields[f];
       Vector column = into[f];
       if (column == null) {
-        for (int i = 0; i < count; i++) {
-          cursors[i] = cursors[i] < 0 ? -1 : skip(field, data, cursors[i]);
-        }
+        skipAll(field, data, cursors, count);
         continue;
       }
       column.reserve(column.size + count);
       if (column instanceof LongVector longs) {
         readLongs(data, cursors, count, flipOf(field), longs);
-        continue;
-      }
-      for (int i = 0; i < count; i++) {
-        if (cursors[i] < 0) {
-          column.addNull();
-        } else {
-          cursors[i] = read(field, data, cursors[i], column);
-        }
+      } else {
+        readAll(field, data, cursors, count, column);
       }
     }
+  }
+
+  private void readAll(Field field, byte[] data, int[] cursors, int count, Vector into) {
+    for (int i = readUsual(data, cursors, count, into); i < count; i++) {
+      if (cursors[i] < 0) {
+        into.addNull();
+      } else {
+        cursors[i] = read(field, data, cursors[i], into);
+      }
+    }
+  }
+
+  /** Reads the leading values for which it has a quicker loop than {@link #read}, and counts them. */
+  int readUsual(byte[] data, int[] cursors, int count, Vector into) {
+    return 0;
+  }
+
+  private void skipAll(Field field, byte[] data, int[] cursors, int count) {
+    for (int i = skipUsual(field, data, cursors, count); i < count; i++) {
+      cursors[i] = cursors[i] < 0 ? -1 : skip(field, data, cursors[i]);
+    }
+  }
+
+  /** Does the same for {@link #skip}. */
+  int skipUsual(Field field, byte[] data, int[] cursors, int count) {
+    return switch (field.type().kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> skipLongs(data, cursors, count);
+      default -> 0;
+    };
+  }
+
+  private static int skipLongs(byte[] data, int[] cursors, int count) {
+    int i = 0;
+    for (; i < count && cursors[i] >= 0; i++) {
+      int at = cursors[i];
+      cursors[i] = Varints.startsAt(data, at) ? Varints.skip(data, at) : at + 1;
+    }
+    return i;
   }
 
   private static void readLongs(byte[] data, int[] cursors, int count, long flip, LongVector into) {
