@@ -1,0 +1,83 @@
+/** Joins run in the shards where their keys allow, and otherwise as their inputs' sizes suggest. */
+class LargeJoinsTest {
+  private static final Database DATABASE =
+      Database.onHeap(6)
+          .create(
+              """
+              CREATE TABLE t (id int PRIMARY KEY);
+              CREATE MATERIALIZED VIEW buyers AS SELECT id, max(id % 10) AS n FROM t GROUP BY id;
+              CREATE MATERIALIZED VIEW shoppers AS SELECT 2::bigint * id AS id, count(*) AS adds FROM t GROUP BY 1;
+              CREATE MATERIALIZED VIEW few AS SELECT id % 20 AS id, count(*) FROM t GROUP BY 1;
+              CREATE MATERIALIZED VIEW decimals AS SELECT id::numeric AS id, count(*) FROM t GROUP BY 1;
+              CREATE MATERIALIZED VIEW shown AS SELECT id::numeric, count(*) FROM t GROUP BY t.id;
+              CREATE MATERIALIZED VIEW banded AS SELECT id, id % 2 AS j, count(*) FROM t GROUP BY 1, 2;
+              CREATE MATERIALIZED VIEW failing AS SELECT id, 1 / (max(id) - 777) AS q FROM t GROUP BY id;
+              """);
+
+  private final Client client = new Client(DATABASE);
+
+  LargeJoinsTest() {
+    client.spillTo(new SpillDisk(new SimulatedDisk(1).root()), 1 << 20);
+    client.access.copies = _ -> FakeAccess.Copy.NONE;
+  }
+
+  @BeforeAll
+  static void fill() {
+    new Client(DATABASE).write("INSERT INTO t SELECT generate_series(1, 60000)");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          SELECT count(*), sum(n), sum(adds) FROM buyers JOIN shoppers USING (id); 30000|120000|30000
+          SELECT count(*), count(adds) FROM buyers b LEFT JOIN shoppers s ON b.id = s.id AND n > adds; 60000|24000
+          SELECT count(*) FROM shoppers s WHERE NOT EXISTS (SELECT FROM buyers b WHERE b.id = s.id AND n > 0); 36000
+          SELECT count(*) FROM buyers JOIN shoppers USING (id) LEFT JOIN few USING (id) WHERE count IS NULL; 29991
+          SELECT id FROM buyers JOIN shoppers USING (id) ORDER BY n + adds DESC, id LIMIT 1; 8
+          SELECT id FROM buyers JOIN shoppers USING (id) WHERE id + n + adds = 5; 2
+          """)
+  void rowsThatLieTogetherAreJoinedThere(String sql, String row) {
+    assertThat(client.query("EXPLAIN " + sql)).anyMatch(line -> line.endsWith("), in each shard"));
+    client.access.cache = null;
+    assertThat(client.query(sql)).containsExactly(row);
+    assertThat(client.access.answerBytes).isLessThan(1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "buyers JOIN decimals USING (id)",
+        "shown JOIN decimals USING (id)",
+        "banded JOIN buyers USING (id)",
+        "buyers a JOIN buyers b ON b.id = 60001 - a.id"
+      })
+  void equalKeysThatLieApartStillMeet(String join) {
+    assertThat(client.query("SELECT count(*) FROM " + join)).containsExactly("60000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"buyers JOIN few", "few JOIN buyers"})
+  void theRelationWithFewerRowsLeads(String join) {
+    assertThat(client.query("SELECT count(*) FROM %s USING (id)".formatted(join))).containsExactly("19");
+    assertThat(client.access.bulkRequests).isZero();
+  }
+
+  @Test
+  void manyLookUpsGiveWayToAScan() {
+    String sql = "SELECT count(*), sum(n) FROM generate_series(1, 200000) g LEFT JOIN buyers ON id = g";
+    assertThat(client.query(sql)).containsExactly("200000|270000");
+    assertThat(client.access.bulkRequests).isPositive();
+    assertThat(client.access.pointRequests).isLessThan(200);
+  }
+
+  @Test
+  void aFailedRowThatNoKeyAsksForFailsNoPlan() {
+    String sql = "SELECT count(q) FROM generate_series(%d, 60000) g JOIN failing ON id = g";
+    assertThat(client.query(sql.formatted(1001))).containsExactly("59000");
+    assertThat(Client.failureOf(() -> client.query(sql.formatted(1)))).isEqualTo(SqlState.DIVISION_BY_ZERO);
+    client.access.deliverAll();
+    assertThat(client.memory.usedBytes()).isZero();
+  }
+}
