@@ -2,6 +2,8 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.query.spill.SpillDisk;
 import io.tidemark.types.SqlState;
 import org.junit.jupiter.api.Test;
 
@@ -74,13 +76,14 @@ class AggregateMemoryTest {
   }
 
   @Test
-  void aSetOfShortValuesTakesLittleForEach() {
+  void aSetOfValuesIsChargedAndSpillsWhereItCan() {
     client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
     String count =
         "SELECT count(DISTINCT (a * 500 + b / 2)::text) FROM generate_series(1, %d) a, generate_series(0, 999) b";
 
-    assertThat(client.query(count.formatted(500))).containsExactly("250000");
     assertRefused(count.formatted(1000));
+    client.spillTo(new SpillDisk(new SimulatedDisk(1).root()), MEGABYTE / 2);
+    assertThat(client.query(count.formatted(1000))).containsExactly("500000");
   }
 
   @Test

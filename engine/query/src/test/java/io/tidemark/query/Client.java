@@ -51,10 +51,10 @@ public final class Client {
     memory = memory.with(new Workspace(disk, access::defer, 2, partBytes));
   }
 
-  /** Returns another client, whose operators spill even a few rows. */
-  Client spilling() {
+  /** Returns another client, whose operators spill beyond so many bytes. */
+  Client spilling(long partBytes) {
     Client other = new Client(database);
-    other.spillTo(new SpillDisk(new SimulatedDisk(1).root()), 200);
+    other.spillTo(new SpillDisk(new SimulatedDisk(1).root()), partBytes);
     return other;
   }
 

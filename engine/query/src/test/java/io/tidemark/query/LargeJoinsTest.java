@@ -1,3 +1,16 @@
+package io.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.query.spill.SpillDisk;
+import io.tidemark.types.SqlState;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Joins run in the shards where their keys allow, and otherwise as their inputs' sizes suggest. */
 class LargeJoinsTest {
   private static final Database DATABASE =
@@ -66,18 +79,19 @@ class LargeJoinsTest {
 
   @Test
   void manyLookUpsGiveWayToAScan() {
-    String sql = "SELECT count(*), sum(n) FROM generate_series(1, 200000) g LEFT JOIN buyers ON id = g";
-    assertThat(client.query(sql)).containsExactly("200000|270000");
+    String sql = "SELECT count(*), sum(n) FROM (SELECT id + g * 60000 AS g FROM t, generate_series(0, 3) g) x LEFT JOIN buyers ON id = g";
+    assertThat(client.query(sql)).containsExactly("240000|270000");
     assertThat(client.access.bulkRequests).isPositive();
     assertThat(client.access.pointRequests).isLessThan(200);
   }
 
   @Test
   void aFailedRowThatNoKeyAsksForFailsNoPlan() {
-    String sql = "SELECT count(q) FROM generate_series(%d, 60000) g JOIN failing ON id = g";
-    assertThat(client.query(sql.formatted(1001))).containsExactly("59000");
+    String sql = "SELECT count(q) FROM t JOIN failing f ON f.id = t.id + %d";
+    assertThat(client.query(sql.formatted(1000))).containsExactly("59000");
     assertThat(Client.failureOf(() -> client.query(sql.formatted(1)))).isEqualTo(SqlState.DIVISION_BY_ZERO);
     client.access.deliverAll();
     assertThat(client.memory.usedBytes()).isZero();
   }
 }
+

@@ -105,8 +105,8 @@ class LongStringsTest {
     client.memory = new QueryMemory(10 * MEGABYTE, 100 * MEGABYTE);
     String count = "SELECT count(DISTINCT md5(g::text)) FROM generate_series(1, %d) g";
 
-    assertThat(client.query(count.formatted(100_000))).containsExactly("100000");
-    assertThat(Client.failureOf(() -> client.query(count.formatted(210_000))))
+    assertThat(client.query(count.formatted(80_000))).containsExactly("80000");
+    assertThat(Client.failureOf(() -> client.query(count.formatted(160_000))))
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 

@@ -121,7 +121,7 @@ class PostgresAgreesTest {
     Client.Prepared prepared = client.prepare(query);
     assertThat(client.query(prepared)).as(query).isEqualTo(expected);
     assertThat(client.query(prepared)).as("again: " + query).isEqualTo(expected);
-    assertThat(client.spilling().query(prepared)).as("spilled: " + query).isEqualTo(expected);
+    assertThat(client.spilling(200).query(prepared)).as("spilled: " + query).isEqualTo(expected);
   }
 
   private Object expectedOutcome(String write) {

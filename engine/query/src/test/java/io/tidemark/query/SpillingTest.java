@@ -74,7 +74,7 @@ class SpillingTest {
         "SELECT count(*), sum(a.buyer) FROM repeated a JOIN repeated b USING (buyer)",
         "SELECT count(*) FROM (SELECT buyer, hot FROM sales EXCEPT SELECT id, hot FROM sales) x",
         "SELECT g, id FROM generate_series(0, 6) g FULL JOIN sales ON hot = g AND id % 7 > g LIMIT 99999",
-        "SELECT g, id FROM generate_series(1, 9) g LEFT JOIN sales ON hot = g % 2 AND id = g * 5000 LIMIT 99",
+        "SELECT g, id FROM generate_series(1, 9) g LEFT JOIN sales ON hot = g % 2 AND id / g = 5000 LIMIT 99",
         "SELECT g FROM generate_series(1, 9) g WHERE EXISTS (SELECT FROM sales WHERE hot = g % 2 AND id / g = 5000) LIMIT 9",
         "SELECT g FROM generate_series(1, 9) g WHERE NOT EXISTS (SELECT FROM sales WHERE id / g = 5000) LIMIT 9"
       })
@@ -90,6 +90,8 @@ class SpillingTest {
 
   @Test
   void aFrameToThePartitionsEndKeepsFewPartialResults() {
+ client.memory = new QueryMemory(2 << 20, 16 << 20);
+ client.spillTo(files, PART_BYTES);
     assertThat(
             client.query(
                 """

@@ -3,7 +3,6 @@ package io.tidemark.dataflow.aggregate;
 import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.runtime.message.Format;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.ValueEditor;

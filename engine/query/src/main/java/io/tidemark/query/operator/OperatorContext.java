@@ -10,7 +10,6 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.spill.PageStore;
 import io.tidemark.query.spill.Workspace;
-import io.tidemark.storage.shard.Scan;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.QueryVectors;

@@ -5,7 +5,6 @@ import io.tidemark.query.window.WindowRows;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import java.io.Writer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;

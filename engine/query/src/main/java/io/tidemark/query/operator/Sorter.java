@@ -10,7 +10,6 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
 import io.tidemark.types.codec.RowOrder;
-import java.io.Writer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;

@@ -4,11 +4,11 @@ import io.tidemark.dataflow.aggregate.Aggregation;
 import io.tidemark.plan.Rel;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Field;
-import java.io.Writer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,12 +62,14 @@ final class SpoolingGroups {
 
   /** Adds partial results, whose keys and states are the first columns. */
   void merge(Batch partial) {
+    long moreBytes = ((BytesVector) partial.column(0)).used + (long) ((BytesVector) partial.column(1)).used
+            + RowBuffer.fixedBytes(SPOOLED) * partial.size();
+    if (spool == null && isLarge(moreBytes, partial.size())) {
+      spoolHeld();
+      renew();
+    }
     if (spool == null) {
       groups.merge(partial);
-      spoolIfLarge();
-      if (spool != null) {
-        renew();
-      }
     } else {
       // Most would find no group here.
       write(spool, partial);
@@ -76,13 +78,22 @@ final class SpoolingGroups {
 
   /** Must follow each addition to those that are {@link #held}. */
   void spoolIfLarge() {
-    if (!plan.keys().isEmpty() && execution.shouldSpool(groups.sizeBytes(), groups.size())) {
-      if (spool == null) {
-        spool = Spool.write(execution, SPOOLED);
-        places = new Numbering(execution.context().fixedOrder());
-      }
-      write(spool, groups.takePartial());
+    if (isLarge(0, 0)) {
+      spoolHeld();
     }
+  }
+
+  private boolean isLarge(long moreBytes, int moreGroups) {
+    return !plan.keys().isEmpty()
+        && execution.shouldSpool(groups.sizeBytes() + moreBytes, groups.size() + moreGroups);
+  }
+
+  private void spoolHeld() {
+    if (spool == null) {
+      spool = Spool.write(execution, SPOOLED);
+      places = new Numbering(execution.context().fixedOrder());
+    }
+    write(spool, groups.takePartial());
   }
 
   private void write(Spool.Writer to, Batch partial) {
@@ -136,7 +147,7 @@ final class SpoolingGroups {
   }
 
   private RowSource inParts(Spool.Writer partials) {
-    write(partials, groups.takePartial());
+    spoolHeld();
     renew();
     Shape shape = Numbering.widen(Shape.whole(plan.types()));
     RowSource rows = new Parts(execution, new ByKey(plan), List.of(partials.finish()), shape);

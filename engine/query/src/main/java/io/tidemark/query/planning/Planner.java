@@ -82,7 +82,7 @@ final class Planner {
     boolean isSplit = rel instanceof Rel.Unary unary && isSplit(unary);
     ShardJoins.Joined joined =
         shardJoins.find(isSplit ? rel.inputs().getFirst() : rel, joins::oriented).orElse(null);
-    if (joined == null || KeyAccess.find(joined.scanned()).isPresent()) {
+    if (joined == null || !ShardJoins.hasJoin(joined.top()) || KeyAccess.find(joined.scanned()).isPresent()) {
       return Optional.empty();
     }
     ScanAccess access = ScanAccess.best(joined.scanned(), null);
