@@ -15,8 +15,9 @@ import java.util.function.IntSupplier;
 /**
  * Decides when a gateway's scans read. A scan's first pages go ahead of all others, so that a small
  * one never waits for a large one. To go on from there it needs a turn, which only a few have at a
- * time, so that they run at full speed and hold their epochs briefly. Those may take minutes, so one that has waited long runs beside them. A scan that waits for its
- * client keeps nobody from a turn. Thread-safe.
+ * time, so that they run at full speed and hold their epochs briefly. Those may take minutes, so
+ * one that has waited long runs beside them. A scan that waits for its client keeps nobody from a
+ * turn. Thread-safe.
  */
 final class ScanQueue {
   private static final int PAGES_PER_NODE = 8;
@@ -167,7 +168,8 @@ final class ScanQueue {
     while (!waiting.isEmpty()) {
       Turn next = waiting.getFirst();
       boolean isOverdue = now - next.sinceNanos > PATIENCE_NANOS;
-      if (running.stream().filter(turn -> turn.isUsed(now)).count() < (isOverdue ? MAX_RUNNING : TURNS)) {
+      if (running.stream().filter(turn -> turn.isUsed(now)).count()
+          < (isOverdue ? MAX_RUNNING : TURNS)) {
         next.isRunning = true;
         next.sinceNanos = now;
         next.unanswered += next.heldBack.size();

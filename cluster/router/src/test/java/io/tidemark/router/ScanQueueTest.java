@@ -39,7 +39,8 @@ class ScanQueueTest implements Clock {
     Reader running = large(1);
     CompletableFuture<?> starting = queue.scanTurn();
     pass(2001);
-    assertThat(first).allSatisfy(scan -> assertThat(scan.answerAll().results.getLast()).isCompleted());
+    assertThat(first)
+        .allSatisfy(scan -> assertThat(scan.answerAll().results.getLast()).isCompleted());
     for (CompletableFuture<?> refused : List.of(running.results.getLast(), starting)) {
       assertThat(((SqlException) refused.exceptionNow()).state())
           .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);

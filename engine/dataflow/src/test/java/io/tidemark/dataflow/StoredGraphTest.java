@@ -46,7 +46,8 @@ class StoredGraphTest {
           "SELECT g, n FROM t JOIN (SELECT k, count(*) n FROM e GROUP BY k) c USING (k)";
       case RANKED_GROUPS ->
           "SELECT * FROM (SELECT k, at, row_number() OVER (PARTITION BY k ORDER BY sum(q), at) r FROM e GROUP BY k, at) s WHERE r <= 2";
-      case IDENTIFYING_COLUMNS -> "SELECT * FROM t FULL JOIN (SELECT k, count(*) FROM e GROUP BY k) c USING (k)";
+      case IDENTIFYING_COLUMNS ->
+          "SELECT * FROM t FULL JOIN (SELECT k, count(*) FROM e GROUP BY k) c USING (k)";
       case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
       case HASHED_EXTREMES -> "SELECT max(n) FROM (SELECT k, -sum(q) n FROM e GROUP BY k) s";
     };

@@ -64,8 +64,8 @@ public final class QueryMemory {
   }
 
   /**
-   * Returns whether a query may take so much more only to be faster. The last third of the pool is for
-   * what queries cannot do without.
+   * Returns whether a query may take so much more only to be faster. The last third of the pool is
+   * for what queries cannot do without.
    */
   public boolean canSpare(long bytes) {
     return bytes + pool.limitBytes() / 3 <= pool.availableBytes();

@@ -150,7 +150,15 @@ class AnalyticsAgreeTest {
       Client.Prepared prepared = CLIENT.prepare(sql);
       List<String> rows = CLIENT.query(prepared);
       assertThat(CLIENT.query(prepared)).containsExactlyInAnyOrderElementsOf(rows);
-      assertThat(table(List.of(), CLIENT.spilling(sql.contains("many") || sql.contains("generate_series") ? 16 << 10 : 800).query(prepared))).as("spilled: " + sql).isEqualTo(table(List.of(), rows));
+      assertThat(
+              table(
+                  List.of(),
+                  CLIENT
+                      .spilling(
+                          sql.contains("many") || sql.contains("generate_series") ? 16 << 10 : 800)
+                      .query(prepared)))
+          .as("spilled: " + sql)
+          .isEqualTo(table(List.of(), rows));
       return table(
           ((Statement.Query) prepared.bound().statement())
               .columns().stream()

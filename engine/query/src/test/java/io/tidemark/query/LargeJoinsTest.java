@@ -73,13 +73,30 @@ class LargeJoinsTest {
   @ParameterizedTest
   @ValueSource(strings = {"buyers JOIN few", "few JOIN buyers"})
   void theRelationWithFewerRowsLeads(String join) {
-    assertThat(client.query("SELECT count(*) FROM %s USING (id)".formatted(join))).containsExactly("19");
+    assertThat(client.query("SELECT count(*) FROM %s USING (id)".formatted(join)))
+        .containsExactly("19");
     assertThat(client.access.bulkRequests).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT f.id % 2, count(*), sum(b.id), min(b.id) FROM buyers b JOIN few f ON f.id = n GROUP BY 1",
+        "SELECT sum(b.id * 1.5 * f.count), count(*) FILTER (WHERE b.id > 7) FROM few f JOIN buyers b ON f.id = n",
+        "SELECT f.id, avg(b.id) FROM buyers b LEFT JOIN few f ON f.id = n + 15 GROUP BY 1",
+        "SELECT count(*), sum(b.id) FROM buyers b JOIN few f ON f.id = n + 20"
+      })
+  void aLargeInputIsAddedUpInItsShardsBeforeItMeetsASmallOne(String sql) {
+    client.access.cache = null;
+    assertThat(client.query(sql))
+        .containsExactlyInAnyOrderElementsOf(new Client(DATABASE).query(sql));
+    assertThat(client.access.answerBytes).isLessThan(5000);
   }
 
   @Test
   void manyLookUpsGiveWayToAScan() {
-    String sql = "SELECT count(*), sum(n) FROM (SELECT id + g * 60000 AS g FROM t, generate_series(0, 3) g) x LEFT JOIN buyers ON id = g";
+    String sql =
+        "SELECT count(*), sum(n) FROM (SELECT id + g * 60000 AS g FROM t, generate_series(0, 3) g) x LEFT JOIN buyers ON id = g";
     assertThat(client.query(sql)).containsExactly("240000|270000");
     assertThat(client.access.bulkRequests).isPositive();
     assertThat(client.access.pointRequests).isLessThan(200);
@@ -89,9 +106,9 @@ class LargeJoinsTest {
   void aFailedRowThatNoKeyAsksForFailsNoPlan() {
     String sql = "SELECT count(q) FROM t JOIN failing f ON f.id = t.id + %d";
     assertThat(client.query(sql.formatted(1000))).containsExactly("59000");
-    assertThat(Client.failureOf(() -> client.query(sql.formatted(1)))).isEqualTo(SqlState.DIVISION_BY_ZERO);
+    assertThat(Client.failureOf(() -> client.query(sql.formatted(1))))
+        .isEqualTo(SqlState.DIVISION_BY_ZERO);
     client.access.deliverAll();
     assertThat(client.memory.usedBytes()).isZero();
   }
 }
-

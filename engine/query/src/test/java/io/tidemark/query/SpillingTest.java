@@ -90,8 +90,8 @@ class SpillingTest {
 
   @Test
   void aFrameToThePartitionsEndKeepsFewPartialResults() {
- client.memory = new QueryMemory(2 << 20, 16 << 20);
- client.spillTo(files, PART_BYTES);
+    client.memory = new QueryMemory(2 << 20, 16 << 20);
+    client.spillTo(files, PART_BYTES);
     assertThat(
             client.query(
                 """

@@ -59,7 +59,9 @@ class ViewKeysTest {
     assertThat(client.query("EXPLAIN " + sql)).singleElement().asString().startsWith("Look up v");
     List<String> rows = client.query(sql);
     assertThat(client.access.pointRequests + client.access.bulkRequests).isOne();
-    assertThat(rows).isNotEmpty().containsExactlyInAnyOrderElementsOf(direct(client, view, condition));
+    assertThat(rows)
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(direct(client, view, condition));
   }
 
   @ParameterizedTest
@@ -85,7 +87,8 @@ class ViewKeysTest {
 
   private static Client clientOf(String view) {
     Client client =
-        new Client(Database.onHeap(16).create(SCHEMA).create("CREATE MATERIALIZED VIEW v AS " + view));
+        new Client(
+            Database.onHeap(16).create(SCHEMA).create("CREATE MATERIALIZED VIEW v AS " + view));
     client.write(
         "INSERT INTO t SELECT i, nullif(i % 12, 1), md5(i::text)::uuid FROM generate_series(1, 60) i");
     client.write("DELETE FROM t WHERE id > 40");

@@ -1,5 +1,8 @@
 package io.tidemark.types;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -7,6 +10,8 @@ import java.util.Arrays;
 public final class BytesVector extends Vector {
   private static final int INITIAL_BYTES = 64;
   private static final int KEPT_BYTES = 64 << 10;
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   public byte[] data = new byte[INITIAL_BYTES];
 
@@ -122,33 +127,54 @@ public final class BytesVector extends Vector {
 
   @Override
   void gatherValues(Vector source, int[] rows, int count) {
+    BytesVector from = (BytesVector) source;
     for (int i = 0; i < count; i++) {
-      copyValue(size + i, source, rows[i]);
+      starts[size + i] = from.starts[rows[i]];
+      lengths[size + i] = from.lengths[rows[i]];
     }
+    copySlices(from.data, count);
   }
 
-  /** Copies strings that lie end to end. */
+  /**
+   * Gives bytes of their own to so many rows from {@link #size} on, whose starts and lengths the
+   * caller has set to slices of another array.
+   */
+  public void copySlices(byte[] from, int count) {
+    long total = 0;
+    for (int row = size; row < size + count; row++) {
+      total += lengths[row];
+    }
+    reserveBytes(Math.clamp(total, 0, Integer.MAX_VALUE));
+    byte[] to = data;
+    int[] theStarts = starts;
+    int[] theLengths = lengths;
+    int end = used;
+    for (int row = size, last = size + count; row < last; row++) {
+      int start = theStarts[row];
+      int length = theLengths[row];
+      // For a short string, arraycopy spends more on its set-up than on the bytes.
+      if (length <= Long.BYTES
+          && start <= from.length - Long.BYTES
+          && end <= to.length - Long.BYTES) {
+        WORDS.set(to, end, (long) WORDS.get(from, start));
+      } else {
+        System.arraycopy(from, start, to, end, length);
+      }
+      theStarts[row] = end;
+      end += length;
+    }
+    used = end;
+  }
+
   @Override
   boolean copyRange(Vector source, int from, int count) {
     BytesVector strings = (BytesVector) source;
-    if (count == 0 || strings.hasNulls) {
+    if (strings.hasNulls) {
       return false;
     }
-    int first = strings.starts[from];
-    int end = first;
-    for (int row = from; row < from + count; row++) {
-      if (strings.starts[row] != end) {
-        return false;
-      }
-      end += strings.lengths[row];
-    }
-    reserveBytes(end - first);
-    System.arraycopy(strings.data, first, data, used, end - first);
+    System.arraycopy(strings.starts, from, starts, size, count);
     System.arraycopy(strings.lengths, from, lengths, size, count);
-    for (int i = 0; i < count; i++) {
-      starts[size + i] = strings.starts[from + i] + used - first;
-    }
-    used += end - first;
+    copySlices(strings.data, count);
     return true;
   }
 }

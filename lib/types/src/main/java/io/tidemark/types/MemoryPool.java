@@ -75,7 +75,8 @@ public final class MemoryPool {
     return parent == null
         ? limitBytes - used
         : Math.min(
-            limitBytes - used, Math.max(0, floorBytes - used) + Math.max(0, parent.availableBytes()));
+            limitBytes - used,
+            Math.max(0, floorBytes - used) + Math.max(0, parent.availableBytes()));
   }
 
   /** Returns what is reserved here and below, the floors of its children included. */

@@ -20,6 +20,9 @@ final class ClientOutput extends MessageWriter {
 
   private boolean flushWanted;
 
+  /** Whether the last buffer was full, so that the next is likely to be. */
+  private boolean wasFull;
+
   ClientOutput(Channel channel, QueryBatcher rounds) {
     this.channel = channel;
     this.rounds = rounds;
@@ -37,7 +40,7 @@ final class ClientOutput extends MessageWriter {
 
   @Override
   ByteBuf newBuffer() {
-    return channel.alloc().ioBuffer(FIRST_BUFFER_BYTES);
+    return channel.alloc().ioBuffer(FIRST_BUFFER_BYTES + (wasFull ? CHUNK_BYTES : 0));
   }
 
   /**
@@ -69,6 +72,7 @@ final class ClientOutput extends MessageWriter {
   private void write() {
     flushWanted = false;
     if (complete > 0) {
+      wasFull = complete >= CHUNK_BYTES;
       ByteBuf messages = out.writerIndex(complete);
       out = Unpooled.EMPTY_BUFFER;
       complete = 0;

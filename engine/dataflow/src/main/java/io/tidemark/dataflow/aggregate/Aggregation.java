@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * GROUP BY for one run of a query, in memory. Each shard adds its rows and hands over a partial
- * result, and the gateway merges these and finishes. A DISTINCT count or sum takes its values from {@link DistinctValues}. It belongs to one thread.
+ * result, and the gateway merges these and finishes. A DISTINCT count or sum takes its values from
+ * {@link DistinctValues}. It belongs to one thread.
  */
 public final class Aggregation {
   private static final long BYTES_PER_GROUP_COLUMN = 24;
@@ -24,7 +25,7 @@ public final class Aggregation {
   private final AggregateInput feed;
   private final GroupTable table;
   private final BytesVector partialKeys = new BytesVector();
-  
+
   private @Nullable GroupDecoder decoder;
 
   private long valueBytes;
@@ -45,7 +46,8 @@ public final class Aggregation {
             all.bindings().stream()
                 .filter(each -> !DistinctValues.areNeededBy(spec.states().get(each.state())))
                 .toList());
-    groups = new Groups(spec, call -> Accumulators.ofQuery(plain(call), spec.inputTypes(), this::grow));
+    groups =
+        new Groups(spec, call -> Accumulators.ofQuery(plain(call), spec.inputTypes(), this::grow));
     table = new GroupTable(spec, groups);
   }
 
@@ -53,6 +55,14 @@ public final class Aggregation {
     return DistinctValues.areNeededBy(call)
         ? new AggregateCall(call.function(), call.argument(), false, call.filter(), call.type())
         : call;
+  }
+
+  /**
+   * Says whether rows look for their group, while there are none. Only a partial result may do
+   * without.
+   */
+  public void setCombining(boolean enabled) {
+    table.setCombining(enabled);
   }
 
   /** Returns the number of groups. */
@@ -91,8 +101,8 @@ public final class Aggregation {
   }
 
   /**
-   * Returns the key and the state of each group so far, for {@link #merge}, and forgets them. They are
-   * valid until the next call.
+   * Returns the key and the state of each group so far, for {@link #merge}, and forgets them. They
+   * are valid until the next call.
    */
   public Batch takePartial() {
     partialKeys.clear();
@@ -103,8 +113,8 @@ public final class Aggregation {
   }
 
   /**
-   * Adds a partial result, and returns the number of each row's group until the next call. Groups are
-   * numbered as they appear, which is also their order in the result.
+   * Adds a partial result, and returns the number of each row's group until the next call. Groups
+   * are numbered as they appear, which is also their order in the result.
    */
   public int[] merge(Batch partial) {
     int[] numbers = table.merge((BytesVector) partial.column(0), (BytesVector) partial.column(1));

@@ -67,7 +67,10 @@ public final class CountedRows {
         allOnes &= weights[count++] == 1;
       }
     }
-    Vector[] columns = wanted == null ? format.decodeWhole(keys, rows, count) : format.decodeWhole(keys, rows, count, wanted);
+    Vector[] columns =
+        wanted == null
+            ? format.decodeWhole(keys, rows, count)
+            : format.decodeWhole(keys, rows, count, wanted);
     return new Batch(columns, count, allOnes ? null : weights);
   }
 

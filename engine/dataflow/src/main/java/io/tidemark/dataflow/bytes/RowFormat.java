@@ -75,7 +75,8 @@ public final class RowFormat {
       List<SqlType> types, List<Integer> key, KeyCodec keyCodec, @Nullable AddedColumns added) {
     this.added = added;
     this.key = key;
-    rest = IntStream.range(0, types.size())
+    rest =
+        IntStream.range(0, types.size())
             .filter(column -> !key.contains(column) || !KeyCodec.isLossless(types.get(column)))
             .filter(column -> added == null || !added.has(column))
             .boxed()
@@ -166,7 +167,8 @@ public final class RowFormat {
     return columns;
   }
 
-  private static @Nullable Vector[] only(Vector[] vectors, List<Integer> theirColumns, BitSet wanted) {
+  private static @Nullable Vector[] only(
+      Vector[] vectors, List<Integer> theirColumns, BitSet wanted) {
     @Nullable Vector[] some = new Vector[vectors.length];
     for (int i = 0; i < some.length; i++) {
       some[i] = wanted.get(theirColumns.get(i)) ? vectors[i] : null;
@@ -182,7 +184,8 @@ public final class RowFormat {
     }
   }
 
-  private void decodeRests(BytesVector from, int @Nullable [] rows, int count, @Nullable Vector[] into) {
+  private void decodeRests(
+      BytesVector from, int @Nullable [] rows, int count, @Nullable Vector[] into) {
     restCodec.decodeAt(from.data, cursors, count, into);
     if (added != null) {
       added.decode(from, rows, cursors, count);

@@ -217,7 +217,10 @@ public final class ViewCompiler {
         listing.forgetsLosers());
   }
 
-  /** Stores the rows in the shards where they already are, if the columns that identify them tell which. */
+  /**
+   * Stores the rows in the shards where they already are, if the columns that identify them tell
+   * which.
+   */
   private Output storedApart(List<Edge> rows, Rel plan) {
     NodeInput input = leftInPlace(rows);
     List<Integer> uniqueKey = input.traits().uniqueKey();

@@ -37,13 +37,15 @@ public final class Inbox {
     for (byte[] parcel : parcels) {
       length += parcel.length;
     }
-    open(length, records -> {
-      int end = 0;
-      for (byte[] parcel : parcels) {
-        System.arraycopy(parcel, 0, records, end, parcel.length);
-        end += parcel.length;
-      }
-    });
+    open(
+        length,
+        records -> {
+          int end = 0;
+          for (byte[] parcel : parcels) {
+            System.arraycopy(parcel, 0, records, end, parcel.length);
+            end += parcel.length;
+          }
+        });
   }
 
   /** Fills an empty inbox with so many bytes of records, which are written to an array's start. */

@@ -128,18 +128,21 @@ public final class Chunks implements RowReader {
       length += chunks.isNull(chunk) ? 0 : Varints.read(chunks.data, chunks.starts[chunk]);
     }
     inbox.clear();
-    inbox.open(length, records -> {
-      for (int chunk = from, end = 0; chunk < to; chunk++) {
-        end += chunks.isNull(chunk) ? 0 : expand(chunks, chunk, records, end);
-      }
-    });
+    inbox.open(
+        length,
+        records -> {
+          for (int chunk = from, end = 0; chunk < to; chunk++) {
+            end += chunks.isNull(chunk) ? 0 : expand(chunks, chunk, records, end);
+          }
+        });
     return inbox.take(0);
   }
 
   private static int expand(BytesVector chunks, int chunk, byte[] into, int offset) {
     int at = Varints.skip(chunks.data, chunks.starts[chunk]);
     return LZ4.safeDecompressor()
-        .decompress(chunks.data, at, chunks.starts[chunk] + chunks.lengths[chunk] - at, into, offset);
+        .decompress(
+            chunks.data, at, chunks.starts[chunk] + chunks.lengths[chunk] - at, into, offset);
   }
 
   @Override

@@ -41,7 +41,8 @@ record CountedLayout(
 
   @Override
   public RowReader newReader(BitSet wanted) {
-    CountedReader reader = new CountedReader(relation.types(), keyOrder, relation.addedValues()).decoding(wanted);
+    CountedReader reader =
+        new CountedReader(relation.types(), keyOrder, relation.addedValues()).decoding(wanted);
     // A view that skips goes without all of a row that its earlier version has stored as failed.
     return RowReader.of(relation, SkippedRows.areKept(relation) ? reader : reader.wanting(wanted));
   }

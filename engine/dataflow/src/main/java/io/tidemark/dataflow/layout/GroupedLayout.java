@@ -15,7 +15,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A view whose table is its aggregate's state. What lies above the aggregate runs at each read. */
-record GroupedLayout(Relation relation, OperatorNode.Grouping grouping, Pipeline output, ShownKey key)
+record GroupedLayout(
+    Relation relation, OperatorNode.Grouping grouping, Pipeline output, ShownKey key)
     implements StoredLayout {
   GroupedLayout(Relation relation, OperatorNode.Grouping grouping, Pipeline output) {
     this(relation, grouping, output, ShownKey.of(output, grouping.spec().keyTypes()));

@@ -54,7 +54,9 @@ record ShownKey(List<Integer> columns, List<SqlType> shownTypes, List<SqlType> s
     };
   }
 
-  /** This is how one aggregate that stands for an outer join of two gives the optional side's key. */
+  /**
+   * This is how one aggregate that stands for an outer join of two gives the optional side's key.
+   */
   private static boolean showsOrIsNull(Expr value, int key) {
     return value instanceof Expr.Case choice
         ? ExprTrees.isNull(choice.otherwise())
@@ -84,14 +86,17 @@ record ShownKey(List<Integer> columns, List<SqlType> shownTypes, List<SqlType> s
       BitSet impossible = new BitSet();
       Vector[] stored = new Vector[count];
       Arrays.setAll(
-          stored, key -> hasSameBytes(key) ? shown[key] : uncast(key, shown[key], rowCount, impossible));
+          stored,
+          key -> hasSameBytes(key) ? shown[key] : uncast(key, shown[key], rowCount, impossible));
       int[] shards = ofStored.encode(stored, rowCount, keys);
       impossible.stream().forEach(row -> keys.set(row, NO_KEY, 0, NO_KEY.length));
       return shards;
     };
   }
 
-  /** Returns the keys that are cast to some values, and notes those that none is cast to, as "07". */
+  /**
+   * Returns the keys that are cast to some values, and notes those that none is cast to, as "07".
+   */
   private Vector uncast(int key, Vector shown, int rowCount, BitSet impossible) {
     SqlType type = storedTypes.get(key);
     Vector stored = Vector.of(type);

@@ -8,7 +8,8 @@ import java.util.Set;
 /** The casts through which a key still identifies its row. */
 public final class KeyCasts {
   private static final List<SqlType.Kind> WIDENING =
-      List.of(SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.NUMERIC);
+      List.of(
+          SqlType.Kind.SMALLINT, SqlType.Kind.INTEGER, SqlType.Kind.BIGINT, SqlType.Kind.NUMERIC);
   private static final Set<SqlType.Kind> TEXTS = Set.of(SqlType.Kind.TEXT, SqlType.Kind.VARCHAR);
   private static final Set<SqlType.Kind> IDENTIFIERS =
       Set.of(
@@ -22,7 +23,9 @@ public final class KeyCasts {
 
   private KeyCasts() {}
 
-  /** Returns whether different keys nearly always stay different, as texts that become numbers do. */
+  /**
+   * Returns whether different keys nearly always stay different, as texts that become numbers do.
+   */
   public static boolean keepsValuesApart(Expr.Cast cast) {
     SqlType.Kind to = cast.type().kind();
     return TEXTS.contains(to) || WIDENING.contains(to) || to == SqlType.Kind.UUID;

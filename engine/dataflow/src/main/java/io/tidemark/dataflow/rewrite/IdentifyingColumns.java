@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds the columns by which users will look a view's rows up: those that carry the key of a group, a
- * join or an input, also through casts, {@code coalesce} and unions. They only place the rows, so
+ * Finds the columns by which users will look a view's rows up: those that carry the key of a group,
+ * a join or an input, also through casts, {@code coalesce} and unions. They only place the rows, so
  * they need not be unique.
  *
  * @param ofRelation tells what is known of a relation's rows
@@ -130,7 +130,8 @@ public record IdentifyingColumns(Function<RelationId, Traits> ofRelation) {
       case Rel.Aggregate groups ->
           List.of(Key.of(IntStream.range(0, groups.keys().size()).boxed().toList()));
       case Rel.TopN top ->
-          Stream.concat(unlessEmpty(Key.of(top.partition())), keysOf(top.input()).stream()).toList();
+          Stream.concat(unlessEmpty(Key.of(top.partition())), keysOf(top.input()).stream())
+              .toList();
       case Rel.Filter filter -> keysOf(filter.input());
       case Rel.Window window -> keysOf(window.input());
       case Rel.Project(Rel input, List<Expr> outputs) ->
@@ -156,10 +157,12 @@ public record IdentifyingColumns(Function<RelationId, Traits> ofRelation) {
     }
     int width = join.left().types().size();
     List<Key> keys = new ArrayList<>();
-    if (kind != Rel.JoinKind.FULL && right.stream().anyMatch(key -> key.isWithin(join.rightKeys()))) {
+    if (kind != Rel.JoinKind.FULL
+        && right.stream().anyMatch(key -> key.isWithin(join.rightKeys()))) {
       keys.addAll(left);
     }
-    if (kind == Rel.JoinKind.INNER && left.stream().anyMatch(key -> key.isWithin(join.leftKeys()))) {
+    if (kind == Rel.JoinKind.INNER
+        && left.stream().anyMatch(key -> key.isWithin(join.leftKeys()))) {
       right.forEach(key -> keys.add(key.map(value -> value.shifted(width))));
     }
     List<Carriers> joined = new ArrayList<>();

@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins one part of a {@link PartitionedJoin}. No hash divides the right rows of one key, so if they
- * are too many, it holds one block of them after another, and reads the left input for each.
+ * Joins one part of a {@link PartitionedJoin}. No hash divides the right rows of one key, so if
+ * they are too many, it holds one block of them after another, and reads the left input for each.
  */
 final class BlockJoin implements RowSource {
   private final OperatorContext execution;
@@ -42,7 +42,7 @@ final class BlockJoin implements RowSource {
     this.right = right;
     this.blockBytes = blockBytes;
     kind = plan.join().kind();
-    table = new JoinTable(plan.rightShape(), plan.join().rightKeys());
+    table = new JoinTable(plan);
     probe = new JoinProbe(execution, plan, table);
     memory = execution.newReservation();
   }

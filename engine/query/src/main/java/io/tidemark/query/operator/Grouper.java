@@ -12,8 +12,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * GROUP BY, whole or as one of two halves that pass partial results. The values of each DISTINCT call
- * are groups of their own, so that they spill as groups do, and reach the call only at the end.
+ * GROUP BY, whole or as one of two halves that pass partial results. The values of each DISTINCT
+ * call are groups of their own, so that they spill as groups do, and reach the call only at the
+ * end.
  */
 public final class Grouper implements RowSource {
   /** The columns that pass between the halves: a key, a state, and the table that they are for. */
@@ -40,6 +41,7 @@ public final class Grouper implements RowSource {
   private final RowBuffer partials = new RowBuffer(Shape.whole(PARTIAL_TYPES));
   private final LongVector tableNumbers = new LongVector();
   private boolean reading;
+  private long addedRows;
 
   /** The table that is next to be emptied, or the number of tables while they fill. */
   private int emptying;
@@ -57,6 +59,7 @@ public final class Grouper implements RowSource {
   public void open() {
     tables.forEach(SpoolingGroups::open);
     reading = true;
+    addedRows = 0;
     emptying = tables.size();
     input.open();
   }
@@ -93,6 +96,7 @@ public final class Grouper implements RowSource {
   }
 
   private void add(Batch rows) {
+    addedRows += rows.size();
     long bytes = 0;
     for (int i = 0; i < tables.size(); i++) {
       SpoolingGroups table = tables.get(i);
@@ -122,7 +126,8 @@ public final class Grouper implements RowSource {
   }
 
   private @Nullable Step takePartial() {
-    Batch partial = tables.get(emptying).held().takePartial();
+    Batch partial = tables.get(emptying).takePartial(addedRows, !reading);
+    addedRows = emptying == distinct.size() ? 0 : addedRows;
     tableNumbers.reset(partial.size());
     Arrays.fill(tableNumbers.values, 0, partial.size(), emptying++);
     return partial.size() == 0 ? null : new Step.Rows(partial.with(tableNumbers));

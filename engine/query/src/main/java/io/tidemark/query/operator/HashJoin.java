@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams its left input past a table of right rows. The table holds either the whole right input
- * or, in a look-up join, just the rows that the current left batch asks for. If it grows too large, a {@link PartitionedJoin} takes over.
+ * or, in a look-up join, just the rows that the current left batch asks for. If it grows too large,
+ * a {@link PartitionedJoin} takes over.
  *
  * <p>A view's join keeps both inputs, so that it can retract. A query's must not, or a scan could
  * not pass through it.
@@ -74,7 +75,7 @@ public final class HashJoin implements RowSource {
     this.plan = plan;
     this.left = left;
     this.right = right;
-    this.table = new JoinTable(plan.rightShape(), plan.join().rightKeys());
+    this.table = new JoinTable(plan);
     this.probe = new JoinProbe(execution, plan, table);
     this.memory = execution.newReservation();
   }
@@ -96,10 +97,10 @@ public final class HashJoin implements RowSource {
   @Override
   public Step next() {
     if (partitioned != null) {
- return partitioned.next();
- }
- while (true) {
- Step pause = prepare();
+      return partitioned.next();
+    }
+    while (true) {
+      Step pause = prepare();
       if (pause != null) {
         return pause;
       }
@@ -180,7 +181,7 @@ public final class HashJoin implements RowSource {
 
   private void partition() {
     partitioned = new PartitionedJoin(execution, plan, left, current, right, table.rows());
-    table = new JoinTable(plan.rightShape(), plan.join().rightKeys());
+    table = new JoinTable(plan);
     probe = new JoinProbe(execution, plan, table);
     memory.set(0);
   }

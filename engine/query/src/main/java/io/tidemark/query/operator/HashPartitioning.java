@@ -16,7 +16,7 @@ record HashPartitioning(List<Field> key, int partCount, int depth) implements Pa
   private static final double ONE_KEY_SHARE = 0.9;
 
   @Override
-  public void assign(Batch rows, BytesVector scratch, int[] parts, int offset) {
+  public void assign(Batch rows, BytesVector scratch, int[] parts) {
     BytesVector keys = scratch;
     if (key.size() == 1 && rows.column(key.getFirst().column()) instanceof BytesVector strings) {
       keys = strings;
@@ -28,7 +28,7 @@ record HashPartitioning(List<Field> key, int partCount, int depth) implements Pa
       // The top bits pick the shard, so they are alike in a page, and hash tables use the lowest.
       long hash = keys.nulls[row] ? 0 : Hashing.hash(keys, row);
       long bits = Long.rotateLeft(hash, 12 + Byte.SIZE * depth) >>> Integer.SIZE;
-      parts[offset + row] = (int) ((bits * partCount) >>> Integer.SIZE);
+      parts[row] = (int) ((bits * partCount) >>> Integer.SIZE);
     }
   }
 

@@ -3,9 +3,7 @@ package io.tidemark.query.operator;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.codec.KeyCodec;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,12 +14,12 @@ final class JoinProbe {
   private final JoinTable table;
   private final Rel.JoinKind kind;
   private final boolean emitsPairs;
-  private final KeyCodec codec;
-  private final int[] nullsExclude;
+
   private final @Nullable RowTest condition;
   private final PairBuffer candidates;
   private final PairBuffer output;
-  private final BytesVector keys = new BytesVector();
+  private final JoinKeys keys;
+  private int[] firstMatches = new int[0];
   private BitSet matchedLeft = new BitSet();
   private final BitSet matchedRight = new BitSet();
   private final OperatorContext.Reservation hugePairs;
@@ -47,9 +45,7 @@ final class JoinProbe {
     this.emitsPairs = kind != Rel.JoinKind.SEMI && kind != Rel.JoinKind.ANTI;
     List<SqlType> leftTypes = join.left().types();
     List<SqlType> rightTypes = join.right().types();
-    this.codec = KeyCodec.of(leftTypes, join.leftKeys());
-    this.nullsExclude =
-        join.nullsMatch() ? new int[0] : join.leftKeys().stream().mapToInt(key -> key).toArray();
+    this.keys = new JoinKeys(leftTypes, join.leftKeys(), join.nullsMatch());
     this.condition = join.condition() == null ? null : new RowTest(execution, join.condition());
     this.candidates = new PairBuffer(leftTypes, rightTypes, plan.conditionColumns());
     this.output = new PairBuffer(leftTypes, emitsPairs ? rightTypes : List.of(), plan.needed());
@@ -68,8 +64,7 @@ final class JoinProbe {
 
   /** Begins a batch that meets several tables, and keeps the set of its rows that have a match. */
   void begin(Batch left, BitSet matched, boolean isLast) {
-    keys.clear();
-    codec.encode(left, keys);
+
     matchedLeft = matched;
     isLastTable = isLast;
     isFinished = false;
@@ -182,6 +177,13 @@ final class JoinProbe {
   }
 
   private int collect(Batch left, Batch right) {
+    if (row < 0) {
+      // The table may still have been filling when the batch began.
+      keys.clear();
+      keys.add(left);
+      firstMatches = Scratch.atLeast(firstMatches, left.size());
+      table.findFirst(keys, firstMatches);
+    }
     int count = 0;
     long bytes = 0;
     int alone = 0;
@@ -190,14 +192,16 @@ final class JoinProbe {
         if (++row == left.size()) {
           break;
         }
-        candidate = hasNullKey(left) ? JoinTable.NONE : table.first(keys, row);
+        candidate = firstMatches[row];
         // An outer join gives such a row together with the pairs.
         alone += candidate == JoinTable.NONE && emitsPairs && kind != Rel.JoinKind.INNER ? 1 : 0;
         continue;
       }
-      leftRows = Scratch.atLeast(leftRows, count + 1);
-      rightRows = Scratch.atLeast(rightRows, count + 1);
-      bytes += candidates.stringBytes(left, row, right, candidate);
+      if (count == leftRows.length || count == rightRows.length) {
+        leftRows = Scratch.atLeast(leftRows, count + 1);
+        rightRows = Scratch.atLeast(rightRows, count + 1);
+      }
+      bytes += condition == null ? 0 : candidates.stringBytes(left, row, right, candidate);
       bytes += emitsPairs ? output.stringBytes(left, row, right, candidate) : 0;
       leftRows[count] = row;
       rightRows[count++] = candidate;
@@ -206,14 +210,5 @@ final class JoinProbe {
     // Each join of a chain copies the values that those before it have put together.
     hugePairs.set(Math.max(0, bytes - 2L * RowSource.BATCH_BYTES));
     return count;
-  }
-
-  private boolean hasNullKey(Batch left) {
-    for (int column : nullsExclude) {
-      if (left.column(column).isNull(row)) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -2,29 +2,27 @@ package io.tidemark.query.operator;
 
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
-import io.tidemark.types.codec.Hashing;
-import io.tidemark.types.codec.KeyCodec;
-import io.tidemark.types.codec.RowOrder;
 import java.util.Arrays;
-import java.util.List;
 
 /** The right rows of a join, found by key in the order in which they came. */
 final class JoinTable {
   static final int NONE = -1;
 
   private static final int INDEX_BYTES_PER_ROW = 32;
+  private static final long MIXER = 0x9e3779b97f4a7c15L;
 
-  private final KeyCodec codec;
   private final RowBuffer rows;
-  private final BytesVector keys = new BytesVector();
-  private int[] hashes = new int[0];
-  private int[] firstInBucket = new int[0];
+  private final JoinKeys keys;
+
+  /** The first row of each key, in a table that is at most half full. */
+  private int[] slots = new int[0];
+
   private int[] following = new int[0];
   private int mask;
 
-  JoinTable(Shape shape, List<Integer> keyColumns) {
-    codec = KeyCodec.of(shape.types(), keyColumns);
+  JoinTable(HashJoin.Plan plan) {
+    Shape shape = plan.rightShape();
+    keys = new JoinKeys(shape.types(), plan.join().rightKeys(), plan.join().nullsMatch());
     rows = new RowBuffer(shape);
   }
 
@@ -34,37 +32,35 @@ final class JoinTable {
   }
 
   void add(Batch batch) {
-    int first = keys.size;
     rows.addAll(batch);
-    codec.encode(batch, keys);
-    hashes = Scratch.atLeast(hashes, keys.size);
-    for (int row = first; row < keys.size; row++) {
-      hashes[row] = (int) Hashing.hash(keys, row);
-    }
+    keys.add(batch);
   }
 
   /** Makes the rows findable, once all have been added. */
   void index() {
-    int buckets = 2 * Integer.highestOneBit(keys.size | 1);
-    mask = buckets - 1;
-    firstInBucket = Scratch.atLeast(firstInBucket, buckets);
-    following = Scratch.atLeast(following, keys.size);
-    Arrays.fill(firstInBucket, 0, buckets, NONE);
-    for (int row = keys.size - 1; row >= 0; row--) {
-      following[row] = firstInBucket[hashes[row] & mask];
-      firstInBucket[hashes[row] & mask] = row;
+    mask = 4 * Integer.highestOneBit(keys.size() | 1) - 1;
+    slots = Scratch.atLeast(slots, mask + 1);
+    following = Scratch.atLeast(following, keys.size());
+    Arrays.fill(slots, 0, mask + 1, NONE);
+    for (int row = keys.size() - 1; row >= 0; row--) {
+      if (keys.canMatch(row)) {
+        int slot = slotOf(keys, row);
+        following[row] = slots[slot];
+        slots[slot] = row;
+      }
     }
   }
 
-  /** Returns the first row with a key, or {@link #NONE}. */
-  int first(BytesVector probes, int probe) {
-    int hash = (int) Hashing.hash(probes, probe);
-    return find(firstInBucket[hash & mask], hash, probes, probe);
+  /** Writes the first row with each key, or {@link #NONE}. No key waits for the one before. */
+  void findFirst(JoinKeys probes, int[] firstRows) {
+    for (int probe = 0; probe < probes.size(); probe++) {
+      firstRows[probe] = probes.canMatch(probe) ? slots[slotOf(probes, probe)] : NONE;
+    }
   }
 
   /** Returns the next row with the same key, or {@link #NONE}. */
   int after(int row) {
-    return find(following[row], hashes[row], keys, row);
+    return following[row];
   }
 
   Batch rows() {
@@ -72,15 +68,16 @@ final class JoinTable {
   }
 
   long sizeBytes() {
-    return rows.sizeBytes() + keys.used + (long) INDEX_BYTES_PER_ROW * rows.size();
+    return rows.sizeBytes() + keys.stringBytes() + (long) INDEX_BYTES_PER_ROW * rows.size();
   }
 
-  private int find(int from, int hash, BytesVector probes, int probe) {
-    int row = from;
-    while (row != NONE
-        && (hashes[row] != hash || RowOrder.compareBytes(keys, row, probes, probe) != 0)) {
-      row = following[row];
+  /** Returns the slot that has a key, or else the free one for it. */
+  private int slotOf(JoinKeys probes, int probe) {
+    long mixed = probes.words[probe] * MIXER;
+    int slot = (int) (((mixed ^ (mixed >>> Integer.SIZE)) * MIXER) >>> Integer.SIZE) & mask;
+    while (slots[slot] != NONE && !keys.equal(slots[slot], probes, probe)) {
+      slot = (slot + 1) & mask;
     }
-    return row;
+    return slot;
   }
 }

@@ -6,8 +6,8 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /**
- * A join that looks its right rows up, until the left ones prove so many that reading the whole right
- * input is quicker.
+ * A join that looks its right rows up, until the left ones prove so many that reading the whole
+ * right input is quicker.
  */
 public final class LookupThenScan implements RowSource {
   private final RowSource left;

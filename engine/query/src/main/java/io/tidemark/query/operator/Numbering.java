@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Numbers the rows that are about to be divided by hash, so that their order can be restored. If the
- * order does not matter, all get the number zero, which takes no room in a page.
+ * Numbers the rows that are about to be divided by hash, so that their order can be restored. If
+ * the order does not matter, all get the number zero, which takes no room in a page.
  */
 final class Numbering {
   private final boolean matters;

@@ -166,9 +166,9 @@ public final class OperatorContext {
     systemRows.clear();
     context = null;
     outerRows = null;
-    
+
     boolean grewVectors = vectors.end();
-    
+
     if (!wasLarge) {
       return work <= LIGHT_WORK && !grewVectors;
     }

@@ -16,9 +16,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Encodes batches of one shape column by column, for the pages of scans and spools. Numbers are kept
- * as their distance from the column's least, all in one width, so no loop branches on a value. It
- * belongs to one thread.
+ * Encodes batches of one shape column by column, for the pages of scans and spools. Numbers are
+ * kept as their distance from the column's least, all in one width, so no loop branches on a value.
+ * It belongs to one thread.
  */
 public final class PageCodec {
   private static final int KEPT_BYTES = 1 << 20;
@@ -90,7 +90,8 @@ public final class PageCodec {
   private void write(Vector column, SqlType type, int size) {
     if (column instanceof ObjectVector
         || (column instanceof DecimalVector decimals && !decimals.isCompact(0, size))) {
-      byte[] values = RowCodec.of(List.of(type)).encodeBatch(new Batch(new Vector[] {column}, size));
+      byte[] values =
+          RowCodec.of(List.of(type)).encodeBatch(new Batch(new Vector[] {column}, size));
       writeNumber(VALUE_BY_VALUE);
       writeNumber(values.length);
       makeRoom(values.length);

@@ -61,7 +61,11 @@ final class PairBuffer {
       buffer.fillWithNulls(count);
     } else {
       buffer.clear();
-      if (Arrays.stream(rows, 0, count).anyMatch(row -> row < 0)) {
+      int signs = 0;
+      for (int i = 0; i < count; i++) {
+        signs |= rows[i];
+      }
+      if (signs < 0) {
         buffer.gatherOrNull(source, rows, count);
       } else {
         buffer.gather(source, rows, count);

@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operator at work on one part, on another thread. It stops whenever it has made a part's worth of
- * rows, since a join can make any number.
+ * An operator at work on one part, on another thread. It stops whenever it has made a part's worth
+ * of rows, since a join can make any number.
  */
 final class PartRun implements AutoCloseable {
   private final PartJob job;

@@ -12,8 +12,8 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows that a {@link Windower} holds. Many lie in a spool, of which only the pages are decoded that
- * the functions have lately read.
+ * The rows that a {@link Windower} holds. Many lie in a spool, of which only the pages are decoded
+ * that the functions have lately read.
  */
 final class PartitionRows implements PagedRows {
   /** A function reads at the ends of up to three runs of its frame, and at their extremes. */

@@ -100,7 +100,8 @@ final class PartitionedJoin {
       return List.of(
           new HashPartitioning(
               Field.of(join.right().types(), join.rightKeys()), parts, whole.depth()),
-          new HashPartitioning(Field.of(join.left().types(), join.leftKeys()), parts, whole.depth()));
+          new HashPartitioning(
+              Field.of(join.left().types(), join.leftKeys()), parts, whole.depth()));
     }
 
     @Override
@@ -127,7 +128,5 @@ final class PartitionedJoin {
     void add(Batch rows) {
       spool.add(numbers.appendTo(rows));
     }
-
-    
   }
 }

@@ -8,11 +8,11 @@ interface Partitioning {
   int partCount();
 
   /**
-   * Writes the part of each row to an array, from an offset on.
+   * Writes the part of each row to an array.
    *
    * @param scratch a vector that it may fill
    */
-  void assign(Batch rows, BytesVector scratch, int[] parts, int offset);
+  void assign(Batch rows, BytesVector scratch, int[] parts);
 
   /** Returns whether a part, which has got this share of the rows, is not worth dividing again. */
   boolean hasOneKey(int part, double share);

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Does an operator's work on more rows than it should hold. It divides them into parts, again and
- * again until these are small, and has the workspace's threads run the operator on one part each. The
- * results come in the order of the parts. It runs once, and needs no {@link #open}.
+ * again until these are small, and has the workspace's threads run the operator on one part each.
+ * The results come in the order of the parts. It runs once, and needs no {@link #open}.
  */
 final class Parts implements RowSource {
   private static final int MAX_FAN_OUT = 256;

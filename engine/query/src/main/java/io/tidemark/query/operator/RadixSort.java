@@ -7,8 +7,8 @@ import io.tidemark.types.codec.KeyCodec;
 import java.util.Arrays;
 
 /**
- * A stable sort of row numbers by their {@link KeyCodec} strings. It sorts by the first few bytes, and
- * then each stretch of rows that tie by the next few. It can pause between stretches.
+ * A stable sort of row numbers by their {@link KeyCodec} strings. It sorts by the first few bytes,
+ * and then each stretch of rows that tie by the next few. It can pause between stretches.
  */
 final class RadixSort {
   /** Two words, two row numbers, and a string's place. */

@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Divides rows into parts that follow each other in an order, at bounds from a sample. The rows that
- * equal a bound are a part of their own, so every other part is smaller than the whole.
+ * Divides rows into parts that follow each other in an order, at bounds from a sample. The rows
+ * that equal a bound are a part of their own, so every other part is smaller than the whole.
  */
 final class RangePartitioning implements Partitioning {
   private static final int SAMPLES_PER_PART = 32;
@@ -24,7 +24,9 @@ final class RangePartitioning implements Partitioning {
   private final KeyCodec codec;
   private final byte[][] bounds;
 
-  /** The first word of each bound, and then enough of the greatest number to fill a power of two. */
+  /**
+   * The first word of each bound, and then enough of the greatest number to fill a power of two.
+   */
   private final long[] words;
 
   /** Chooses the bounds between about so many parts, from a sample of at most so many bytes. */
@@ -72,11 +74,11 @@ final class RangePartitioning implements Partitioning {
   }
 
   @Override
-  public void assign(Batch rows, BytesVector keys, int[] parts, int offset) {
+  public void assign(Batch rows, BytesVector keys, int[] parts) {
     keys.clear();
     codec.encode(rows, keys);
     for (int row = 0; row < rows.size(); row++) {
-      parts[offset + row] = partOf(keys.data, keys.starts[row], keys.lengths[row]);
+      parts[row] = partOf(keys.data, keys.starts[row], keys.lengths[row]);
     }
   }
 

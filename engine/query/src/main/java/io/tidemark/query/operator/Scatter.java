@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -83,41 +84,65 @@ final class Scatter implements AutoCloseable {
 
   private Map<Integer, Spool.Page> scatter(List<Spool.Page> chunk, OperatorContext job) {
     job.newReservation().set(chunk.stream().mapToLong(Spool.Page::bytes).sum());
-    int[] assigned = new int[chunk.stream().mapToInt(Spool.Page::rows).sum()];
+    int partCount = partitioning.partCount();
+    // A buffer that has to grow is copied.
+    int likelyRows = 2 * chunk.stream().mapToInt(Spool.Page::rows).sum() / partCount;
     PageCodec codec = new PageCodec(whole.shape());
-    RowBuffer rows = new RowBuffer(whole.shape());
-    rows.reserve(assigned.length);
-    BytesVector scratch = new BytesVector();
+    @Nullable RowBuffer[] buffers = new RowBuffer[partCount];
+    Members members = new Members(partitioning);
     for (Spool.Page page : chunk) {
-      Batch batch = codec.decode(page.handle().read());
+      Batch rows = codec.decode(page.handle().read());
       page.handle().free();
-      partitioning.assign(batch, scratch, assigned, rows.size());
-      rows.addAll(batch);
+      members.find(rows);
+      for (int part = 0; part < partCount; part++) {
+        if (members.counts[part] > 0) {
+          RowBuffer buffer = buffers[part];
+          if (buffer == null) {
+            buffer = new RowBuffer(whole.shape());
+            buffer.reserve(likelyRows);
+            buffers[part] = buffer;
+          }
+          buffer.gather(rows, members.rows[part], members.counts[part]);
+        }
+      }
     }
-    int[][] members = membersOf(assigned);
     Map<Integer, Spool.Page> pages = new HashMap<>();
-    RowBuffer some = new RowBuffer(whole.shape());
-    for (int part = 0; part < members.length; part++) {
-      if (members[part].length > 0) {
-        some.clear();
-        some.gather(rows.batch(), members[part], members[part].length);
-        pages.put(part, whole.store(some.batch(), codec));
+    for (int part = 0; part < partCount; part++) {
+      RowBuffer buffer = buffers[part];
+      if (buffer != null) {
+        pages.put(part, whole.store(buffer.batch(), codec));
       }
     }
     return pages;
   }
 
-  /** Returns the rows of each part, in their order. */
-  private int[][] membersOf(int[] assigned) {
-    int[] counts = new int[partitioning.partCount()];
-    for (int part : assigned) {
-      counts[part]++;
+  /**
+   * The rows of one page that each part gets. A page fits the CPU's cache, which a chunk does not.
+   */
+  private static final class Members {
+    final int[][] rows;
+    final int[] counts;
+    private final Partitioning partitioning;
+    private final BytesVector scratch = new BytesVector();
+    private int[] parts = {};
+
+    Members(Partitioning partitioning) {
+      this.partitioning = partitioning;
+      rows = new int[partitioning.partCount()][0];
+      counts = new int[rows.length];
     }
-    int[][] members = new int[counts.length][];
-    Arrays.setAll(members, part -> new int[counts[part]]);
-    for (int row = assigned.length - 1; row >= 0; row--) {
-      members[assigned[row]][--counts[assigned[row]]] = row;
+
+    void find(Batch page) {
+      parts = Scratch.atLeast(parts, page.size());
+      partitioning.assign(page, scratch, parts);
+      Arrays.fill(counts, 0);
+      for (int row = 0; row < page.size(); row++) {
+        int part = parts[row];
+        if (counts[part] == rows[part].length) {
+          rows[part] = Scratch.atLeast(rows[part], counts[part] + 1);
+        }
+        rows[part][counts[part]++] = row;
+      }
     }
-    return members;
   }
 }

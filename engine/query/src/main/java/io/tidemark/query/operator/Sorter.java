@@ -55,7 +55,8 @@ public final class Sorter implements RowSource {
   private @Nullable Parts parts;
 
   /**
-   * Makes a sorter that yields at least the rows up to the window's end, counting each weighted row once.
+   * Makes a sorter that yields at least the rows up to the window's end, counting each weighted row
+   * once.
    */
   public Sorter(
       OperatorContext execution,

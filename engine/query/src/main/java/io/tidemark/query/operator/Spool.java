@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Rows that an operator has put aside, in their order, as pages of its run's {@link PageStore}. This
- * is the one way in which rows reach the disk. One thread fills it, and then any may read it.
+ * Rows that an operator has put aside, in their order, as pages of its run's {@link PageStore}.
+ * This is the one way in which rows reach the disk. One thread fills it, and then any may read it.
  */
 final class Spool {
   private static final int PAGE_ROWS = 4096;
@@ -51,7 +51,9 @@ final class Spool {
     return bytes;
   }
 
-  /** Stores rows of this shape as a page, for some spool to {@link #append}. Safe from any thread. */
+  /**
+   * Stores rows of this shape as a page, for some spool to {@link #append}. Safe from any thread.
+   */
   Page store(Batch batch, PageCodec codec) {
     byte[] page = codec.encode(batch);
     return new Page(
@@ -120,8 +122,6 @@ final class Spool {
       }
       execution.spend(batch.size());
     }
-
-    
 
     Spool finish() {
       flush();

@@ -14,14 +14,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups of an {@link Aggregation}, however many. Whenever they grow large, their partial results
- * go to a spool, which is merged in {@link Parts} at the end. If the order matters, the groups come
- * in that of their first rows either way.
+ * The groups of an {@link Aggregation}, however many. Whenever they grow large, their partial
+ * results go to a spool, which is merged in {@link Parts} at the end. If the order matters, the
+ * groups come in that of their first rows either way.
  */
 final class SpoolingGroups {
   /** A partial result's key and state, and its place among all that were spooled. */
   private static final Shape SPOOLED =
       Shape.whole(List.of(SqlType.BYTEA, SqlType.BYTEA, SqlType.BIGINT));
+
+  private static final double MAX_COMBINED_SHARE = 0.85;
+  private static final int UNCOMBINED_PAGES = 8;
 
   private final OperatorContext execution;
   private final Rel.Aggregate plan;
@@ -29,6 +32,7 @@ final class SpoolingGroups {
   private final RowBuffer output;
   private Aggregation groups;
   private boolean isUsed;
+  private int uncombinedLeft;
   private @Nullable Batch result;
   private int emitted;
   private Spool.@Nullable Writer spool;
@@ -60,9 +64,28 @@ final class SpoolingGroups {
     return groups;
   }
 
+  /**
+   * Takes the partial result of a worker's page out. If hardly two of its rows had one key, the
+   * next few pages do not look for their groups.
+   */
+  Batch takePartial(long rows, boolean isLast) {
+    isUsed = !isLast || groups.sizeBytes() > 2L * RowSource.BATCH_BYTES;
+    Batch partial = groups.takePartial();
+    if (rows >= RowSource.BATCH_ROWS) {
+      uncombinedLeft =
+          uncombinedLeft > 0
+              ? uncombinedLeft - 1
+              : partial.size() > MAX_COMBINED_SHARE * rows ? UNCOMBINED_PAGES : 0;
+      groups.setCombining(uncombinedLeft == 0);
+    }
+    return partial;
+  }
+
   /** Adds partial results, whose keys and states are the first columns. */
   void merge(Batch partial) {
-    long moreBytes = ((BytesVector) partial.column(0)).used + (long) ((BytesVector) partial.column(1)).used
+    long moreBytes =
+        ((BytesVector) partial.column(0)).used
+            + (long) ((BytesVector) partial.column(1)).used
             + RowBuffer.fixedBytes(SPOOLED) * partial.size();
     if (spool == null && isLarge(moreBytes, partial.size())) {
       spoolHeld();
@@ -188,7 +211,7 @@ final class SpoolingGroups {
     @Override
     public Step next() {
       Step step = partials.drainTo(this::merge);
- step = step instanceof Step.Done ? merged.next() : step;
+      step = step instanceof Step.Done ? merged.next() : step;
       if (!(step instanceof Step.Rows(Batch rows))) {
         return step;
       }

@@ -29,7 +29,7 @@ final class CountedPlans {
   private static final long FEW_ROWS = 8192;
 
   /** Smaller relations all count as this large, so that their growth makes no new plans. */
-  private static final long LEAST_ROWS = 1024;
+  private static final long LEAST_ROWS = 256;
 
   private final Rel plan;
   private final Catalog catalog;

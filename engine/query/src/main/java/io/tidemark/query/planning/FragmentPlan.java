@@ -53,7 +53,8 @@ public final class FragmentPlan {
   public RowSource.Factory over(RowSource page) {
     Function<Shape, RowSource.Factory> source = shape -> Steps.stored(layout, shape, _ -> page);
     ShardJoins joins = new ShardJoins(new Layouts(catalog));
-    BiFunction<Rel, BitSet, RowSource.Factory> chain = (rel, read) -> Steps.chain(rel, read, source);
+    BiFunction<Rel, BitSet, RowSource.Factory> chain =
+        (rel, read) -> Steps.chain(rel, read, source);
     Function<Rel.Unary, RowSource.Factory> inputOf =
         top -> joins.plan(top.input(), Steps.inputColumns(top, needed), chain);
     return switch (plan) {

@@ -1,5 +1,8 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.rewrite.EagerAggregation;
+import io.tidemark.dataflow.rewrite.UniqueKeys;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -7,6 +10,7 @@ import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.HashJoin;
 import io.tidemark.query.operator.LookupThenScan;
 import io.tidemark.query.operator.RowSource;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,6 +19,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses which side of a join streams, and whether the other is looked up or held whole. */
 final class JoinPlanner {
@@ -55,10 +60,36 @@ final class JoinPlanner {
     if (join.kind() == Rel.JoinKind.SEMI && join.condition() == null) {
       Rel.Join inner = asInnerJoin(join);
       if (looksUpLeft(inner) && estimates.of(join.right()) < estimates.of(join.left())) {
-        return new Rel.Project(mirror(inner), columnsInMirror(inner).subList(0, join.types().size()));
+        return new Rel.Project(
+            mirror(inner), columnsInMirror(inner).subList(0, join.types().size()));
       }
     }
     return join;
+  }
+
+  /**
+   * Returns an equal plan that adds a large input up before its join with a small one, so that the
+   * shards do most of the work.
+   */
+  Optional<Rel> aggregatedFirst(Rel.Aggregate aggregate) {
+    Rel input =
+        aggregate.input() instanceof Rel.Project project ? project.input() : aggregate.input();
+    if (!(input instanceof Rel.Join written) || !estimates.areCounted()) {
+      return Optional.empty();
+    }
+    Rel.Join join = isBetterReversed(written) ? mirror(written) : written;
+    return estimates.of(join.right()) * SCANNED_ROWS_PER_LOOKUP < estimates.of(join.left())
+        ? EagerAggregation.apply(
+            aggregate, new UniqueKeys(id -> keyIn(join.right(), id), true), true)
+        : Optional.empty();
+  }
+
+  private @Nullable List<Integer> keyIn(Rel side, RelationId id) {
+    return layouts
+        .of(id)
+        .filter(layout -> layout.hasWholeKey() && Rels.scanned(side).contains(id))
+        .map(StoredLayout::keyColumns)
+        .orElse(null);
   }
 
   private boolean isBetterReversed(Rel.Join join) {
@@ -94,7 +125,8 @@ final class JoinPlanner {
   }
 
   static String label(Rel.Join join, boolean looksUp) {
-    return "%s join (%s)".formatted(looksUp ? "Look-up" : "Hash", join.kind().name().toLowerCase(Locale.ROOT));
+    return "%s join (%s)"
+        .formatted(looksUp ? "Look-up" : "Hash", join.kind().name().toLowerCase(Locale.ROOT));
   }
 
   private RowSource.Factory inOrder(Rel.Join join, Optional<KeyAccess> lookup, BitSet needed) {
@@ -105,9 +137,11 @@ final class JoinPlanner {
         lookup
             .map(access -> access.plan(rightColumns, trace))
             .orElseGet(() -> inputs.apply(join.right(), rightColumns));
-    Optional<Long> storedRows = lookup.flatMap(_ -> estimates.countOf(Rels.scanned(join.right()).first()));
+    Optional<Long> storedRows =
+        lookup.flatMap(_ -> estimates.countOf(Rels.scanned(join.right()).first()));
     if (storedRows.isEmpty()) {
-      return execution -> new HashJoin(execution, plan, left.create(execution), right.create(execution));
+      return execution ->
+          new HashJoin(execution, plan, left.create(execution), right.create(execution));
     }
     HashJoin.Plan hashed = new HashJoin.Plan(join, false, needed);
     RowSource.Factory all = inputs.apply(join.right(), rightColumns);
@@ -118,8 +152,6 @@ final class JoinPlanner {
             rows -> new HashJoin(execution, plan, rows, right.create(execution)),
             rows -> new HashJoin(execution, hashed, rows, all.create(execution)));
   }
-
-  
 
   /** Returns a join of the left rows with each of the right's keys once. */
   private static Rel.Join asInnerJoin(Rel.Join semi) {

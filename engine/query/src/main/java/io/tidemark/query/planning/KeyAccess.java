@@ -64,8 +64,10 @@ record KeyAccess(
   }
 
   /** Does the same for the relation's own key, if all of that is given. */
-  static Optional<KeyAccess> byWholeKey(ScanChain chain, List<Integer> joined, List<Integer> outer) {
-    return inLayout(chain, joined, outer, null).filter(access -> isWhole(chain.layout(), access.parts));
+  static Optional<KeyAccess> byWholeKey(
+      ScanChain chain, List<Integer> joined, List<Integer> outer) {
+    return inLayout(chain, joined, outer, null)
+        .filter(access -> isWhole(chain.layout(), access.parts));
   }
 
   private static Optional<KeyAccess> best(

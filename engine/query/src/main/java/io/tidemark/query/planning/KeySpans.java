@@ -155,7 +155,8 @@ final class KeySpans {
         return false;
       }
       if (!constant.contains(column)
-          && (position >= key.size() || !key.get(position++)
+          && (position >= key.size()
+              || !key.get(position++)
                   .equals(
                       new SortKey(
                           column,

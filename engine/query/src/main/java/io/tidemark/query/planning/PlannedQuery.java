@@ -79,7 +79,8 @@ public final class PlannedQuery implements PreparedQuery {
     needsFixedOrder = dependsOnOrder(plan);
     boolean goesByCounts = mayScan && !needsFixedOrder && ShardJoins.hasJoin(plan);
     RowSource.Factory root =
-        Steps.unweighted(goesByCounts ? new CountedPlans(plan, catalog, guessed)::create : guessed, shape);
+        Steps.unweighted(
+            goesByCounts ? new CountedPlans(plan, catalog, guessed)::create : guessed, shape);
     lastRun = mayScan ? Extent.SCAN : Extent.FEW_ROWS;
     sharing = trace.isWorthSharing() ? new Sharing(plan, trace.layouts(), mayScan) : null;
     reads = List.copyOf(Rels.scanned(plan));
@@ -114,8 +115,7 @@ public final class PlannedQuery implements PreparedQuery {
           case Rel.Window window -> seesArrival(window);
           case Rel.Aggregate aggregate ->
               aggregate.calls().stream()
-                  .anyMatch(call ->
-                      call.function() == AggregateCall.Function.COLLECT);
+                  .anyMatch(call -> call.function() == AggregateCall.Function.COLLECT);
           default -> false;
         };
     return own || plan.inputs().stream().anyMatch(PlannedQuery::dependsOnOrder);

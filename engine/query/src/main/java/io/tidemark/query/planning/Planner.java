@@ -45,7 +45,8 @@ final class Planner {
     this.catalog = catalog;
     this.layouts = new Layouts(catalog);
     this.trace = trace;
-    this.joins = new JoinPlanner(layouts, new RowEstimates(catalog, layouts, counts), trace, this::plan);
+    this.joins =
+        new JoinPlanner(layouts, new RowEstimates(catalog, layouts, counts), trace, this::plan);
     this.shardJoins = new ShardJoins(layouts);
   }
 
@@ -73,6 +74,11 @@ final class Planner {
       case Rel.Join join -> joins.plan(join, needed);
       case Rel.Project project ->
           Steps.over(project, needed, plan(project.input(), Steps.inputColumns(project, needed)));
+      case Rel.Aggregate aggregate ->
+          joins
+              .aggregatedFirst(aggregate)
+              .map(early -> plan(early, needed))
+              .orElseGet(() -> unary(aggregate, needed));
       case Rel.Unary unary -> unary(unary, needed);
     };
   }
@@ -82,7 +88,9 @@ final class Planner {
     boolean isSplit = rel instanceof Rel.Unary unary && isSplit(unary);
     ShardJoins.Joined joined =
         shardJoins.find(isSplit ? rel.inputs().getFirst() : rel, joins::oriented).orElse(null);
-    if (joined == null || !ShardJoins.hasJoin(joined.top()) || KeyAccess.find(joined.scanned()).isPresent()) {
+    if (joined == null
+        || !ShardJoins.hasJoin(joined.top())
+        || KeyAccess.find(joined.scanned()).isPresent()) {
       return Optional.empty();
     }
     ScanAccess access = ScanAccess.best(joined.scanned(), null);
@@ -98,10 +106,14 @@ final class Planner {
             : overJoins(top, needed, access, scan(access, top, needed)));
   }
 
-  private RowSource.Factory overJoins(Rel top, BitSet needed, ScanAccess access, RowSource.Factory atShards) {
+  private RowSource.Factory overJoins(
+      Rel top, BitSet needed, ScanAccess access, RowSource.Factory atShards) {
     BitSet read = ShardJoins.chainColumns(top, needed);
     return shardJoins.traced(
-        top, trace, () -> adaptive(access, read, rows -> shardJoins.plan(top, needed, (_, _) -> rows), atShards));
+        top,
+        trace,
+        () ->
+            adaptive(access, read, rows -> shardJoins.plan(top, needed, (_, _) -> rows), atShards));
   }
 
   /** Returns what makes joint runs of a whole query, if it can have any. */

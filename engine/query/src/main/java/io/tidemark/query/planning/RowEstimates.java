@@ -10,7 +10,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Guesses row counts from the form of a plan, and from the counts of its relations if those are known. They decide which side of a join leads, and when look-ups no longer pay.
+ * Guesses row counts from the form of a plan, and from the counts of its relations if those are
+ * known. They decide which side of a join leads, and when look-ups no longer pay.
  */
 final class RowEstimates {
   private static final double SOURCE_ROWS = 1e9;
@@ -33,6 +34,10 @@ final class RowEstimates {
     this.layouts = layouts;
     this.counts = counts;
     counts.forEach((id, rows) -> relations.put(id, (double) rows));
+  }
+
+  boolean areCounted() {
+    return !counts.isEmpty();
   }
 
   /** Returns how many rows a relation has, if they have been counted. */
@@ -82,7 +87,7 @@ final class RowEstimates {
 
   /** Most rows of a large relation find a partner in another, unless that is cut down to a few. */
   private double matches(double smaller, double larger) {
-    return counts.isEmpty() || smaller <= LIMIT_ROWS ? smaller : larger;
+    return counts.isEmpty() || smaller <= LOOKUP_ROWS ? smaller : larger;
   }
 
   private double of(RelationId id) {

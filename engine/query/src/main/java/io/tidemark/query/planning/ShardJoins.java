@@ -47,7 +47,8 @@ record ShardJoins(Layouts layouts) {
           inputs.set(0, below.top);
           return new Joined(Rels.withInputs(top, inputs), below.scanned);
         })
-        .filter(found -> !(found.top instanceof Rel.Join join) || staysInShard(join, found.scanned));
+        .filter(
+            found -> !(found.top instanceof Rel.Join join) || staysInShard(join, found.scanned));
   }
 
   /** Plans the operators of such a plan above its chain. */
@@ -89,7 +90,9 @@ record ShardJoins(Layouts layouts) {
 
   /** Returns the columns that such a plan reads of its chain. */
   static BitSet chainColumns(Rel rel, BitSet needed) {
-    return hasJoin(rel) ? chainColumns(rel.inputs().getFirst(), firstInputColumns(rel, needed)) : needed;
+    return hasJoin(rel)
+        ? chainColumns(rel.inputs().getFirst(), firstInputColumns(rel, needed))
+        : needed;
   }
 
   /** Returns what is left of a plan below its joins, along their left inputs. */
@@ -97,7 +100,9 @@ record ShardJoins(Layouts layouts) {
     return hasJoin(rel) ? belowJoins(rel.inputs().getFirst()) : rel;
   }
 
-  /** Returns the columns that a join reads of its left input, or another operator of its only one. */
+  /**
+   * Returns the columns that a join reads of its left input, or another operator of its only one.
+   */
   private static BitSet firstInputColumns(Rel rel, BitSet needed) {
     return rel instanceof Rel.Join join
         ? new HashJoin.Plan(join, true, needed).leftShape().needed()
@@ -136,9 +141,12 @@ record ShardJoins(Layouts layouts) {
   private static int storedColumn(Rel rel, int column) {
     return switch (rel) {
       case Rel.Project(Rel input, List<Expr> outputs) ->
-          KeySpans.storedColumn(outputs.get(column)).map(own -> storedColumn(input, own)).orElse(-1);
+          KeySpans.storedColumn(outputs.get(column))
+              .map(own -> storedColumn(input, own))
+              .orElse(-1);
       case Rel.Filter filter -> storedColumn(filter.input(), column);
-      case Rel.Join join -> column < join.left().types().size() ? storedColumn(join.left(), column) : -1;
+      case Rel.Join join ->
+          column < join.left().types().size() ? storedColumn(join.left(), column) : -1;
       default -> column;
     };
   }

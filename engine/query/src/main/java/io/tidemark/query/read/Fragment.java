@@ -9,7 +9,9 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * The part of a query that runs next to the data, on one page at a time: filters and projections of a scan, and joins that stay within its shard, perhaps under an aggregate, a sort or a top-N whose result is partial.
+ * The part of a query that runs next to the data, on one page at a time: filters and projections of
+ * a scan, and joins that stay within its shard, perhaps under an aggregate, a sort or a top-N whose
+ * result is partial.
  *
  * @param catalog just the relations that it reads, and those that they are made from
  * @param columns the plan's columns that are sent back; an aggregate sends its partial result

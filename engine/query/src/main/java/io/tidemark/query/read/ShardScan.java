@@ -28,8 +28,6 @@ public final class ShardScan implements RowSource {
   /** Fewer pages are asked for if they are large, since a slow client makes them wait here. */
   private static final int BYTES_IN_FLIGHT = 1 << 20;
 
-  
-
   private static final int WORK_PER_PAGE = 256;
   private static final int BYTES_PER_WORK_UNIT = 8;
 
@@ -60,7 +58,7 @@ public final class ShardScan implements RowSource {
       byte[] encoded,
       StoredLayout layout,
       KeySpan span) {
-    
+
     this.execution = execution;
     this.fragment = fragment;
     this.encodedFragment = encoded;

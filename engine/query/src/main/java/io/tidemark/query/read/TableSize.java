@@ -18,7 +18,9 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out about how many rows a relation stores, from the counts that a few of its shards keep. */
+/**
+ * Finds out about how many rows a relation stores, from the counts that a few of its shards keep.
+ */
 public final class TableSize {
   private static final int SAMPLED_SHARDS = 16;
 

@@ -62,7 +62,9 @@ public final class PageStore implements AutoCloseable {
     this.pool = pool;
   }
 
-  /** Takes over a page. It may wait for the disk, and throws {@link SqlException} if that is full. */
+  /**
+   * Takes over a page. It may wait for the disk, and throws {@link SqlException} if that is full.
+   */
   public Handle put(byte[] page) {
     if (tryHold(page.length)) {
       return new InMemory(page);

@@ -26,7 +26,9 @@ public record Workspace(SpillDisk disk, Executor threads, int threadCount, long 
     return new Workspace(
         new SpillDisk(platform.disk()),
         new LoopPool(
-            IntStream.range(0, cpus).mapToObj(i -> platform.newBulkLoop("query-part-" + i)).toList()),
+            IntStream.range(0, cpus)
+                .mapToObj(i -> platform.newBulkLoop("query-part-" + i))
+                .toList()),
         cpus,
         Long.getLong(PART_BYTES_PROPERTY, Math.min(MAX_PART_BYTES, poolBytes / PARTS_PER_POOL)));
   }

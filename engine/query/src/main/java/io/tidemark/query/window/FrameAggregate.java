@@ -18,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A count, sum, minimum or maximum over a moving frame. It combines each row at most three times, however
- * wide the frame is, and never subtracts one, which extremes would not allow.
+ * A count, sum, minimum or maximum over a moving frame. It combines each row at most three times,
+ * however wide the frame is, and never subtracts one, which extremes would not allow.
  *
  * @param <T> a partial result
  */
@@ -160,7 +160,9 @@ final class FrameAggregate<T> implements WindowFunction {
       frontBytes = 0;
       frontEnd = middle - block * BLOCK_ROWS;
       T total = blocks.get(block);
-      for (int position = frontEnd - 1; position >= Math.max(from, frontEnd - BLOCK_ROWS); position--) {
+      for (int position = frontEnd - 1;
+          position >= Math.max(from, frontEnd - BLOCK_ROWS);
+          position--) {
         total = both(valueAt(position), total);
         long bytes = bytesOf(total);
         frontBytes += bytes;

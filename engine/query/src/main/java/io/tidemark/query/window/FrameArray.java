@@ -37,7 +37,9 @@ final class FrameArray implements WindowFunction {
       for (int position = frame.from[run]; position < frame.to[run]; position++) {
         if (!counts.isNull(position) && counts.integer(position) != 0) {
           charge(
-              array instanceof BytesVector ? value.vector(position).variableBytes(value.row(position)) : 0);
+              array instanceof BytesVector
+                  ? value.vector(position).variableBytes(value.row(position))
+                  : 0);
           value.copy(position, array);
         }
       }

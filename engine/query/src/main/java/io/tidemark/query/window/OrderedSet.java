@@ -100,6 +100,7 @@ final class OrderedSet implements WindowFunction {
 
   private Expr interval(int position) {
     return new Expr.Literal(
-        TextFormat.format(SqlType.INTERVAL, value.vector(position), value.row(position)), SqlType.INTERVAL);
+        TextFormat.format(SqlType.INTERVAL, value.vector(position), value.row(position)),
+        SqlType.INTERVAL);
   }
 }

@@ -81,7 +81,6 @@ final class PageRunner {
     execution
         .buffers()
         .resize(0, output.sizeBytes() > MAX_OUTPUT_BYTES ? 2 * output.sizeBytes() : 0);
-    return PageRequest.answer(
-        reader.finished(), reader.lastKey(), codec.encode(output.batch()));
+    return PageRequest.answer(reader.finished(), reader.lastKey(), codec.encode(output.batch()));
   }
 }

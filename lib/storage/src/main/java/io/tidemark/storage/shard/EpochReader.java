@@ -54,7 +54,8 @@ class EpochReader implements ShardReader {
       Table table = tables.findToRead(id);
       return table == null
           ? 0
-          : Math.max(table.rows.size(), table.isPartial ? tables.stack.sum(id, Directory.Part::keys) : 0);
+          : Math.max(
+              table.rows.size(), table.isPartial ? tables.stack.sum(id, Directory.Part::keys) : 0);
     } finally {
       tables.endRead(ticket);
     }

@@ -270,9 +270,26 @@ public final class RowCodec extends TupleCodec {
 
   @Override
   int readUsual(byte[] data, int[] cursors, int count, Vector into) {
-    if (!(into instanceof DecimalVector decimals)) {
-      return 0;
+    if (into instanceof BytesVector strings) {
+      return readShortStrings(data, cursors, count, strings);
     }
+    return into instanceof DecimalVector decimals ? readCompact(data, cursors, count, decimals) : 0;
+  }
+
+  private static int readShortStrings(byte[] data, int[] cursors, int count, BytesVector strings) {
+    int i = 0;
+    for (; i < count && hasSmallHead(data, cursors[i], Byte.MAX_VALUE); i++) {
+      int length = Varints.readSmall(data, cursors[i]);
+      strings.starts[strings.size + i] = cursors[i] + 1;
+      strings.lengths[strings.size + i] = length;
+      cursors[i] += 1 + length;
+    }
+    strings.copySlices(data, i);
+    strings.size += i;
+    return i;
+  }
+
+  private static int readCompact(byte[] data, int[] cursors, int count, DecimalVector decimals) {
     int i = 0;
     for (; i < count && hasSmallHead(data, cursors[i], DecimalVector.MAX_COMPACT_SCALE); i++) {
       int at = cursors[i];

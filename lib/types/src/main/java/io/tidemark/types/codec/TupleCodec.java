@@ -169,7 +169,9 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     }
   }
 
-  /** Reads the leading values for which it has a quicker loop than {@link #read}, and counts them. */
+  /**
+   * Reads the leading values for which it has a quicker loop than {@link #read}, and counts them.
+   */
   int readUsual(byte[] data, int[] cursors, int count, Vector into) {
     return 0;
   }
@@ -183,7 +185,8 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
   /** Does the same for {@link #skip}. */
   int skipUsual(Field field, byte[] data, int[] cursors, int count) {
     return switch (field.type().kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> skipLongs(data, cursors, count);
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+          skipLongs(data, cursors, count);
       default -> 0;
     };
   }

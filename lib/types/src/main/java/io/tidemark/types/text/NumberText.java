@@ -176,21 +176,45 @@ final class NumberText {
   static void format(long unscaled, int scale, BytesVector into) {
     into.reserveBytes(MAX_COMPACT_TEXT_BYTES);
     byte[] data = into.data;
-    int end = into.used + MAX_COMPACT_TEXT_BYTES;
-    int at = end;
-    long rest = unscaled;
-    for (int digits = 0; rest != 0 || digits <= scale; digits++) {
-      if (digits == scale && scale > 0) {
-        data[--at] = '.';
-      }
-      data[--at] = (byte) ('0' + Math.abs(rest % 10));
+    // The least long has no positive counterpart.
+    long rest = unscaled < 0 ? unscaled : -unscaled;
+    int wholeDigits = Math.max(1, digitCount(rest) - scale);
+    int start = into.used + (unscaled < 0 ? 1 : 0);
+    int end = start + wholeDigits;
+    data[into.used] = '-';
+    if (scale > 0) {
+      data[end] = '.';
+      end += 1 + scale;
+      rest = writeLastDigits(rest, data, end - scale, end);
+    }
+    long _ = writeLastDigits(rest, data, start, start + wholeDigits);
+    into.addWritten(end - into.used);
+  }
+
+  /** Counts the digits of a number that is not positive. 1233 / 4096 is the logarithm of two. */
+  private static int digitCount(long negated) {
+    int fewest =
+        Math.min(
+            MAX_COMPACT_DIGITS, ((Long.SIZE - Long.numberOfLeadingZeros(-negated)) * 1233) >>> 12);
+    return negated <= -Decimals.powerOfTen(fewest) ? fewest + 1 : fewest;
+  }
+
+  /** Fills a range with the last digits of such a number, and returns it without them. */
+  private static long writeLastDigits(long negated, byte[] data, int from, int to) {
+    long rest = negated;
+    int at = to;
+    for (; at - from >= 2; at -= 2) {
+      long higher = rest / 100;
+      int pair = (int) (100 * higher - rest);
+      data[at - 2] = (byte) ('0' + pair / 10);
+      data[at - 1] = (byte) ('0' + pair % 10);
+      rest = higher;
+    }
+    if (at > from) {
+      data[from] = (byte) ('0' - rest % 10);
       rest /= 10;
     }
-    if (unscaled < 0) {
-      data[--at] = '-';
-    }
-    System.arraycopy(data, at, data, into.used, end - at);
-    into.addWritten(end - at);
+    return rest;
   }
 
   /** Returns the shortest text that reads back as the same value. */
