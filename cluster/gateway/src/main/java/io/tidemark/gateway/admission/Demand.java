@@ -17,7 +17,7 @@ final class Demand {
   private static final int REFUSALS_PER_ANSWER = 5;
 
   /** So many statements beyond that rate are a burst, which just waits. */
-  private static final int BURST = 8192;
+  private static final int BURST = 4096;
 
   /** The loop has kept up with so many statements if under a tenth were late, and none refused. */
   private static final int WINDOW = 2048;
