@@ -27,9 +27,9 @@ public final class LoopState {
       Services services, EventLoop loop, boolean epoll, Executor threads, Readers readers) {
     this.services = services;
     this.loop = loop;
-    replies = new ShortReplies(services.rounds(), epoll);
-    joint = new JointQueries(services.rounds());
     offloader = new Offloader(services.rounds(), threads, readers);
+    replies = new ShortReplies(services.rounds(), offloader, epoll);
+    joint = new JointQueries(services.rounds());
     poller = epoll ? new Poller((IoEventLoop) loop, services.rounds().pace()) : null;
   }
 

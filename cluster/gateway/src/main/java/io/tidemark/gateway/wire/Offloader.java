@@ -1,18 +1,22 @@
 package io.tidemark.gateway.wire;
 
+import io.netty.channel.unix.Socket;
 import io.tidemark.gateway.session.QueryBatcher;
 import io.tidemark.router.Snapshot;
 import io.tidemark.runtime.TimeSlice;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has other threads make the costlier of one event loop's {@linkplain ShortRead short reads} while
- * that loop is full. More loops would do the same, but at all times, with smaller rounds. It
- * belongs to that loop.
+ * Has other threads make the costlier of one event loop's {@linkplain ShortRead short reads}, and
+ * send its replies, while that loop is full. More loops would do the same, but at all times, with
+ * smaller rounds. It belongs to that loop.
  */
 final class Offloader {
   /** Handing a read over and back costs a third of this. */
@@ -20,6 +24,9 @@ final class Offloader {
 
   /** The loop makes the others itself, so no queue forms here. */
   private static final int READS_PER_THREAD = 8;
+
+  /** Each takes a second descriptor. */
+  private static final int MAX_LENT_SOCKETS = 256;
 
   private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -30,6 +37,9 @@ final class Offloader {
   private final Readers readers;
   private final List<ShortRead> gathered = new ArrayList<>();
   private @Nullable Snapshot epoch;
+  private final AtomicInteger sending = new AtomicInteger();
+  private final AtomicLong sentNanos = new AtomicLong();
+  private int lentSockets;
   private int away;
   private boolean full;
   private long windowNanos = System.nanoTime();
@@ -62,11 +72,43 @@ final class Offloader {
     return gathered.add(read);
   }
 
+  /** Returns whether another thread should send so many replies. Waking it costs as much as one. */
+  boolean sends(int replies) {
+    return replies > 1
+        && sending.get() < readers.count()
+        && rounds.mayUseFreeCpus()
+        && isLoopFull();
+  }
+
+  /** Works as {@link LentSocket#of} does. Call {@link #close} afterwards. */
+  @Nullable LentSocket lend(Socket socket, Runnable onLeftover) {
+    LentSocket lent = lentSockets < MAX_LENT_SOCKETS ? LentSocket.of(socket, onLeftover) : null;
+    lentSockets += lent == null ? 0 : 1;
+    return lent;
+  }
+
+  void close(LentSocket socket) {
+    socket.close();
+    lentSockets--;
+  }
+
+  void send(List<LentSocket> sockets) {
+    sending.incrementAndGet();
+    threads.execute(() -> {
+      long startNanos = System.nanoTime();
+      ByteBuffer buffer = WRITERS.get().memory;
+      sockets.forEach(socket -> socket.send(buffer));
+      sentNanos.addAndGet(System.nanoTime() - startNanos);
+      sending.decrementAndGet();
+    });
+  }
+
   /** Goes by CPU time, so a loop that finds no free CPU itself never counts as full. */
   private boolean isLoopFull() {
     long nanos = System.nanoTime();
     if (nanos - windowNanos > WINDOW_NANOS) {
       long cpuNanos = TimeSlice.cpuNanos();
+      offloadedNanos += sentNanos.getAndSet(0);
       full =
           cpuNanos - countedCpuNanos + offloadedNanos > readers.fromLoad() * (nanos - windowNanos);
       windowNanos = nanos;

@@ -19,6 +19,7 @@ import io.tidemark.types.text.Zone;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   private @Nullable Prepared unnamed;
 
   private @Nullable ShortQuery running;
+  private @Nullable LentSocket lent;
   private boolean polled;
 
   /** Whether the channel is known to have nothing left to send. */
@@ -102,6 +104,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
 
   /** Brings the session up to date, and returns the input of a query that was under way. */
   byte @Nullable [] leave() {
+    takeReplyBack();
     profile = null;
     drained = false;
     if (unnamed != null) {
@@ -245,10 +248,21 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
     }
   }
 
-  /** Sends a reply, from a buffer that begins at the address and is used again afterwards. */
-  void send(ByteBuf replies, long address, int from, int to) {
+  /**
+   * Sends a reply, from a buffer that begins at the address and is used again afterwards.
+   *
+   * @param elsewhere the sockets on which another thread is about to send, if one is
+   */
+  void send(ByteBuf replies, long address, int from, int to, @Nullable List<LentSocket> elsewhere) {
+    takeReplyBack();
     int sent = 0;
     if (socket != null && !encrypted && socket.isOpen() && isDrained()) {
+      LentSocket other = elsewhere == null || profile == null ? null : lentSocket();
+      if (other != null && elsewhere != null) {
+        other.put(ByteBufUtil.getBytes(replies, from, to - from));
+        elsewhere.add(other);
+        return;
+      }
       try {
         sent = socket.sendAddress(address, from, to);
       } catch (IOException _) {
@@ -259,6 +273,23 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
       drained = false;
       channel.writeAndFlush(
           copyOf(replies.slice(from + sent, to - from - sent)), channel.voidPromise());
+    }
+  }
+
+  private @Nullable LentSocket lentSocket() {
+    if (lent == null) {
+      lent =
+          shared.offloader.lend(
+              socket(), () -> shared.services.rounds().execute(this::takeReplyBack));
+    }
+    return lent;
+  }
+
+  private void takeReplyBack() {
+    byte[] rest = lent == null ? null : lent.takeBack();
+    if (rest != null) {
+      drained = false;
+      channel.writeAndFlush(Unpooled.wrappedBuffer(rest), channel.voidPromise());
     }
   }
 
@@ -276,6 +307,10 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   private void close() {
     profile = null;
     setPolled(false);
+    if (lent != null) {
+      shared.offloader.close(lent);
+      lent = null;
+    }
     if (running != null) {
       running.abandon();
       running = null;

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.unix.Buffer;
 import io.tidemark.gateway.session.QueryBatcher;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replies to one event loop's short queries. They share a buffer until the round's end. */
@@ -12,6 +14,7 @@ final class ShortReplies extends ReplyWriter {
   private static final int MAX_REPLIES = 64;
 
   private final QueryBatcher rounds;
+  private final Offloader offloader;
   private final Runnable sending = this::send;
 
   private final long address;
@@ -20,7 +23,8 @@ final class ShortReplies extends ReplyWriter {
   private int count;
 
   /** Takes whether replies may go to sockets directly, which needs Netty's native library. */
-  ShortReplies(QueryBatcher rounds, boolean direct) {
+  ShortReplies(QueryBatcher rounds, Offloader offloader, boolean direct) {
+    this.offloader = offloader;
     this.rounds = rounds;
     address = direct ? Buffer.memoryAddress(memory) : 0;
   }
@@ -39,15 +43,19 @@ final class ShortReplies extends ReplyWriter {
   }
 
   private void send() {
+    List<LentSocket> lent = offloader.sends(count) ? new ArrayList<>(count) : null;
     try {
       for (int i = 0; i < count; i++) {
-        requireNonNull(recipients[i]).send(out, address, i == 0 ? 0 : ends[i - 1], ends[i]);
+        requireNonNull(recipients[i]).send(out, address, i == 0 ? 0 : ends[i - 1], ends[i], lent);
       }
     } finally {
       Arrays.fill(recipients, 0, count, null);
       count = 0;
       start = 0;
       complete = 0;
+      if (lent != null && !lent.isEmpty()) {
+        offloader.send(lent);
+      }
     }
   }
 }
