@@ -9,11 +9,12 @@ final class Brackets extends FieldReader {
   }
 
   @Override
-  void readEach(Events events, int[] cursors, int firstRow) {
+  int readUsual(Events events, int[] cursors, int event, int last, int firstRow) {
     byte[] bytes = events.bytes;
-    for (int event = 0; event < events.size; event++) {
+    for (; event < events.size; event++) {
       int at = cursors[event];
-      cursors[event] = lead.standsAt(bytes, at) ? at + lead.length : bytes.length;
+      cursors[event] = lead.standsAt(bytes, at, bytes.length) ? at + lead.length : bytes.length;
     }
+    return event;
   }
 }

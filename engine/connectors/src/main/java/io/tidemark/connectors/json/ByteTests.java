@@ -24,6 +24,11 @@ final class ByteTests {
         : tail(bytes, position);
   }
 
+  /** As {@link #at}, for eight bytes that lie within the array. */
+  static long within(byte[] bytes, int position) {
+    return (long) LONGS.get(bytes, position);
+  }
+
   static void put(byte[] bytes, int position, long word) {
     LONGS.set(bytes, position, word);
   }
@@ -36,7 +41,7 @@ final class ByteTests {
   }
 
   static boolean startsWithDigit(long word) {
-    return (notDigit(word) & 0x80) == 0;
+    return (((int) word ^ '0') & 0xFF) < 10;
   }
 
   /** Returns the index of the first byte that passed a test, or 8. */
@@ -48,6 +53,12 @@ final class ByteTests {
   static long endsPlainString(long word) {
     return (below(word ^ (ONES * '"'), 1) | below(word ^ (ONES * '\\'), 1) | below(word, ' '))
         & TOP_BITS;
+  }
+
+  /** Finds what {@link #endsPlainString} does, or a byte that is not ASCII. */
+  static long endsAsciiString(long word) {
+    // With its second bit inverted, a quote is the next character after the control characters.
+    return (((word ^ (ONES * 2)) - ONES * '!') | ((word ^ (ONES * '\\')) - ONES) | word) & TOP_BITS;
   }
 
   static long notDigit(long word) {

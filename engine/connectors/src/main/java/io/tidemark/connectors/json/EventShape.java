@@ -98,6 +98,18 @@ final class EventShape {
     return count;
   }
 
+  /** Returns how many events in a row, from the first, have been read and hold no other object. */
+  int countPlain(Events events) {
+    int event = 0;
+    while (event < events.size
+        && cursors[event] == events.ends[event] - 1
+        && events.bytes[cursors[event]] == '}'
+        && !events.nested[event]) {
+      event++;
+    }
+    return event;
+  }
+
   /** Returns whether the last {@link #read} came to the end of an event's object. */
   boolean hasRead(Events events, int event) {
     int at = cursors[event];

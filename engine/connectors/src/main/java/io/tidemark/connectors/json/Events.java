@@ -35,6 +35,15 @@ public final class Events {
     return size++;
   }
 
+  /** Becomes so many of some events, from one on. */
+  public void set(int[] allStarts, int[] allEnds, int from, int count, boolean wereCounted) {
+    System.arraycopy(allStarts, from, starts, 0, count);
+    System.arraycopy(allEnds, from, ends, 0, count);
+    Arrays.fill(counted, wereCounted);
+    Arrays.fill(nested, false);
+    size = count;
+  }
+
   /** Says which array holds the events. */
   public Events in(byte[] array) {
     bytes = array;

@@ -23,6 +23,9 @@ sealed class FieldReader
     permits IntegerReader, NumericReader, TextReader, TimestampReader, FieldSkipper, Brackets {
   private static final int MAX_PLAIN_DIGITS = 100;
 
+  /** How far after a lead the loops for numbers and times may look. */
+  private static final int USUAL_BYTES = 5 * Long.BYTES;
+
   final Lead lead;
   final SqlType type;
 
@@ -73,20 +76,34 @@ sealed class FieldReader
     if (column != null) {
       column.reserve(firstRow + events.size);
     }
-    readEach(events, cursors, firstRow);
+    int last = lastUsualCursor(events);
+    for (int event = readUsual(events, cursors, 0, last, firstRow);
+        event < events.size;
+        event = readUsual(events, cursors, event + 1, last, firstRow)) {
+      cursors[event] = readAny(events, event, cursors[event], firstRow + event);
+    }
     if (column != null) {
       column.size = firstRow + events.size;
     }
   }
 
-  void readEach(Events events, int[] cursors, int firstRow) {
-    for (int event = 0; event < events.size; event++) {
-      cursors[event] = readAny(events, event, cursors[event], firstRow + event);
-    }
+  /**
+   * Reads from one event on, and returns the first that it leaves to {@link #readAny}. Such a loop
+   * makes no call, since even a rare one would drive its values out of the registers.
+   *
+   * @param last the {@link #lastUsualCursor}
+   */
+  int readUsual(Events events, int[] cursors, int event, int last, int firstRow) {
+    return event;
+  }
+
+  /** Returns the last cursor after which the array has the lead and {@link #USUAL_BYTES}. */
+  final int lastUsualCursor(Events events) {
+    return events.bytes.length - lead.length - USUAL_BYTES;
   }
 
   /** Reads the lead and any value, or a NULL if the lead is not there, and returns the cursor. */
-  final int readAny(Events events, int event, int at, int row) {
+  int readAny(Events events, int event, int at, int row) {
     int end = events.ends[event];
     int after = at;
     if (column != null) {

@@ -9,24 +9,30 @@ final class FieldSkipper extends FieldReader {
   }
 
   @Override
-  void readEach(Events events, int[] cursors, int firstRow) {
+  int readUsual(Events events, int[] cursors, int event, int last, int firstRow) {
     byte[] bytes = events.bytes;
-    for (int event = 0; event < events.size; event++) {
+    Lead lead = this.lead;
+    for (int size = events.size; event < size; event++) {
       int at = cursors[event];
-      int quote =
-          lead.standsAt(bytes, at)
-              ? Tokens.asciiStringEnd(bytes, at + lead.length)
-              : Tokens.DECLINED;
-      cursors[event] = quote == Tokens.DECLINED ? skipAny(events, event, at) : quote + 1;
+      if (at > last || lead.differences(bytes, at) != 0) {
+        break;
+      }
+      int quote = Tokens.asciiStringEnd(bytes, at + lead.length);
+      if (quote == Tokens.DECLINED) {
+        break;
+      }
+      cursors[event] = quote + 1;
     }
+    return event;
   }
 
-  private int skipAny(Events events, int event, int at) {
+  @Override
+  int readAny(Events events, int event, int at, int row) {
     int value = at + lead.length;
     events.nested[event] |=
         (lead.signs & Wrappers.FOREIGN) != 0
             && value < events.ends[event]
             && (events.bytes[value] == '{' || events.bytes[value] == '"');
-    return readAny(events, event, at, 0);
+    return super.readAny(events, event, at, row);
   }
 }

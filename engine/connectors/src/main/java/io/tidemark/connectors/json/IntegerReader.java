@@ -20,29 +20,34 @@ final class IntegerReader extends FieldReader {
   }
 
   @Override
-  void readEach(Events events, int[] cursors, int firstRow) {
+  int readUsual(Events events, int[] cursors, int event, int last, int firstRow) {
     byte[] bytes = events.bytes;
+    Lead lead = this.lead;
     long[] values = column.values;
-    for (int event = 0; event < events.size; event++) {
+    for (int size = events.size; event < size; event++) {
       int at = cursors[event];
+      if (at > last) {
+        break;
+      }
       int from = at + lead.length;
-      long word = ByteTests.at(bytes, from);
+      long word = ByteTests.within(bytes, from);
       int digits = ByteTests.wholeDigits(word);
-      if (digits > 0 && lead.standsAt(bytes, at)) {
-        long value = ByteTests.number(word, digits);
-        long rest = ByteTests.at(bytes, from + digits);
-        if (ByteTests.startsWithDigit(rest)) {
-          int more = ByteTests.first(ByteTests.notDigit(rest));
-          value = value * Decimals.powerOfTen(more) + ByteTests.number(rest, more);
-          digits += more;
-        }
-        if (value <= max && digits < 2 * Long.BYTES) {
-          values[firstRow + event] = value;
-          cursors[event] = from + digits;
-          continue;
+      if (digits == 0 || lead.differences(bytes, at) != 0) {
+        break;
+      }
+      long value = ByteTests.number(word, digits);
+      long rest = ByteTests.within(bytes, from + digits);
+      if (ByteTests.startsWithDigit(rest)) {
+        int more = ByteTests.first(ByteTests.notDigit(rest));
+        value = value * Decimals.powerOfTen(more) + ByteTests.number(rest, more);
+        digits += more;
+        if (value > max || more == Long.BYTES) {
+          break;
         }
       }
-      cursors[event] = readAny(events, event, at, firstRow + event);
+      values[firstRow + event] = value;
+      cursors[event] = from + digits;
     }
+    return event;
   }
 }

@@ -155,6 +155,17 @@ public final class JsonDecoder {
         : reason;
   }
 
+  /** Returns how many events in a row, from the first, have neither a header nor a wrapper. */
+  public static int countPlain(byte[] bytes, int[] starts, int[] ends, int count) {
+    int event = 0;
+    while (event < count
+        && !RegistryHeader.starts(bytes, starts[event], ends[event])
+        && !ConnectJson.mayWrap(bytes, starts[event], ends[event])) {
+      event++;
+    }
+    return event;
+  }
+
   /** Like {@link #add}, for an event that has no header or wrapper any more. */
   @Nullable String addUnwrapped(byte[] bytes, int from, int end) {
     String problem = scan(bytes, from, end);
@@ -305,8 +316,9 @@ public final class JsonDecoder {
     int firstRow = rows;
     if (shape != null) {
       shape.read(events, firstRow);
+      rows += defaults.isEmpty() ? shape.countPlain(events) : 0;
     }
-    for (int event = 0; event < events.size; event++) {
+    for (int event = rows - firstRow; event < events.size; event++) {
       if (shape != null
           && shape.hasRead(events, event)
           && !(events.nested[event] && holdsRow(events, event, firstRow + event))

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import java.util.Arrays;
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import org.jspecify.annotations.Nullable;
 
@@ -57,17 +58,24 @@ final class Lead {
     return length <= end - at && standsAt(bytes, at);
   }
 
-  boolean standsAt(byte[] bytes, int at) {
-    long differences =
-        (ByteTests.at(bytes, at) ^ firstWord) | (ByteTests.at(bytes, at + lastWordAt) ^ lastWord);
-    return (differences & firstMask) == 0 && (length <= 2 * Long.BYTES || hasMiddle(bytes, at));
+  private boolean standsAt(byte[] bytes, int at) {
+    return at <= bytes.length - lastWordAt - Long.BYTES
+        ? differences(bytes, at) == 0
+        : Arrays.equals(text, 0, length, bytes, at, at + length);
   }
 
-  private boolean hasMiddle(byte[] bytes, int at) {
+  /** Returns zero if these bytes stand at a position, from which the array has room for them and a word. */
+  long differences(byte[] bytes, int at) {
+    long differences =
+        ((ByteTests.within(bytes, at) ^ firstWord) | (ByteTests.within(bytes, at + lastWordAt) ^ lastWord)) & firstMask;
+    return length <= 2 * Long.BYTES ? differences : differences | middleDifferences(bytes, at);
+  }
+
+  private long middleDifferences(byte[] bytes, int at) {
     long differences = 0;
     for (int i = Long.BYTES; i < lastWordAt; i += Long.BYTES) {
-      differences |= ByteTests.at(bytes, at + i) ^ ByteTests.at(text, i);
+      differences |= ByteTests.within(bytes, at + i) ^ ByteTests.within(text, i);
     }
-    return differences == 0;
+    return differences;
   }
 }

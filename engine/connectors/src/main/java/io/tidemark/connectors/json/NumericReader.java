@@ -25,30 +25,35 @@ final class NumericReader extends FieldReader {
   }
 
   @Override
-  void readEach(Events events, int[] cursors, int firstRow) {
+  int readUsual(Events events, int[] cursors, int event, int last, int firstRow) {
     byte[] bytes = events.bytes;
-    for (int event = 0; event < events.size; event++) {
+    Lead lead = this.lead;
+    long[] values = column.unscaled;
+    byte[] scales = column.scales;
+    for (int size = events.size; event < size; event++) {
       int at = cursors[event];
-      int from = at + lead.length;
-      long whole = ByteTests.at(bytes, from);
-      int digits = ByteTests.wholeDigits(whole);
-      if (digits > 0 && digits <= maxWholeDigits && lead.standsAt(bytes, at)) {
-        boolean hasPoint = (byte) (whole >>> (Byte.SIZE * digits)) == '.';
-        long fraction = ByteTests.at(bytes, from + digits + 1);
-        int places = hasPoint ? ByteTests.first(ByteTests.notDigit(fraction)) : 0;
-        if (places <= Math.min(maxScale, MAX_DIGITS)) {
-          int scale = declared ? maxScale : places;
-          long unscaled = ByteTests.number(whole, digits) * Decimals.powerOfTen(scale);
-          if (places > 0) {
-            unscaled += ByteTests.number(fraction, places) * Decimals.powerOfTen(scale - places);
-            digits += 1 + places;
-          }
-          column.set(firstRow + event, unscaled, scale);
-          cursors[event] = from + digits;
-          continue;
-        }
+      if (at > last) {
+        break;
       }
-      cursors[event] = readAny(events, event, at, firstRow + event);
+      int from = at + lead.length;
+      long whole = ByteTests.within(bytes, from);
+      int digits = ByteTests.wholeDigits(whole);
+      boolean hasPoint = (byte) (whole >>> (Byte.SIZE * digits)) == '.';
+      long fraction = ByteTests.within(bytes, from + digits + 1);
+      int places = hasPoint ? ByteTests.first(ByteTests.notDigit(fraction)) : 0;
+      if (digits == 0 || digits > maxWholeDigits || places > Math.min(maxScale, MAX_DIGITS) || lead.differences(bytes, at) != 0) {
+        break;
+      }
+      int scale = declared ? maxScale : places;
+      long unscaled = ByteTests.number(whole, digits) * Decimals.powerOfTen(scale);
+      if (places > 0) {
+        unscaled += ByteTests.number(fraction, places) * Decimals.powerOfTen(scale - places);
+        digits += 1 + places;
+      }
+      values[firstRow + event] = unscaled;
+      scales[firstRow + event] = (byte) scale;
+      cursors[event] = from + digits;
     }
+    return event;
   }
 }

@@ -14,26 +14,35 @@ final class TextReader extends FieldReader {
   }
 
   @Override
-  void readEach(Events events, int[] cursors, int firstRow) {
+  int readUsual(Events events, int[] cursors, int event, int last, int firstRow) {
     byte[] bytes = events.bytes;
-    for (int event = 0; event < events.size; event++) {
+    Lead lead = this.lead;
+    column.reserveBytes(Long.BYTES);
+    byte[] data = column.data;
+    int[] starts = column.starts;
+    int[] lengths = column.lengths;
+    int used = column.used;
+    for (int size = events.size; event < size; event++) {
       int at = cursors[event];
       int from = at + lead.length + 1;
-      int quote =
-          lead.standsAt(bytes, at) ? Tokens.asciiStringEnd(bytes, from - 1) : Tokens.DECLINED;
-      if (quote == Tokens.DECLINED || quote - from > sureBytes) {
-        cursors[event] = readAny(events, event, at, firstRow + event);
-        continue;
+      if (at > last || lead.differences(bytes, at) != 0) {
+        break;
       }
-      int length = quote - from;
+      int length = Tokens.asciiStringEnd(bytes, from - 1) - from;
+      if (length < 0 || length > sureBytes || length > data.length - Long.BYTES - used) {
+        break;
+      }
       if (length <= Long.BYTES) {
-        column.reserveBytes(Long.BYTES);
-        ByteTests.put(column.data, column.used, ByteTests.at(bytes, from));
-        column.take(firstRow + event, length);
+        ByteTests.put(data, used, ByteTests.within(bytes, from));
       } else {
-        column.set(firstRow + event, bytes, from, length);
+        System.arraycopy(bytes, from, data, used, length);
       }
-      cursors[event] = quote + 1;
+      starts[firstRow + event] = used;
+      lengths[firstRow + event] = length;
+      used += length;
+      cursors[event] = from + length + 1;
     }
+    column.used = used;
+    return event;
   }
 }

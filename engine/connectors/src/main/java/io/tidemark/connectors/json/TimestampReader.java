@@ -8,34 +8,41 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.text.IsoTimestamps;
 
 /**
- * Reads ISO 8601 timestamps. Most have the minute and the zone of the one before, and then only
- * their seconds are converted.
+ * Reads ISO 8601 timestamps. Most have the minute, the number of digits and the zone of the one
+ * before, and then only their seconds are converted.
  */
 final class TimestampReader extends FieldReader {
-  private static final int SECONDS_AT = "2030-01-31T12:00".length();
+  private static final int COLON_AT = "2030-01-31T12:00".length();
   private static final int FRACTION_AT = "2030-01-31T12:00:00.".length();
   private static final int MICRO_DIGITS = 6;
+  private static final int SECOND_DIGITS = 2;
+  private static final long MICROS_PER_MINUTE = 60 * Timestamps.MICROS_PER_SECOND;
   private static final int UNUSUAL = -1;
+
+  /** Of the word at the last colon: that, and the byte after the seconds. */
+  private static final long SEPARATORS = 0xFF0000FFL;
 
   private final LongVector column;
 
-  /** A longer fraction needs rounding, and is left to {@link #readAny}. */
+  /** A longer fraction needs rounding, and is left to the general parser. */
   private final int maxDigits;
 
-  /** The last minute's text and time. Until there is one, no text has both of these words. */
-  private long dateWord;
+  /** The last minute's text and time. Until there is one, no text has these separators. */
+  private long separators = -1;
 
+  private long dateWord;
   private long clockWord;
   private long minuteMicros;
 
-  /** The zone that followed, with its closing quote. */
-  private long zoneWord = -1;
+  /** The bytes of {@link #digitsAt} that the last text had. */
+  private long digitMask;
+
+  /** The zone that followed, with its closing quote, and its place in the text. */
+  private long zoneWord;
 
   private long zoneMask;
-  private int zoneBytes;
-
-  /** Where the zone of the last text starts, as {@link #microsInMinute} found. */
   private int zoneAt;
+  private int zoneEnd;
 
   TimestampReader(Lead lead, SqlType type, Vector column, ValueParser parser) {
     super(lead, type, column, parser);
@@ -44,68 +51,92 @@ final class TimestampReader extends FieldReader {
   }
 
   @Override
-  void readEach(Events events, int[] cursors, int firstRow) {
+  int readUsual(Events events, int[] cursors, int event, int last, int firstRow) {
     byte[] bytes = events.bytes;
+    Lead lead = this.lead;
     long[] values = column.values;
-    for (int event = 0; event < events.size; event++) {
+    for (int size = events.size; event < size; event++) {
       int at = cursors[event];
       int from = at + lead.length + 1;
-      if (lead.standsAt(bytes, at) && (byte) ByteTests.at(bytes, from - 1) == '"') {
-        long micros = microsInMinute(bytes, from);
-        if (micros != UNUSUAL
-            && (isInLastMinute(bytes, from) || learnMinute(bytes, from, micros))) {
-          values[firstRow + event] = minuteMicros + micros;
-          cursors[event] = zoneAt + zoneBytes;
-          continue;
-        }
+      if (at > last || (lead.differences(bytes, at) | differencesFromLast(bytes, from)) != 0) {
+        break;
       }
-      cursors[event] = readAny(events, event, at, firstRow + event);
+      long micros = microsInMinute(digitsAt(bytes, from), digitMask);
+      if (micros == UNUSUAL) {
+        break;
+      }
+      values[firstRow + event] = minuteMicros + micros;
+      cursors[event] = from + zoneEnd;
     }
+    return event;
   }
 
-  private long microsInMinute(byte[] bytes, int from) {
-    long word = ByteTests.at(bytes, from + SECONDS_AT);
-    long seconds = ByteTests.number(word >>> Byte.SIZE, 2);
-    if ((byte) word != ':'
-        || ByteTests.first(ByteTests.notDigit(word >>> Byte.SIZE)) != 2
-        || seconds > 59) {
-      return UNUSUAL;
+  @Override
+  int readAny(Events events, int event, int at, int row) {
+    byte[] bytes = events.bytes;
+    int from = at + lead.length + 1;
+    if (at > lastUsualCursor(events) || lead.differences(bytes, at) != 0 || !learn(bytes, from)) {
+      return super.readAny(events, event, at, row);
     }
-    long micros = seconds * Timestamps.MICROS_PER_SECOND;
-    zoneAt = from + FRACTION_AT - 1;
-    if ((byte) (word >>> (3 * Byte.SIZE)) != '.') {
-      return micros;
-    }
-    long fraction = ByteTests.at(bytes, from + FRACTION_AT);
-    int digits = ByteTests.first(ByteTests.notDigit(fraction));
-    zoneAt = from + FRACTION_AT + digits;
-    return digits == 0 || digits > maxDigits
-        ? UNUSUAL
-        : micros + ByteTests.number(fraction, digits) * Decimals.powerOfTen(MICRO_DIGITS - digits);
+    column.values[row] = minuteMicros + microsInMinute(digitsAt(bytes, from), digitMask);
+    return from + zoneEnd;
   }
 
-  private boolean isInLastMinute(byte[] bytes, int from) {
-    return ((ByteTests.at(bytes, from) ^ dateWord)
-            | (ByteTests.at(bytes, from + Long.BYTES) ^ clockWord)
-            | ((ByteTests.at(bytes, zoneAt) & zoneMask) ^ zoneWord))
-        == 0;
+  /** Returns a text's two digits of seconds, and then the six bytes where a fraction would be. */
+  private static long digitsAt(byte[] bytes, int from) {
+    return (ByteTests.within(bytes, from + COLON_AT) >>> Byte.SIZE & 0xFFFF)
+        | ByteTests.within(bytes, from + FRACTION_AT) << (Byte.SIZE * SECOND_DIGITS);
   }
 
-  private boolean learnMinute(byte[] bytes, int from, long micros) {
-    int quote = Tokens.asciiStringEnd(bytes, from - 1);
-    long time =
-        quote < zoneAt
-            ? IsoTimestamps.OTHER_FORM
-            : IsoTimestamps.parse(bytes, from, quote, type.kind() == SqlType.Kind.TIMESTAMPTZ);
-    if (time == IsoTimestamps.OTHER_FORM) {
+  private static long microsInMinute(long digits, long mask) {
+    long micros = ByteTests.number(digits & mask, Long.BYTES);
+    return (ByteTests.notDigit(digits) & mask) == 0 && micros < MICROS_PER_MINUTE ? micros : UNUSUAL;
+  }
+
+  private long differencesFromLast(byte[] bytes, int from) {
+    return (bytes[from - 1] ^ '"')
+        | ((ByteTests.within(bytes, from + COLON_AT) & SEPARATORS) ^ separators)
+        | differencesOfMinute(bytes, from, zoneAt);
+  }
+
+  private long differencesOfMinute(byte[] bytes, int from, int zone) {
+    return (ByteTests.within(bytes, from) ^ dateWord)
+        | (ByteTests.within(bytes, from + Long.BYTES) ^ clockWord)
+        | ((ByteTests.within(bytes, from + zone) & zoneMask) ^ zoneWord);
+  }
+
+  /** Makes a text the last one and returns true, unless it has another form. */
+  private boolean learn(byte[] bytes, int from) {
+    boolean hasPoint = bytes[from + FRACTION_AT - 1] == '.';
+    int places =
+        hasPoint ? ByteTests.first(ByteTests.notDigit(ByteTests.within(bytes, from + FRACTION_AT))) : 0;
+    int zone = hasPoint ? FRACTION_AT + places : FRACTION_AT - 1;
+    long mask = -1L >>> (Byte.SIZE * (MICRO_DIGITS - places));
+    long micros = microsInMinute(digitsAt(bytes, from), mask);
+    if (bytes[from - 1] != '"' || bytes[from + COLON_AT] != ':' || (hasPoint && places == 0) || places > maxDigits || micros == UNUSUAL) {
       return false;
     }
-    dateWord = ByteTests.at(bytes, from);
-    clockWord = ByteTests.at(bytes, from + Long.BYTES);
-    minuteMicros = time - micros;
-    zoneBytes = quote + 1 - zoneAt;
-    zoneMask = (1L << (Byte.SIZE * zoneBytes)) - 1;
-    zoneWord = ByteTests.at(bytes, zoneAt) & zoneMask;
+    int zoneBytes = zoneEnd - zoneAt;
+    if (zoneBytes == 0 || differencesOfMinute(bytes, from, zone) != 0) {
+      int quote = Tokens.asciiStringEnd(bytes, from - 1);
+      zoneBytes = quote + 1 - from - zone;
+      long time =
+          zoneBytes < 1 || zoneBytes >= Long.BYTES
+              ? IsoTimestamps.OTHER_FORM
+              : IsoTimestamps.parse(bytes, from, quote, type.kind() == SqlType.Kind.TIMESTAMPTZ);
+      if (time == IsoTimestamps.OTHER_FORM) {
+        return false;
+      }
+      dateWord = ByteTests.within(bytes, from);
+      clockWord = ByteTests.within(bytes, from + Long.BYTES);
+      minuteMicros = time - micros;
+      zoneMask = (1L << (Byte.SIZE * zoneBytes)) - 1;
+      zoneWord = ByteTests.within(bytes, from + zone) & zoneMask;
+    }
+    separators = ByteTests.within(bytes, from + COLON_AT) & SEPARATORS;
+    digitMask = mask;
+    zoneAt = zone;
+    zoneEnd = zone + zoneBytes;
     return true;
   }
 }

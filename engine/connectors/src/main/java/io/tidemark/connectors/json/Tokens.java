@@ -72,20 +72,25 @@ final class Tokens {
     return stop != DECLINED && bytes[stop] == '"' ? stop : DECLINED;
   }
 
-  /** Returns the closing quote of a string that starts here and is ASCII without escapes. */
+  /**
+   * Returns the closing quote of a string that starts here and is ASCII without escapes. It may
+   * decline one that ends in the array's last word.
+   */
   static int asciiStringEnd(byte[] bytes, int from) {
-    if ((byte) ByteTests.at(bytes, from) != '"') {
+    if (bytes[from] != '"') {
       return DECLINED;
     }
-    // The zeros past the array's end stop this.
-    for (int at = from + 1; ; at += Long.BYTES) {
-      long word = ByteTests.at(bytes, at);
-      long stops = ByteTests.endsPlainString(word) | (word & ByteTests.TOP_BITS);
-      if (stops != 0) {
-        int length = ByteTests.first(stops);
-        return (byte) (word >>> (Byte.SIZE * length)) == '"' ? at + length : DECLINED;
+    int at = from + 1;
+    int length;
+    // The step is computed, so that the compiler does not prepare for a long loop.
+    do {
+      if (at > bytes.length - Long.BYTES) {
+        return DECLINED;
       }
-    }
+      length = ByteTests.first(ByteTests.endsAsciiString(ByteTests.within(bytes, at)));
+      at += length;
+    } while (length == Long.BYTES);
+    return bytes[at] == '"' ? at : DECLINED;
   }
 
   /** Returns the position after a string, from the one after its opening quote. */

@@ -180,10 +180,22 @@ final class RecordCursor {
     return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
   }
 
+  /** Returns the time of a record that has stored this distance from its batch's first. */
+  long timeAfter(long deltaMillis) {
+    return appendTime ? baseMillis : baseMillis + deltaMillis;
+  }
+
+  long offsetInBatch() {
+    return offset - baseOffset;
+  }
+
+  static long signed(long zigzag) {
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
   private void readHead() throws UnreadableLog {
     at++; // The attributes, which no version of Kafka uses.
-    long timeDelta = varint();
-    timeMillis = appendTime ? baseMillis : baseMillis + timeDelta;
+    timeMillis = timeAfter(varint());
     offset = baseOffset + varint();
   }
 
@@ -206,8 +218,7 @@ final class RecordCursor {
       int second = bytes[at + 1] & (first >> 7);
       if (second >= 0) {
         at += 1 - (first >> 7);
-        long zigzag = (first & 0x7F) | (second << 7);
-        return (zigzag >>> 1) ^ -(zigzag & 1);
+        return signed((first & 0x7F) | (second << 7));
       }
     }
     return longVarint();
@@ -219,7 +230,7 @@ final class RecordCursor {
       byte next = bytes[at++];
       zigzag |= (next & 0x7FL) << shift;
       if (next >= 0) {
-        return (zigzag >>> 1) ^ -(zigzag & 1);
+ return signed(zigzag);
       }
     }
     throw malformed();

@@ -33,16 +33,32 @@ final class RowPositions implements SourceReader.Sink {
   }
 
   void add(int partition, long offset, long timeMillis) {
-    if (size == offsets.length) {
-      offsets = Arrays.copyOf(offsets, Math.max(256, 2 * size));
-      partitions = Arrays.copyOf(partitions, offsets.length);
-      recordMillis = Arrays.copyOf(recordMillis, offsets.length);
-    }
-    if (keepsTimes) {
+    reserve(1);
+if (keepsTimes) {
       recordMillis[size] = timeMillis;
     }
     partitions[size] = partition;
     offsets[size++] = offset;
+  }
+
+  void addAll(int partition, RecordRun run, RecordCursor record) {
+    reserve(run.size);
+    Arrays.fill(partitions, size, size + run.size, partition);
+    for (int i = 0; i < run.size; i++) {
+      offsets[size + i] = run.firstOffset + i;
+    }
+    for (int i = 0; keepsTimes && i < run.size; i++) {
+      recordMillis[size + i] = run.timeMillis(record, i);
+    }
+    size += run.size;
+  }
+
+  private void reserve(int more) {
+    if (size + more > offsets.length) {
+      offsets = Arrays.copyOf(offsets, Math.max(256, Math.max(size + more, 2 * size)));
+      partitions = Arrays.copyOf(partitions, offsets.length);
+      recordMillis = Arrays.copyOf(recordMillis, offsets.length);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets.Verdict;
@@ -72,6 +73,11 @@ final class Slicer {
   private final RecordDecoder decoder;
   private final byte[] window = new byte[WINDOW_BYTES];
   private final RecordCursor record = new RecordCursor();
+
+  /** The first records of the slice, if the decoder takes them all at once. */
+  private final RecordRun run = new RecordRun();
+
+  private boolean runWasCounted;
   private @Nullable BufferSupplier spareBuffers;
   private int firstByte;
   private int maxBytes;
@@ -96,6 +102,7 @@ final class Slicer {
   void cut(Order order, int maxEvents, int enoughBytes) throws UnreadableLog {
     maxBytes = enoughBytes;
     count = 0;
+    run.size = 0;
     bytes = 0;
     oversizedBytes = 0;
     grantedToFirst = 0;
@@ -145,8 +152,12 @@ final class Slicer {
         decoder.addUnread(partition, oversizedKey);
       }
     } else if (count > 0) {
+      if (run.size > 0) {
+        positions.addAll(partition, run, record);
+        ((RecordDecoder.Appending) decoder).addAll(partition, window, run, runWasCounted, sink);
+      }
       record.at = firstByte;
-      for (int i = 0; i < count && record.next(); i++) {
+      for (int i = run.size; i < count && record.next(); i++) {
         positions.add(partition, record.offset, record.timeMillis);
         Verdict verdict = sink.verdictOn(partition, record.offset);
         record.wasCounted = verdict == Verdict.ACCEPTED;
@@ -213,8 +224,11 @@ final class Slicer {
 
   /** Takes the first record, which is due, and those after it that plainly are. */
   private boolean take(Order order, OpenBatch open, int maxEvents) throws UnreadableLog {
-    firstByte = record.at;
     int most = Math.min(maxEvents, open.remaining);
+    if (decoder instanceof RecordDecoder.Appending && record.bytes.length == WINDOW_BYTES) {
+      takeRun(order, (int) Math.min(most, order.limit() - record.offset));
+    }
+    firstByte = record.at;
     int start = record.at;
     while (count < most && bytes < maxBytes && record.next()) {
       if (record.offset >= order.limit()
@@ -232,6 +246,27 @@ final class Slicer {
     }
     open.remaining -= count;
     return true;
+  }
+
+  /** Takes the first records, as far as they have one verdict and cannot stop the source. */
+  private void takeRun(Order order, int most) {
+    int partition = order.partition().index;
+    Verdict verdict = positions.verdictOn(partition, record.offset);
+    run.find(record, verdict == Verdict.REJECTED ? 0 : most, order.horizonMillis(), maxBytes);
+    int plain = JsonDecoder.countPlain(window, run.valueStarts, run.valueEnds, run.size);
+    int alike = 0;
+    while (alike < plain && positions.verdictOn(partition, run.firstOffset + alike) == verdict) {
+      alike++;
+    }
+    run.size = alike;
+    if (alike > 0) {
+      runWasCounted = verdict == Verdict.ACCEPTED;
+      count = alike;
+      bytes = run.recordEnds[alike - 1] - record.at;
+      lastOffset = run.firstOffset + alike - 1;
+      lastMillis = run.timeMillis(record, alike - 1);
+      record.at += bytes;
+    }
   }
 
   /** A record that stays rejected is not decoded, so it does not wait for its schema. */

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.accumulator;
 
+import static java.util.Objects.requireNonNull;
+import io.tidemark.storage.memory.Native;
+import java.util.Arrays;
 import static io.tidemark.storage.ValueEditor.MAX_WORDS;
 
 import io.tidemark.dataflow.bytes.Words;
@@ -20,15 +23,24 @@ final class BitField {
   /** Its share of the bits that a state has beyond the least of all fields. */
   final int weight;
 
-  // Each has a byte for each number of words, which spares the loops a load.
-  private long offsets;
-  private long shifts;
-  private long widths;
+  // The columns of the table.
+  private static final int OFFSET = 0;
+  private static final int SHIFT = MAX_WORDS + 1;
+  private static final int SPARE_BITS = 2 * SHIFT;
+  private static final int MOST = 3 * SHIFT;
+  private static final int SIGN_BIT = 4 * SHIFT;
+
+  /**
+   * Where it lies with each number of words. A loop looks that up for each row, which costs less
+   * than to guess a hot row's length wrongly.
+   */
+  private final long[] table = new long[5 * SHIFT];
 
   BitField(int leastBits, int mostBits, int weight) {
     this.leastBits = leastBits;
     this.mostBits = mostBits;
     this.weight = weight;
+    Arrays.fill(table, SPARE_BITS, MOST, Long.SIZE);
   }
 
   static BitField exactly(int bits) {
@@ -46,9 +58,11 @@ final class BitField {
 
   void place(int words, int firstBit, int bits) {
     int offset = loadOffset(words, firstBit / Byte.SIZE);
-    offsets |= (long) offset << (Byte.SIZE * words);
-    shifts |= (firstBit - (long) Byte.SIZE * offset) << (Byte.SIZE * words);
-    widths |= (long) bits << (Byte.SIZE * words);
+    table[OFFSET + words] = offset - words;
+    table[SHIFT + words] = firstBit - (long) Byte.SIZE * offset;
+    table[SPARE_BITS + words] = Long.SIZE - bits;
+    table[MOST + words] = ~(-1L << bits);
+    table[SIGN_BIT + words] = Long.highestOneBit(placed(-1, words));
   }
 
   /** Returns where to load eight bytes that have this one and do not reach past the state. */
@@ -73,11 +87,11 @@ final class BitField {
   }
 
   int firstByte(long cell) {
-    return byteFor(offsets, cell) + (byteFor(shifts, cell) >>> 3);
+    return offset(cell) + (shift(table, cell) >>> 3);
   }
 
   int bits(long cell) {
-    return byteFor(widths, cell);
+    return Long.SIZE - spareBits(table, cell);
   }
 
   /** Returns the fewest words with which it has so many bits, or more than a state can have. */
@@ -89,50 +103,80 @@ final class BitField {
     return words;
   }
 
-  long address(long cell) {
-    return addressOf(cell) + byteFor(offsets, cell);
+  /** Returns what the static methods need, for a loop to keep in a register. */
+  long[] table() {
+    return requireNonNull(table);
   }
 
-  /** Returns what turns a cell of so many words into the field's {@link #address}. */
-  long offsetFromCell(int words) {
-    return address(words) - words;
+  /** Returns the address of the eight bytes that have the field. */
+  static long address(long[] table, long cell) {
+    return cell + lookUp(table, OFFSET, cell);
   }
 
-  /** Returns the number of its lowest bit in the eight bytes at its address. */
-  int shift(int words) {
-    return byteFor(shifts, words);
+  /** Returns the number of its lowest bit in those bytes. */
+  static int shift(long[] table, long cell) {
+    return (int) lookUp(table, SHIFT, cell);
+  }
+
+  /** Returns how many bits it lacks of a word. */
+  static int spareBits(long[] table, long cell) {
+    return (int) lookUp(table, SPARE_BITS, cell);
+  }
+
+  /** Returns its greatest unsigned number. */
+  static long most(long[] table, long cell) {
+    return lookUp(table, MOST, cell);
+  }
+
+  /** Returns its highest bit in those bytes. With that inverted, numbers count up from the least. */
+  static long signBit(long[] table, long cell) {
+    return lookUp(table, SIGN_BIT, cell);
   }
 
   /** Returns the eight bytes that have the field. */
   long load(byte[] data, long spot) {
-    return Words.loadWithin(data, positionOf(spot) + byteFor(offsets, spot));
+    return Words.loadWithin(data, positionOf(spot) + offset(spot));
   }
 
   long unsigned(long word, long cell) {
-    return word >>> distance(shifts, cell) & ~(-1L << distance(widths, cell));
+    return word >>> shift(table, cell) & most(table, cell);
   }
 
-  long signed(long word, long cell) {
-    return word >>> distance(shifts, cell) << -distance(widths, cell) >> -distance(widths, cell);
+  static long signed(long[] table, long word, long cell) {
+    int spareBits = spareBits(table, cell);
+    return word >>> shift(table, cell) << spareBits >> spareBits;
+  }
+
+  /** Returns the field at each of a reader's cursors, as a signed number, in the reader's array. */
+  long[] signedAt(StateReader in) {
+    long[] table = table();
+    long[] numbers = in.roomForNumbers();
+    byte[] data = in.data;
+    int[] positions = in.positions;
+    int[] ends = in.ends;
+    for (int i = 0, count = in.count; i < count; i++) {
+      int at = positions[i];
+      int words = (ends[i] - at) >>> 3;
+      numbers[i] = signed(table, Words.loadWithin(data, at + (int) address(table, words)), words);
+    }
+    return numbers;
   }
 
   /** Returns the lowest bits of a number where the field has them, with zeros around. */
   long placed(long number, long cell) {
-    return (number & ~(-1L << distance(widths, cell))) << distance(shifts, cell);
+    return (number & most(table, cell)) << shift(table, cell);
   }
 
   /** Sets a field that is zero. */
   void fill(byte[] data, long spot, long number) {
-    Words.store(
-        data, positionOf(spot) + byteFor(offsets, spot), load(data, spot) | placed(number, spot));
+    Words.store(data, positionOf(spot) + offset(spot), load(data, spot) | placed(number, spot));
   }
 
-  private static int byteFor(long bytes, long cell) {
-    return distance(bytes, cell) & 0xff;
+  private int offset(long cell) {
+    return (int) address(table, wordsOf(cell));
   }
 
-  /** As {@link #byteFor}, with higher bits that a shift ignores. */
-  private static int distance(long bytes, long cell) {
-    return (int) (bytes >>> ((int) cell << 3));
+  private static long lookUp(long[] table, int column, long cell) {
+    return Native.get(table, column + (cell & MAX_WORDS));
   }
 }

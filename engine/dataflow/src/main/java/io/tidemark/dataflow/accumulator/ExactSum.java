@@ -174,6 +174,22 @@ final class ExactSum extends NumberAccumulator {
     }
   }
 
+  /** Gives empty groups the sums in fields of a {@link PackedSum}. */
+  void loadPacked(int[] groups, long[] codes, int count, int tagBits) {
+    long[] sums = this.sums;
+    long[] terms = this.terms;
+    byte[] scales = this.scales;
+    for (int i = 0; i < count; i++) {
+      int group = groups[i];
+      long code = codes[i];
+      long tag = code & ~(-1L << tagBits);
+      long present = -tag >>> (Long.SIZE - 1);
+      sums[group] = code >> tagBits;
+      terms[group] = present;
+      scales[group] = (byte) (tag - present);
+    }
+  }
+
   private void addUnusualSum(int group, long sum, int scale, long termCount) {
     int oldScale = scales[group];
     if (oldScale != DecimalVector.WIDE && (isEmpty(group) || !retractable)) {

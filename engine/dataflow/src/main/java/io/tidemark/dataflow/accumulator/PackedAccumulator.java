@@ -8,11 +8,10 @@ interface PackedAccumulator {
   List<BitField> fields();
 
   /**
-   * Adds the selected rows to their cells of one length, so that the loop's shifts are constant. It
-   * leaves the other rows selected, and those that do not fit, which have changed nothing. Only
-   * rows that can be retracted have weights.
+   * Adds the selected rows to their cells. It leaves those selected that have no cell or do not fit,
+   * which have changed nothing. Only rows that can be retracted have weights.
    */
-  void addInPlace(long[] cells, int words, Selection rows, Vector argument);
+  void addInPlace(long[] cells, Selection rows, Vector argument);
 
   /** Adds the states at the reader's cursors to the accumulator's groups. */
   void merge(StateReader in);

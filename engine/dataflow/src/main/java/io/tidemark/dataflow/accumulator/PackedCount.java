@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
+import static io.tidemark.storage.ValueEditor.NO_CELL;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 import java.util.List;
@@ -26,31 +27,31 @@ final class PackedCount implements PackedAccumulator {
 
   /** Leaves a row that would bring a count to zero, since its group may then have to go. */
   @Override
-  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
-    long offset = field.offsetFromCell(words);
-    int shift = field.shift(words);
-    long most = field.unsigned(-1, words);
-    int[] selected = rows.rows;
-    int[] left = rows.room();
-    long[] weights = rows.weights;
-    int leftCount = 0;
-    for (int i = 0, end = rows.count; i < end; i++) {
-      int row = selected[i];
-      long cell = cells[row];
-      if (BitField.wordsOf(cell) == words) {
-        long word = Native.getLong(cell + offset);
-        long weight = weights[row];
-        if (Long.compareUnsigned((word >>> shift & most) + weight - 1, most) < 0) {
-          Native.putLong(cell + offset, word + (weight << shift));
-          continue;
-        }
-      }
-      left[leftCount++] = row;
-    }
-    rows.narrowTo(leftCount);
+  public void addInPlace(long[] cells, Selection rows, Vector argument) {
+    rows.keepLeftBy(from -> add(cells, rows, from));
   }
 
-  @Override
+  private int add(long[] cells, Selection rows, int from) {
+    long[] table = field.table();
+    int[] selected = rows.rows;
+    long[] weights = rows.weights;
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
+      int row = selected[i];
+      long cell = cells[row];
+      if (cell == NO_CELL) { break; }
+long address = BitField.address(table, cell);
+      int shift = BitField.shift(table, cell);
+      long most = BitField.most(table, cell);
+      long word = Native.getLong(address);
+      long weight = weights[row];
+      if (Long.compareUnsigned((word >>> shift & most) + weight - 1, most) >= 0) { break; }
+      Native.putLong(address, word + (weight << shift));
+    }
+    return i;
+  }
+
+@Override
   public void merge(StateReader in) {
     for (int i = 0; i < in.count; i++) {
       long spot = in.spot(i);

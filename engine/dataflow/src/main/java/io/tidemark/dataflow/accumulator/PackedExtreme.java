@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
+import static io.tidemark.storage.ValueEditor.NO_CELL;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
@@ -28,32 +29,45 @@ final class PackedExtreme extends PackedNumber {
   }
 
   @Override
-  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
-    long offset = field.offsetFromCell(words);
-    int shift = field.shift(words);
-    int spareBits = Long.SIZE - field.bits(words);
-    long mask = field.placed(-1, words);
-    long[] values = digitsOf(argument);
-    byte[] scales = scalesOf(argument);
+ int addIntegers(long[] cells, Selection rows, int from, long[] values) {
+    long[] table = field.table();
     int[] selected = rows.rows;
-    int[] left = rows.room();
-    int leftCount = 0;
-    for (int i = 0, end = rows.count; i < end; i++) {
+    long flip = this.flip;
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (BitField.wordsOf(cell) == words) {
-        long word = Native.getLong(cell + offset);
-        long old = word >>> shift << spareBits >> spareBits;
-        long tag = scales == null ? 1 : tagOf(scales[row]);
-        long code = (values[row] << tagBits | tag) << spareBits >> spareBits;
-        if (code >> tagBits == values[row] && (scales == null || admits(tag, old))) {
-          long ifWins = (((old ^ flip) - (code ^ flip)) | ((old - 1) & ~old)) >> (Long.SIZE - 1);
-          Native.putLong(cell + offset, word ^ ((old ^ code) << shift & mask & ifWins));
-          continue;
-        }
-      }
-      left[leftCount++] = row;
+      if (cell == NO_CELL || !tryAdd(table, cell, values[row], 1, INTEGER_TAG_BITS, flip)) { break; }
     }
-    rows.narrowTo(leftCount);
+    return i;
+  }
+
+  @Override
+ int addNumerics(long[] cells, Selection rows, int from, long[] values, byte[] scales) {
+    long[] table = field.table();
+    int[] selected = rows.rows;
+    long flip = this.flip;
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
+      int row = selected[i];
+      long cell = cells[row];
+      if (cell == NO_CELL || !tryAdd(table, cell, values[row], tagOf(scales[row]), NUMERIC_TAG_BITS, flip)) { break; }
+    }
+    return i;
+  }
+
+  private static boolean tryAdd(long[] table, long cell, long digits, long tag, int tagBits, long flip) {
+    long address = BitField.address(table, cell);
+    int shift = BitField.shift(table, cell);
+    int spareBits = BitField.spareBits(table, cell);
+    long word = Native.getLong(address);
+    long old = word >>> shift << spareBits >> spareBits;
+    long code = (digits << tagBits | tag) << spareBits >> spareBits;
+    if (code >> tagBits != digits || !admits(tag, tagBits, old)) {
+      return false;
+    }
+    long ifWins = (((old ^ flip) - (code ^ flip)) | ((old - 1) & ~old)) >> (Long.SIZE - 1);
+    Native.putLong(address, word ^ ((old ^ code) & ifWins & BitField.most(table, cell)) << shift);
+    return true;
   }
 }

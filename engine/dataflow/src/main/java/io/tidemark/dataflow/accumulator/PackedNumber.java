@@ -44,16 +44,23 @@ abstract class PackedNumber implements PackedAccumulator {
     return code & ~(-1L << tagBits);
   }
 
-  /** Returns the sign's bit there. With it inverted, the digits count up from the least. */
-  final long signBit(int words) {
-    return Long.highestOneBit(field.placed(-1, words));
+  /** Tells whether a tag fits, and the field is empty or has the same. An integer's always does. */
+  static boolean admits(long tag, int tagBits, long oldCode) {
+    long oldTag = oldCode & ((1 << NUMERIC_TAG_BITS) - 1);
+    return tagBits == INTEGER_TAG_BITS || ((tag >>> NUMERIC_TAG_BITS) | (oldTag * (oldTag ^ tag))) == 0;
   }
 
-  /** Tells whether a numeric's tag fits, and the field is empty or has the same. */
-  static boolean admits(long tag, long oldCode) {
-    long oldTag = oldCode & ((1 << NUMERIC_TAG_BITS) - 1);
-    return ((tag >>> NUMERIC_TAG_BITS) | (oldTag * (oldTag ^ tag))) == 0;
+  @Override
+  public void addInPlace(long[] cells, Selection rows, Vector argument) {
+    long[] values = digitsOf(argument);
+    byte[] scales = scalesOf(argument);
+    rows.keepLeftBy(from -> scales == null ? addIntegers(cells, rows, from, values) : addNumerics(cells, rows, from, values, scales));
   }
+
+  /** Adds selected rows from one on, and returns the place of the first that does not fit. */
+  abstract int addIntegers(long[] cells, Selection rows, int from, long[] values);
+
+  abstract int addNumerics(long[] cells, Selection rows, int from, long[] values, byte[] scales);
 
   @Override
   public List<BitField> fields() {
@@ -62,17 +69,16 @@ abstract class PackedNumber implements PackedAccumulator {
 
   @Override
   public void merge(StateReader in) {
+    long[] codes = field.signedAt(in);
     for (int i = 0; i < in.count; i++) {
-      merge(in, i, 1);
+      merge(in.groups[i], codes[i], 1);
     }
   }
 
-  final void merge(StateReader in, int cursor, long rowCount) {
-    long spot = in.spot(cursor);
-    long code = field.signed(field.load(in.data, spot), spot);
+  final void merge(int group, long code, long rowCount) {
     // A sum whose rows have all been retracted in place still has their tag.
     if (tagIn(code) != 0 && (code >> tagBits | rowCount) != 0) {
-      numbers.addNumber(in.groups[cursor], code >> tagBits, (int) tagIn(code) - 1, rowCount);
+      numbers.addNumber(group, code >> tagBits, (int) tagIn(code) - 1, rowCount);
     }
   }
 

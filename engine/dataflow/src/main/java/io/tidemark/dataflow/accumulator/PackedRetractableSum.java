@@ -1,17 +1,19 @@
 package io.tidemark.dataflow.accumulator;
 
+import org.jspecify.annotations.Nullable;
+import static io.tidemark.storage.ValueEditor.NO_CELL;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 import java.util.List;
 
 /** A sum with a second field, which counts its terms. */
 final class PackedRetractableSum extends PackedSum {
-  private final ExactSum sums;
+  
   private final BitField terms = BitField.atLeast(PackedCount.LEAST_BITS);
 
   PackedRetractableSum(ExactSum sums, boolean scaled) {
     super(sums, scaled);
-    this.sums = sums;
+    
   }
 
   @Override
@@ -20,41 +22,45 @@ final class PackedRetractableSum extends PackedSum {
   }
 
   @Override
-  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
-    int shift = field.shift(words);
-    long sign = signBit(words);
-    long most = field.unsigned(-1, words) >>> tagBits;
+  public void addInPlace(long[] cells, Selection rows, Vector argument) {
     long[] values = digitsOf(argument);
     byte[] scales = scalesOf(argument);
-    int[] left = rows.room();
-    int leftCount = 0;
-    for (int i = 0; i < rows.count; i++) {
-      int row = rows.rows[i];
+    rows.keepLeftBy(from -> add(cells, rows, from, values, scales));
+  }
+
+  private int add(long[] cells, Selection rows, int from, long[] values, byte @Nullable [] scales) {
+    long[] table = field.table();
+    int[] selected = rows.rows;
+    long[] termTable = terms.table();
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
+      int row = selected[i];
       long cell = cells[row];
-      if (BitField.wordsOf(cell) == words) {
-        long weight = rows.weights[row];
-        long address = terms.address(cell);
-        long count = terms.unsigned(Native.getLong(address), words) + weight;
-        long product = values[row] * weight;
-        if (count >>> terms.bits(words) == 0
-            && Math.multiplyHigh(values[row], weight) == product >> (Long.SIZE - 1)
-            && tryAdd(
-                field.address(cell), product, scales, row, shift, shift + tagBits, sign, most)) {
-          // The sum may lie in the same eight bytes, so they are loaded again.
-          Native.putLong(address, Native.getLong(address) + (weight << terms.shift(words)));
-          continue;
-        }
-      }
-      left[leftCount++] = row;
+      if (cell == NO_CELL) { break; }
+long weight = rows.weights[row];
+      long address = BitField.address(termTable, cell);
+      long count = terms.unsigned(Native.getLong(address), cell) + weight;
+      long product = values[row] * weight;
+      if (count >>> terms.bits(cell) != 0
+          || Math.multiplyHigh(values[row], weight) != product >> (Long.SIZE - 1)
+          || !tryAdd(table, cell, product, scales == null ? 1 : tagOf(scales[row]), tagBits)) { break; }
+      // The sum may lie in the same eight bytes, so they are loaded again.
+      Native.putLong(address, Native.getLong(address) + (weight << BitField.shift(termTable, cell)));
     }
-    rows.narrowTo(leftCount);
+    return i;
   }
 
   @Override
   public void merge(StateReader in) {
+    long[] codes = field.signedAt(in);
     for (int i = 0; i < in.count; i++) {
-      merge(in, i, terms.unsigned(terms.load(in.data, in.spot(i)), in.spot(i)));
+      merge(in.groups[i], codes[i], terms.unsigned(terms.load(in.data, in.spot(i)), in.spot(i)));
     }
+  }
+
+  @Override
+  public void load(StateReader in) {
+    merge(in);
   }
 
   @Override

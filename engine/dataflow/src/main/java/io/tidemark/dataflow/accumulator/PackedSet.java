@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
+import static io.tidemark.storage.ValueEditor.NO_CELL;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
@@ -74,22 +75,24 @@ final class PackedSet implements PackedAccumulator {
   }
 
   @Override
-  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
+  public void addInPlace(long[] cells, Selection rows, Vector argument) {
+    rows.keepLeftBy(from -> add(cells, rows, from, argument));
+  }
+
+  private int add(long[] cells, Selection rows, int from, Vector argument) {
     int[] selected = rows.rows;
-    int[] left = rows.room();
-    int leftCount = 0;
-    for (int i = 0, end = rows.count; i < end; i++) {
-      int row = selected[i];
-      long cell = cells[row];
-      if (BitField.wordsOf(cell) != words || !tryAdd(cell, words, memberOf(argument, row))) {
-        left[leftCount++] = row;
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
+      long cell = cells[selected[i]];
+      if (cell == NO_CELL || !tryAdd(cell, BitField.wordsOf(cell), memberOf(argument, selected[i]))) {
+        break;
       }
     }
-    rows.narrowTo(leftCount);
+    return i;
   }
 
   private boolean tryAdd(long cell, int words, long member) {
-    long sizeAddress = cell + slotBytes.offsetFromCell(words);
+    long sizeAddress = BitField.address(slotBytes.table(), cell);
     int oldSize = (int) slotBytes.unsigned(Native.getLong(sizeAddress), words);
     int size = oldSize | (bytesOf(member) & ((oldSize - 1) >> (Integer.SIZE - 1)));
     if (bytesOf(member) > size || size == Long.BYTES || !include(cell, words, member, size)) {
@@ -100,7 +103,7 @@ final class PackedSet implements PackedAccumulator {
   }
 
   private boolean include(long cell, int words, long member, int size) {
-    for (int at = slots.firstByte(words); at + size <= endOfSlots(words); at += size) {
+    for (int at = slots.firstByte(words), end = at + (slots.bits(words) >>> 3); at + size <= end; at += size) {
       int offset = BitField.loadOffset(words, at);
       long address = BitField.addressOf(cell) + offset;
       long word = Native.getLong(address);

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
+import static io.tidemark.storage.ValueEditor.NO_CELL;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 import org.jspecify.annotations.Nullable;
@@ -9,53 +10,61 @@ class PackedSum extends PackedNumber {
   private static final int LEAST_INTEGER_BITS = 12 + INTEGER_TAG_BITS;
   private static final int LEAST_NUMERIC_BITS = 30 + NUMERIC_TAG_BITS;
 
+  final ExactSum sums;
+
   PackedSum(ExactSum sums, boolean scaled) {
     super(
         sums,
         BitField.atLeast(scaled ? LEAST_NUMERIC_BITS : LEAST_INTEGER_BITS),
         scaled ? NUMERIC_TAG_BITS : INTEGER_TAG_BITS);
+    this.sums = sums;
   }
 
   @Override
-  public void addInPlace(long[] cells, int words, Selection rows, Vector argument) {
-    long offset = field.offsetFromCell(words);
-    int shift = field.shift(words);
-    int digitShift = shift + tagBits;
-    long sign = signBit(words);
-    long most = field.unsigned(-1, words) >>> tagBits;
-    long[] values = digitsOf(argument);
-    byte[] scales = scalesOf(argument);
+  public void load(StateReader in) {
+    sums.loadPacked(in.groups, field.signedAt(in), in.count, tagBits);
+  }
+
+  @Override
+ int addIntegers(long[] cells, Selection rows, int from, long[] values) {
+    long[] table = field.table();
     int[] selected = rows.rows;
-    int[] left = rows.room();
-    int leftCount = 0;
-    for (int i = 0, end = rows.count; i < end; i++) {
+    
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (BitField.wordsOf(cell) != words
-          || !tryAdd(cell + offset, values[row], scales, row, shift, digitShift, sign, most)) {
-        left[leftCount++] = row;
-      }
+      if (cell == NO_CELL || !tryAdd(table, cell, values[row], 1, INTEGER_TAG_BITS)) { break; }
     }
-    rows.narrowTo(leftCount);
+    return i;
+  }
+
+  @Override
+ int addNumerics(long[] cells, Selection rows, int from, long[] values, byte[] scales) {
+    long[] table = field.table();
+    int[] selected = rows.rows;
+    
+    int i = from;
+    for (int end = rows.count; i < end; i++) {
+      int row = selected[i];
+      long cell = cells[row];
+      if (cell == NO_CELL || !tryAdd(table, cell, values[row], tagOf(scales[row]), NUMERIC_TAG_BITS)) { break; }
+    }
+    return i;
   }
 
   /** A field is too small for a sum to wrap around into its range, whatever is added. */
-  static boolean tryAdd(
-      long address,
-      long digits,
-      byte @Nullable [] scales,
-      int row,
-      int shift,
-      int digitShift,
-      long sign,
-      long most) {
+  static boolean tryAdd(long[] table, long cell, long digits, long tag, int tagBits) {
+    long address = BitField.address(table, cell);
+    int shift = BitField.shift(table, cell);
+    long sign = BitField.signBit(table, cell);
+    long most = BitField.most(table, cell) >>> tagBits;
     long word = Native.getLong(address) ^ sign;
-    long tag = scales == null ? 1 : tagOf(scales[row]);
-    if (Long.compareUnsigned((word >>> digitShift & most) + digits, most) > 0
-        || (scales != null && !admits(tag, word >>> shift))) {
+    if (Long.compareUnsigned((word >>> shift >>> tagBits & most) + digits, most) > 0
+        || !admits(tag, tagBits, word >>> shift)) {
       return false;
     }
-    Native.putLong(address, ((word + (digits << digitShift)) ^ sign) | tag << shift);
+    Native.putLong(address, ((word + (digits << tagBits << shift)) ^ sign) | tag << shift);
     return true;
   }
 }

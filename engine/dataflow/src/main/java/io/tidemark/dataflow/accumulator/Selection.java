@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
+import java.util.function.IntUnaryOperator;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
@@ -68,9 +69,16 @@ public final class Selection {
     narrowTo(kept);
   }
 
-  /** Returns where to list the rows to keep. That may be the array of those that are selected. */
-  int[] room() {
-    return someRows;
+  /**
+   * Keeps the rows that a loop does not take. Given a place among the selected rows, it takes them
+   * from there on, and returns the place of the first that it cannot.
+   */
+  void keepLeftBy(IntUnaryOperator loop) {
+    int kept = 0;
+    for (int i = loop.applyAsInt(0); i < count; i = loop.applyAsInt(i + 1)) {
+      someRows[kept++] = rows[i];
+    }
+    narrowTo(kept);
   }
 
   public int size() {
@@ -81,8 +89,7 @@ public final class Selection {
     return rows[index];
   }
 
-  /** Keeps the first rows that are listed in {@link #room}. */
-  void narrowTo(int kept) {
+  private void narrowTo(int kept) {
     rows = someRows;
     count = kept;
   }

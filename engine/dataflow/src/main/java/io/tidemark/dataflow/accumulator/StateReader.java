@@ -21,7 +21,8 @@ public final class StateReader {
   int[] groups = {};
 
   int[] positions = {};
-  private int[] ends = {};
+  int[] ends = {};
+  private long[] numbers = {};
 
   /** Puts a cursor at the start of each state that is not NULL. */
   public void open(BytesVector states, int[] stateGroups) {
@@ -108,6 +109,12 @@ public final class StateReader {
   /** Returns a packed state's {@linkplain BitField spot}. */
   long spot(int cursor) {
     return BitField.spot(positions[cursor], (ends[cursor] - positions[cursor]) >>> 3);
+  }
+
+  /** Returns an array with a place for each cursor. */
+  long[] roomForNumbers() {
+    numbers = Scratch.atLeast(numbers, count);
+    return numbers;
   }
 
   /** Moves each cursor past a number. */

@@ -99,11 +99,9 @@ public final class GroupTable {
     fitBalance += keys.size;
     rowGroups = Scratch.atLeast(rowGroups, keys.size);
     Arrays.fill(rowGroups, 0, keys.size, NO_GROUP);
-    for (int row = 0; row < keys.size; row++) {
-      // A failed group must hear of a sound row even if no accumulator does.
-      if (cells[row] == ValueEditor.NO_CELL) {
-        giveGroup(keys, row);
-      }
+    // A failed group must hear of a sound row even if no accumulator does.
+    for (int row = nextWithoutCell(cells, 0, keys.size); row < keys.size; row = nextWithoutCell(cells, row + 1, keys.size)) {
+      giveGroup(keys, row);
     }
     groups.growTo(table.size());
     groups.add(
@@ -120,6 +118,14 @@ public final class GroupTable {
             groups.growTo(table.size());
           }
         });
+  }
+
+  private static int nextWithoutCell(long[] cells, int from, int to) {
+    int row = from;
+    while (row < to && cells[row] != ValueEditor.NO_CELL) {
+      row++;
+    }
+    return row;
   }
 
   private void giveGroup(BytesVector keys, int row) {

@@ -82,13 +82,29 @@ public abstract sealed class Partitioner {
         prefix.measure(keys, shards);
         lengths = shards;
       }
-      for (int row = 0; row < keys.size; row++) {
-        long hash = Hashing.hash(keys.data, keys.starts[row], lengths[row]);
-        // The high bits, because hash tables within a shard go by the low ones.
-        int shard = (int) (((hash >>> Integer.SIZE) * shardCount) >>> Integer.SIZE);
-        shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shard * stride;
-      }
+      place(keys.data, keys.starts, lengths, keys.size, shards);
       return shards;
+    }
+
+    private void place(byte[] data, int[] starts, int[] lengths, int count, int[] shards) {
+      int row = 0;
+      // Keys of under two words need no inner loop.
+      for (int last = data.length - Hashing.SHORT_BYTES; row < count; row++) {
+        int at = starts[row];
+        int length = lengths[row];
+        if (at > last || length < 1 || length >= Hashing.SHORT_BYTES) {
+          break;
+        }
+        shards[row] = shardOf(Hashing.hashShort(data, at, length));
+      }
+      for (; row < count; row++) {
+        shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shardOf(Hashing.hash(data, starts[row], lengths[row]));
+      }
+    }
+
+    /** Goes by the high bits, because hash tables within a shard go by the low ones. */
+    private int shardOf(long hash) {
+      return (int) (((hash >>> Integer.SIZE) * shardCount) >>> Integer.SIZE) * stride;
     }
   }
 

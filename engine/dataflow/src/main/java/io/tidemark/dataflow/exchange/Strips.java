@@ -83,24 +83,39 @@ final class Strips {
     byte[] data = strings.data;
     int[] starts = strings.starts;
     int[] lengths = strings.hasNulls ? presentLengths(strings, rows) : strings.lengths;
-    int longest = 0;
-    for (int row = 0; row < rows; row++) {
-      int length = lengths[row];
-      heads[row] = Words.prefix(data, starts[row], length) << Byte.SIZE | length;
-      longest = Math.max(longest, length);
-    }
-    if (longest > MAX_STRING_BYTES) {
+    int longest = splitHeads(data, starts, lengths, rows, heads);
+if (longest > MAX_STRING_BYTES) {
       return false;
     }
     int wordCount = Math.max(wordCount(), Math.ceilDiv(longest - HEAD_BYTES, Long.BYTES));
     for (int word = 0; word < wordCount; word++) {
       long[] words = add(FIRST_EXTRA + word, rows);
       int skipped = HEAD_BYTES + word * Long.BYTES;
-      for (int row = 0; row < rows; row++) {
-        words[row] = Words.prefix(data, starts[row] + skipped, Math.max(0, lengths[row] - skipped));
-      }
+      splitWords(data, starts, lengths, rows, skipped, words);
     }
     return true;
+  }
+
+  /** Returns the greatest length, or less than a word if all are. */
+  private static int splitHeads(byte[] data, int[] starts, int[] lengths, int rows, long[] heads) {
+    int longest = 0;
+    for (int row = 0; row < rows; row++) {
+      int length = lengths[row];
+      long word = Words.load(data, starts[row]);
+      if (length <= HEAD_BYTES) {
+        word &= ~(-1L << (Byte.SIZE * length));
+      } else {
+        longest = Math.max(longest, length);
+      }
+      heads[row] = word << Byte.SIZE | length;
+    }
+    return longest;
+  }
+
+  private static void splitWords(byte[] data, int[] starts, int[] lengths, int rows, int skipped, long[] words) {
+    for (int row = 0; row < rows; row++) {
+      words[row] = Words.prefix(data, starts[row] + skipped, Math.max(0, lengths[row] - skipped));
+    }
   }
 
   private int[] presentLengths(BytesVector strings, int rows) {

@@ -96,12 +96,13 @@ final class Candidates {
   /** Lists in {@link #selected} the rows that reach the threshold, and returns how many. */
   int select(Batch batch) {
     selected = Scratch.atLeast(selected, batch.size());
-    int count = 0;
-    for (int row = 0; row < batch.size(); row++) {
-      selected[count] = row;
-      count += (!hasThreshold() || order.compare(batch.columns(), row, threshold, 0) <= 0) ? 1 : 0;
+    if (hasThreshold()) {
+      return order.selectUpTo(batch.columns(), batch.size(), threshold, selected);
     }
-    return count;
+    for (int row = 0; row < batch.size(); row++) {
+      selected[row] = row;
+    }
+    return batch.size();
   }
 
   int[] selected() {

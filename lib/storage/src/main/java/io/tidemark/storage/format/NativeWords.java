@@ -1,5 +1,6 @@
 package io.tidemark.storage.format;
 
+import io.tidemark.types.codec.Varints;
 import io.tidemark.storage.memory.Native;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -63,6 +64,20 @@ public final class NativeWords {
   /** As {@link #load}, for at most four words. The array must have room for four. */
   public static void loadShort(long address, int length, byte[] data, int at) {
     Objects.checkIndex(at, data.length - (LOAD_SLACK_BYTES - 1));
+    copyShort(address, length, data, at);
+  }
+
+  /**
+   * Writes a length of at most four words and so many bytes, and returns the position after them.
+   * The array must have room for the longest, which is not checked.
+   */
+  public static long putShort(long address, int length, byte[] data, long at) {
+    Native.putByte(data, at, Varints.small(length));
+    copyShort(address, length, data, at + 1);
+    return at + 1 + length;
+  }
+
+  private static void copyShort(long address, int length, byte[] data, long at) {
     // A word past the end is not read, since it could be a cache miss.
     Native.putLong(data, at, Native.getLong(address));
     Native.putLong(data, at + 8, Native.getLong(address + (Long.BYTES & ifTwo(length))));

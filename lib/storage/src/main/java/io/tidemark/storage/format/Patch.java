@@ -1,5 +1,9 @@
 package io.tidemark.storage.format;
 
+import java.util.Objects;
+import java.util.stream.LongStream;
+import java.lang.foreign.ValueLayout;
+import java.lang.foreign.Arena;
 import io.tidemark.storage.memory.Native;
 
 /**
@@ -11,6 +15,11 @@ import io.tidemark.storage.memory.Native;
 public final class Patch {
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
+
+  private static final long BYTES_OF_MASKS =
+      Arena.global()
+          .allocateFrom(ValueLayout.JAVA_LONG, LongStream.range(0, 256).map(mask -> Long.expand(mask, LOW_BITS) * 0xff).toArray())
+          .address();
 
   private Patch() {}
 
@@ -25,33 +34,46 @@ public final class Patch {
   public static int write(
       byte[] data, int mask, long value, int oldLength, byte[] source, int from, int length) {
     int padded = NativeWords.padded(length);
+    Objects.checkFromIndexSize(mask, padded + padded / Long.BYTES, data.length);
     int at = mask + padded / Long.BYTES;
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
       long word = NativeWords.read(source, from + offset, length - offset);
       long difference = word ^ oldWord(value, oldLength, offset);
       Native.putLong(value + offset, word);
-      at = writeWord(data, mask++, at, difference);
+      at = (int) writeWord(data, mask++, at, difference);
     }
     return at;
   }
 
-  /** Writes how two values of whole words differ, and returns the position after the patch. */
-  public static int writeWords(byte[] data, int mask, long old, long value, int length) {
-    int at = mask + (length >>> 3);
-    long end = value + length;
-    do {
-      at = writeWord(data, mask++, at, Native.getLong(old) ^ Native.getLong(value));
-      old += Long.BYTES;
-      value += Long.BYTES;
-    } while (value != end);
+  /**
+   * Writes how two values of whole words differ, and returns the position after the patch. The
+   * array must have nine bytes for each word, which is not checked.
+   */
+  public static long writeWords(byte[] data, long mask, long old, long value, int words) {
+    long at = writeWord(data, mask, mask + words, difference(old, value, 0));
+    if (words > 1) {
+      at = writeWord(data, mask + 1, at, difference(old, value, 1));
+      for (long word = 2; word != words; word++) {
+        at = writeWord(data, mask + word, at, difference(old, value, word));
+      }
+    }
     return at;
   }
 
-  private static int writeWord(byte[] data, int mask, int at, long difference) {
-    long changed = nonZeroBytes(difference);
-    data[mask] = (byte) Long.compress(changed, LOW_BITS);
-    NativeWords.write(data, at, Long.compress(difference, changed * 0xff));
+  private static long difference(long old, long value, long word) {
+    return Native.getLong(old + word * Long.BYTES) ^ Native.getLong(value + word * Long.BYTES);
+  }
+
+  private static long writeWord(byte[] data, long mask, long at, long difference) {
+    long changed = Long.compress(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference, HIGH_BITS);
+    Native.putByte(data, mask, (byte) changed);
+    Native.putLong(data, at, Long.compress(difference, bytesOf(changed)));
     return at + Long.bitCount(changed);
+  }
+
+  /** Returns a word with all bits of the bytes that a mask names. */
+  private static long bytesOf(long mask) {
+    return Native.getLong(BYTES_OF_MASKS + mask * Long.BYTES);
   }
 
   /** Changes a value as {@link #write} did. */
@@ -85,18 +107,28 @@ public final class Patch {
     return at + Long.bitCount(secondChanged);
   }
 
-  /** As {@link #apply}, for a value that keeps its number of words, which is at least one. */
-  public static int applyWords(byte[] data, int mask, long value, int paddedLength) {
-    int at = mask + (paddedLength >>> 3);
-    long end = value + paddedLength;
-    do {
-      long changed = Long.expand(data[mask++], LOW_BITS);
-      long difference = Long.expand(NativeWords.read(data, at), changed * 0xff);
-      Native.putLong(value, Native.getLong(value) ^ difference);
-      at += Long.bitCount(changed);
-      value += Long.BYTES;
-    } while (value != end);
+  /**
+   * As {@link #apply}, for a value that keeps its one to four words. The array must have nine bytes
+   * for each, which is not checked.
+   */
+  public static long applyWords(byte[] data, long mask, long value, int words) {
+    long at = applyWord(data, mask, mask + words, value);
+    if (words > 1) {
+      at = applyWord(data, mask + 1, at, value + 8);
+      if (words > 2) {
+        at = applyWord(data, mask + 2, at, value + 16);
+        if (words > 3) {
+          at = applyWord(data, mask + 3, at, value + 24);
+        }
+      }
+    }
     return at;
+  }
+
+  private static long applyWord(byte[] data, long mask, long at, long word) {
+    long changed = Native.getUnsignedByte(data, mask);
+    Native.putLong(word, Native.getLong(word) ^ Long.expand(Native.getLong(data, at), bytesOf(changed)));
+    return at + Long.bitCount(changed);
   }
 
   public static void skip(Input in, int length) {

@@ -58,12 +58,17 @@ public final class FifoMemory {
   }
 
   public long address(long position) {
-    return address(addresses, position - (firstBlock << OFFSET_BITS));
+    return addresses[(int) ((position >>> OFFSET_BITS) - firstBlock)] + (position & (MAX_BLOCK_BYTES - 1));
   }
 
-  /** Does the same for a position that counts from the first of the {@link #blocks}. */
-  public static long address(long[] blocks, long position) {
-    return blocks[(int) (position >>> OFFSET_BITS)] + (position & (MAX_BLOCK_BYTES - 1));
+  /** Does the same, unchecked, for a position that counts from the first of the {@link #blocks}. */
+  public static long addressOfKnown(long[] blocks, long position) {
+    return Native.get(blocks, position >>> OFFSET_BITS) + (position & (MAX_BLOCK_BYTES - 1));
+  }
+
+  /** Fetches where so many more bytes will go, as far as the last block has room. */
+  public void prefetchRoom(int bytes) {
+    Prefetch.range(addressOfLast(end), Math.min(room(), bytes));
   }
 
   /** Returns the addresses of the blocks, for a loop during which it does not change. */

@@ -23,7 +23,12 @@ public final class Native {
       unchecked("getLong", long.class, Object.class, long.class);
   private static final MethodHandle PUT_IN_ARRAY =
       unchecked("putLong", void.class, Object.class, long.class, long.class);
-  private static final long ARRAY_HEADER_BYTES = arrayHeaderBytes();
+  private static final MethodHandle GET_BYTE_IN_ARRAY =
+      unchecked("getByte", byte.class, Object.class, long.class);
+  private static final MethodHandle PUT_BYTE_IN_ARRAY =
+      unchecked("putByte", void.class, Object.class, long.class, byte.class);
+  private static final long ARRAY_HEADER_BYTES = headerBytes(byte[].class);
+  private static final long LONGS_HEADER_BYTES = headerBytes(long[].class);
 
   private static final int QUAD_BYTES = 4 * Long.BYTES;
 
@@ -38,7 +43,7 @@ public final class Native {
   }
 
   /** Reads a word of an array. One that starts up to eight bytes early has some of its header. */
-  public static long getLong(byte[] data, int at) {
+  public static long getLong(byte[] data, long at) {
     try {
       return (long) GET_IN_ARRAY.invokeExact((Object) data, ARRAY_HEADER_BYTES + at);
     } catch (Throwable e) {
@@ -46,9 +51,41 @@ public final class Native {
     }
   }
 
-  public static void putLong(byte[] data, int at, long value) {
+  public static void putLong(byte[] data, long at, long value) {
     try {
       PUT_IN_ARRAY.invokeExact((Object) data, ARRAY_HEADER_BYTES + at, value);
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  public static int getUnsignedByte(byte[] data, long at) {
+    try {
+      return (byte) GET_BYTE_IN_ARRAY.invokeExact((Object) data, ARRAY_HEADER_BYTES + at) & 0xff;
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  public static void putByte(byte[] data, long at, byte value) {
+    try {
+      PUT_BYTE_IN_ARRAY.invokeExact((Object) data, ARRAY_HEADER_BYTES + at, value);
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  public static long get(long[] words, long index) {
+    try {
+      return (long) GET_IN_ARRAY.invokeExact((Object) words, LONGS_HEADER_BYTES + (index << 3));
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  public static void set(long[] words, long index, long value) {
+    try {
+      PUT_IN_ARRAY.invokeExact((Object) words, LONGS_HEADER_BYTES + (index << 3), value);
     } catch (Throwable e) {
       throw new AssertionError(e);
     }
@@ -106,9 +143,9 @@ public final class Native {
     ALL.asSlice(address, bytes).fill(value);
   }
 
-  private static int arrayHeaderBytes() {
+  private static int headerBytes(Class<?> array) {
     try {
-      return (int) unchecked("arrayBaseOffset", int.class, Class.class).invokeExact(byte[].class);
+      return (int) unchecked("arrayBaseOffset", int.class, Class.class).invokeExact(array);
     } catch (Throwable e) {
       throw new AssertionError(e);
     }

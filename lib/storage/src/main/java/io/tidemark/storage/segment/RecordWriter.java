@@ -1,5 +1,6 @@
 package io.tidemark.storage.segment;
 
+import static java.util.Objects.requireNonNull;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.table.Row;
@@ -96,8 +97,8 @@ public final class RecordWriter {
   }
 
   private int copyShort(long[] rows, int from, int to, long firstVersion, long mark) {
-    byte[] data = out.array();
-    int at = out.size();
+    byte[] data = requireNonNull(out.array());
+ long at = out.size();
     int i = from;
     for (; i < to; i++) {
       long row = rows[i];
@@ -108,16 +109,12 @@ public final class RecordWriter {
       if (!Row.isShort(keyLength, length) || version < firstVersion || version >= mark) {
         break;
       }
-      data[at] = Varints.small(keyLength);
-      NativeWords.loadShort(row + Row.HEADER_BYTES, keyLength, data, at + 1);
-      at += 1 + keyLength;
-      data[at] = Varints.small(length);
-      NativeWords.loadShort(Row.shortValue(row, keyLength), length, data, at + 1);
-      at += 1 + length;
+      at = NativeWords.putShort(row + Row.HEADER_BYTES, keyLength, data, at);
+      at = NativeWords.putShort(Row.shortValue(row, keyLength), length, data, at);
     }
     keys += i - from;
     dataBytes += at - out.size() - 2L * (i - from);
-    out.rewind(at);
+    out.rewind((int) at);
     return i;
   }
 

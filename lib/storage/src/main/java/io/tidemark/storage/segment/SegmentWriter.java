@@ -54,6 +54,8 @@ public final class SegmentWriter {
    *     written only between its calls, so it may hold a lock.
    */
   public void write(TableId table, long liveBytes, Predicate<RecordWriter> page) {
+    // Growing by steps would copy as many bytes again.
+    out.reserve((int) Math.min(liveBytes, WRITE_BYTES) * 5 / 4 - out.size());
     RecordWriter records = beginTable();
     while (page.test(records)) {
       writeIfFull(table, records);

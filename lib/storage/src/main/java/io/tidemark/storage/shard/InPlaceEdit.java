@@ -1,5 +1,8 @@
 package io.tidemark.storage.shard;
 
+import static java.util.Objects.requireNonNull;
+import io.tidemark.storage.table.Probe;
+import java.util.Objects;
 import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
@@ -79,52 +82,51 @@ final class InPlaceEdit implements ValueEditor {
     UndoLog undo = tables.undo;
     long[] hints = probes.hints();
     long[] opened = this.opened;
-    long[] keyWords = probes.keyWords();
-    Format format = this.format;
+    // Among compact rows the few long ones are hot, and are copied whole only the first time.
+    long ifLong = table.rows.isMostlyCompact() ? 0 : -1;
+    long markMask = format.mask();
+    long mark = format.mark();
     long shift = undo.addressShift();
     long entry = undo.end() + shift;
-    long limit = undo.limitFor(table) + shift;
-    int next = end;
-    int i = from;
-    for (; i < to; i++) {
-      long row = hints[i];
+    long next = end;
+    Objects.checkFromIndexSize(end, 2 * (to - from), opened.length);
+    Objects.checkFromToIndex(from, to, hints.length);
+    long i = from;
+    for (long probe = probes.probe(from), last = probes.probe(from + undo.roomFor(table, to - from)); probe != last; probe += Probe.BYTES) {
+      long row = Probe.cell(probe);
       long header = Row.header(row);
-      int length = Row.valueLengthIn(header);
-      if (((length - 1) & -Row.MAX_SHORT_VALUE) != 0 || !Probes.holds(row, header, keyWords, i)) {
+      long length = Row.valueLengthIn(header);
+      if (((length - Long.BYTES) & ~(Row.MAX_SHORT_VALUE - Long.BYTES)) != 0 || !Probe.isIn(probe, row, header)) {
         break;
       }
-      long value = Row.shortValue(row, Row.keyLengthIn(header));
-      int bytes = Math.max(Row.COMPACT_BYTES, (int) (value - row) + length);
-      if (entry + bytes > limit || !format.matches(Native.getLong(value), length)) {
+      long offset = Row.shortValue(0, Row.keyLengthIn(header));
+      if ((Native.getLong(row + offset) & markMask) != mark) {
         break;
       }
-
-      hints[i] = value + (length >>> 3);
-      opened[next] = row;
-      opened[next + 1] = entry + value - row;
+      Native.set(hints, i++, row + offset + (length >>> 3));
+      Native.set(opened, next, row);
+      Native.set(opened, next + 1, entry + offset);
       long ifFirst = (Row.versionIn(header) - firstVersion) >> (Long.SIZE - 1);
-      next += 2 & (int) ifFirst;
+      next -= 2 * ifFirst;
       long change = (header ^ Row.withVersion(header, entry - shift)) & ifFirst;
-      ShortRows.save(row, bytes, entry, header ^ change);
-      entry += bytes & ifFirst;
+      
+      entry += ShortRows.save(row, (offset + length) & (ifFirst | ifLong), entry, header ^ change) & ifFirst;
     }
-    end = next;
+    end = (int) next;
     undo.addSaved(entry - shift);
-    return i;
+    return (int) i;
   }
 
   private long openAny(Probes probes, int index) {
-    long row = probes.find(index);
-    if (row == Row.NONE || Row.isDeleted(row)) {
-      row = table.change(probes, index, row, format.newWords() * Long.BYTES, tables.undo);
-      long value = Row.value(row);
-      Native.copyWords(ZEROS, value, format.newWords() * Long.BYTES);
-      Native.putLong(value, format.mark());
-      opened[end++] = row;
-      opened[end++] = ZEROS;
-      return value + format.newWords();
+    int newLength = format.newWords() * Long.BYTES;
+    long row = ShortRows.tryAdd(table, tables.undo, probes.probe(index), newLength);
+    if (row != Row.NONE) {
+      return openNew(row);
     }
-
+    row = probes.find(index);
+    if (row == Row.NONE || Row.isDeleted(row)) {
+      return openNew(table.change(probes, index, row, newLength, tables.undo));
+    }
     int length = Row.valueLength(row);
     if (length == 0 || !format.matches(Native.getLong(Row.value(row)), length)) {
       return NO_CELL;
@@ -135,6 +137,15 @@ final class InPlaceEdit implements ValueEditor {
       opened[end++] = Row.value(tables.undo.entry(Row.version(row)));
     }
     return Row.value(row) + length / Long.BYTES;
+  }
+
+  private long openNew(long row) {
+    long value = Row.value(row);
+    Native.copyWords(ZEROS, value, format.newWords() * Long.BYTES);
+    Native.putLong(value, format.mark());
+    opened[end++] = row;
+    opened[end++] = ZEROS;
+    return value + format.newWords();
   }
 
   @Override
@@ -177,43 +188,43 @@ final class InPlaceEdit implements ValueEditor {
     out.reserve(size() * MAX_CHANGE_BYTES);
     long[] opened = this.opened;
     byte[] data = out.array();
-    int at = out.size();
-    int changed = 0;
-    for (int i = 0, last = end; i < last; i += 2) {
-      long row = opened[i];
+    long at = out.size();
+    Objects.checkFromIndexSize(at, (long) size() * MAX_CHANGE_BYTES, data.length);
+    long changed = 0;
+    for (long i = 0, last = Objects.checkIndex(end, opened.length + 1); i != last; i += 2) {
+      long row = Native.get(opened, i);
+      long old = Native.get(opened, i + 1);
       long header = Row.header(row);
       int keyLength = Row.keyLengthIn(header);
       int length = Row.valueLengthIn(header);
       long value = keyLength <= Row.MAX_SHORT_KEY ? Row.shortValue(row, keyLength) : Row.value(row);
-      opened[changed] = row;
-      data[at] = Varints.small(length);
-      int endIfEqual = at + 1 + (length >>> 3);
-      int patchEnd = Patch.writeWords(data, at + 1, opened[i + 1], value, length);
-      if (patchEnd != endIfEqual) {
+      Native.set(opened, changed, row);
+      Native.putByte(data, at, Varints.small(length));
+      long patchEnd = Patch.writeWords(data, at + 1, old, value, length >>> 3);
+      if (patchEnd != at + 1 + (length >>> 3)) {
         at = patchEnd;
         changed++;
       }
     }
-    out.rewind(at);
-    return changed;
+    out.rewind((int) at);
+    return (int) changed;
   }
 
   /** Writes keys up to the first that is not short, and returns its index. */
   private int writeKeys(int from, int to, Output out) {
     long[] rows = opened;
-    byte[] data = ShortRows.room(out, to - from);
-    int at = out.size();
+    byte[] data = requireNonNull(ShortRows.room(out, to - from));
+    long at = out.size();
     int i = from;
     for (; i < to; i++) {
-      int length = Row.keyLengthIn(Row.header(rows[i]));
+      long row = rows[i];
+      int length = Row.keyLengthIn(Row.header(row));
       if (length > Row.MAX_SHORT_KEY) {
         break;
       }
-      data[at] = Varints.small(length);
-      NativeWords.loadShort(rows[i] + Row.HEADER_BYTES, length, data, at + 1);
-      at += 1 + length;
+      at = NativeWords.putShort(row + Row.HEADER_BYTES, length, data, at);
     }
-    out.rewind(at);
+    out.rewind((int) at);
     return i;
   }
 }

@@ -148,8 +148,13 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   }
 
   private void apply(Table table, Probes probes, int index, Input in) {
-    long old = probes.find(index);
     int length = in.smallNumber();
+    long added = ShortRows.tryAdd(table, tables.undo, probes.probe(index), length);
+    if (added != Row.NONE) {
+      Patch.apply(in, Row.value(added), 0, length);
+      return;
+    }
+    long old = probes.find(index);
     if (length == WHOLE) {
       applyWhole(table, probes, index, old, in);
       return;

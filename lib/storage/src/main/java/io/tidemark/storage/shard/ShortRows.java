@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.table.Probe;
 import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
@@ -24,42 +25,52 @@ final class ShortRows {
 
   /** Applies a delta's changes to prepared keys. */
   static int apply(Table table, UndoLog undo, Probes probes, int from, int to, Input in) {
-    long[] hints = probes.hints();
-    long[] keyWords = probes.keyWords();
     byte[] data = in.array();
-    int at = in.position();
+    long at = in.position();
+    long last = data.length - MAX_ENTRY_BYTES;
     long shift = undo.addressShift();
     long entry = undo.end() + shift;
-    long limit = undo.limitFor(table) + shift;
-    int growth = 0;
-
-    int i = from;
-    for (; i < to; i++) {
-      long row = hints[i];
+    long growth = 0;
+    long probe = probes.probe(from);
+    for (long end = probes.probe(from + undo.roomFor(table, to - from)); probe != end && at <= last; probe += Probe.BYTES) {
+      long row = Probe.cell(probe);
       long header = Row.header(row);
       int oldLength = Row.valueLengthIn(header);
-      int length = Varints.readSmall(data, at);
-      if (!keepsWords(oldLength, length) || !Probes.holds(row, header, keyWords, i)) {
+      int length = Varints.ofSmall(Native.getUnsignedByte(data, at));
+      if (!keepsWords(oldLength, length) || !Probe.isIn(probe, row, header)) {
         break;
       }
-      int keyLength = Row.keyLengthIn(header);
-      int bytes = Row.shortBytes(keyLength, length);
-      if (entry + bytes > limit) {
-        break;
+      if (length != oldLength) {
+        growth += length - oldLength;
+        header = Row.header(0, Row.keyLengthIn(header), length);
       }
-
-      growth += length - oldLength;
-      save(row, bytes, entry, Row.header(entry - shift, keyLength, length));
-      entry += bytes;
-      at =
-          Patch.applyWords(
-              data, at + 1, Row.shortValue(row, keyLength), NativeWords.padded(length));
+      long value = Row.shortValue(row, Row.keyLengthIn(header));
+      int words = (length + Long.BYTES - 1) >>> 3;
+      entry += save(row, value - row + Long.BYTES * words, entry, Row.withVersion(header, entry - shift));
+      at = Patch.applyWords(data, at + 1, value, words);
     }
-
-    in.seek(at);
+    in.seek((int) at);
     undo.addSaved(entry - shift);
     table.liveBytes += growth;
-    return i;
+    return from + Probe.count(probes.probe(from), probe);
+  }
+
+  /**
+   * Does {@link Table#change} for a short key that is plainly new, and otherwise returns {@link
+   * Row#NONE}.
+   */
+  static long tryAdd(Table table, UndoLog undo, long probe, int length) {
+    int keyLength = Probe.keyLength(probe);
+    if (!Row.isShort(keyLength, length)) {
+      return Row.NONE;
+    }
+    long row = table.rows.tryAdd(probe, Row.shortBytes(keyLength, length));
+    if (row != Row.NONE) {
+      long version = undo.save(table, row, Row.COMPACT_BYTES, false);
+      Native.putLong(row, Row.header(version, keyLength, length));
+      table.liveBytes += keyLength + length;
+    }
+    return row;
   }
 
   /** Puts the values of prepared keys, and writes the keys and changes of those that differ. */
@@ -154,13 +165,20 @@ final class ShortRows {
         && Row.shortBytes(keyLength, oldLength) == Row.shortBytes(keyLength, length);
   }
 
-  /** Copies a row to its entry in the undo log, and gives it its next header. */
-  static void save(long row, int bytes, long entry, long header) {
+  /**
+   * Copies a short row to its entry in the undo log, and gives it its next header.
+   *
+   * @param filled where its value ends
+   * @return its size
+   */
+  static long save(long row, long filled, long entry, long header) {
     Native.copyQuad(row, entry);
-    for (long done = Row.COMPACT_BYTES; done != bytes; done += Long.BYTES) {
-      Native.putLong(entry + done, Native.getLong(row + done));
-    }
     Native.putLong(row, header);
+    if (filled <= Row.COMPACT_BYTES) {
+      return Row.COMPACT_BYTES;
+    }
+    Native.copyQuad(row + filled - Row.COMPACT_BYTES, entry + filled - Row.COMPACT_BYTES);
+    return filled;
   }
 
   static byte[] room(Output out, int rows) {

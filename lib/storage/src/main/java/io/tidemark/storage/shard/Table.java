@@ -52,13 +52,13 @@ final class Table {
     int keyLength = Row.keyLength(old);
     int oldLength = Row.valueLength(old);
     int bytes = Row.bytes(keyLength, oldLength);
-    if ((oldLength | valueLength) < 0 || bytes != Row.bytes(keyLength, valueLength)) {
+    if (bytes != Row.bytes(keyLength, valueLength)) {
       Key key = probes.keyAt(index);
       return reshape(key, rows.seek(key), valueLength, undo);
     }
-    Row.setVersion(old, undo.save(this, old, bytes, false));
+    Row.setVersion(old, undo.save(this, old, bytes, valueLength == Row.DELETED));
     Row.setValueLength(old, valueLength);
-    liveBytes += valueLength - oldLength;
+    liveBytes += Row.dataBytes(keyLength, valueLength) - Row.dataBytes(keyLength, oldLength);
     return old;
   }
 

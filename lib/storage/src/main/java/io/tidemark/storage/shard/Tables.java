@@ -165,6 +165,7 @@ final class Tables {
       map.reserve(Math.min(keyCount - next, Probes.MAX_KEYS), this::excludingReaders);
       int from = next;
       int to = probes.prepare(from);
+      probes.prefetchForChange(from, to);
       undo.prefetch(to - from);
       excludingReaders(() -> action.run(from, to));
       next = to;

@@ -61,9 +61,14 @@ final class UndoLog {
     return run != null && run.table == table && run.end == tape.end() ? run.end + tape.room() : 0;
   }
 
+  /** Returns how many of so many short rows are sure to fit there. */
+  int roomFor(Table table, int rows) {
+    return Math.clamp((limitFor(table) - end()) / Row.MAX_SHORT_BYTES, 0, rows);
+  }
+
   /** Fetches the room for so many compact rows, since a store that misses holds up all others. */
   void prefetch(int rows) {
-    Prefetch.range(tape.addressOfLast(tape.end()), Math.min(tape.room(), rows * Row.COMPACT_BYTES));
+    tape.prefetchRoom(rows * Row.COMPACT_BYTES);
   }
 
   /** Returns what turns a position in that room into an address. */

@@ -37,8 +37,12 @@ final class Branches {
   int find(Key key) {
     long high = key.sortWord(0);
     long low = key.sortWord(1);
+    int last = guess(high, low);
+    if (high != words[last * WORDS] || low != words[last * WORDS + 1]) {
+      return last;
+    }
     int first = 0;
-    for (int last = size() - 1; first < last; ) {
+    while (first < last) {
       int middle = (first + last + 1) >>> 1;
       int order = compare(high, low, words[middle * WORDS], words[middle * WORDS + 1]);
       if (order == 0) {
@@ -56,6 +60,27 @@ final class Branches {
       }
     }
     return first;
+  }
+
+  /**
+   * Returns the last range that a key with these first sort words can belong in. It has no
+   * jump to mispredict, so the searches for several keys overlap.
+   */
+  int guess(long high, long low) {
+    long[] words = this.words;
+    int first = 0;
+    for (int left = size(); left > 1; left -= left >>> 1) {
+      int at = (first + (left >>> 1)) * WORDS;
+      long ifBefore = ifBelow(high, words[at]) | (~ifBelow(words[at], high) & ifBelow(low, words[at + 1]));
+      first += (left >>> 1) & ~(int) ifBefore;
+    }
+    return first;
+  }
+
+  /** Returns all ones if one number is less than another, and otherwise zero. */
+  static long ifBelow(long number, long other) {
+    long difference = number - other;
+    return (difference ^ ((number ^ other) & (difference ^ number))) >> (Long.SIZE - 1);
   }
 
   void add(int branch, Key bound, long target) {

@@ -72,6 +72,10 @@ final class HashIndex {
     return address + (long) slot * Long.BYTES;
   }
 
+  long addressOfHome(long hash) {
+    return address + ((hash * homes) >>> 31) * Long.BYTES;
+  }
+
   long get(int slot) {
     return Native.getLong(addressOf(slot));
   }
@@ -148,19 +152,22 @@ final class HashIndex {
   }
 
   private static long isBelow(long slot, int hash) {
-    return (hashOf(Native.getLong(slot)) - hash) >>> (Long.SIZE - 1);
+    return (Integer.toUnsignedLong(Native.getInt(slot + Integer.BYTES)) - hash) >>> (Long.SIZE - 1);
   }
 
   private boolean copyTo(HashIndex larger) {
-    int target = -1;
-    for (int slot = 0; slot < capacity; slot++) {
-      long entry = get(slot);
-      if (entry != EMPTY) {
-        target = Math.max(target + 1, larger.home(hashOf(entry)));
-        if (target == larger.capacity - 1) {
-          return false;
-        }
-        larger.set(target, entry);
+    // Whether a slot is empty is hard to predict. An empty one is copied too, to the next free slot.
+    long free = larger.address;
+    long last = larger.addressOf(larger.capacity - 1);
+    for (long slot = address, end = addressOf(capacity); slot != end; slot += Long.BYTES) {
+      long entry = Native.getLong(slot);
+      long ifTaken = ~entry >> (Long.SIZE - 1);
+      long ahead = larger.addressOfHome(hashOf(entry) & ifTaken) - free;
+      free += ahead & ~(ahead >> (Long.SIZE - 1));
+      Native.putLong(free, entry);
+      free += Long.BYTES & ifTaken;
+      if (free > last) {
+        return false;
       }
     }
     larger.size = size;

@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import java.util.ArrayList;
@@ -58,6 +59,20 @@ final class KeyIndex {
       return;
     }
     insert(groupAt, branch, ~at, key, row);
+  }
+
+  /** Returns the leaf that a key with these first sort words is likely to belong in. */
+  long guessLeaf(long high, long low) {
+    Branches group = groups.get(root.guess(high, low));
+    return group.target(group.guess(high, low));
+  }
+
+  /** Fetches the entries of some leaves. */
+  static void prefetch(long[] leaves, int count) {
+    Prefetch.each(leaves, 0, count, Long.BYTES);
+    for (int i = 0; i < count; i++) {
+      Prefetch.range(entry(leaves[i], 0), count(leaves[i]) * ENTRY_BYTES);
+    }
   }
 
   /** Adds a key that is greater than all others, of which none has been removed. */
@@ -228,16 +243,12 @@ final class KeyIndex {
       return high < Native.getLong(sharedWord(leaf, shared)) ? ~0 : ~count(leaf);
     }
     long low = key.sortWord(shared + 1);
-    // Counting has no branch to wait for, so all the leaf's cache lines are fetched at once.
-    int first = 0;
-    int end = 0;
-    for (long entry = entry(leaf, 0), last = entry(leaf, count(leaf));
-        entry != last;
-        entry += ENTRY_BYTES) {
-      long word = Native.getLong(entry);
-      first += word < high ? 1 : 0;
-      end += word <= high ? 1 : 0;
+    int first = countBefore(leaf, high);
+    int end = count(leaf);
+    if (first == end || Native.getLong(entry(leaf, first)) != high) {
+      return ~first;
     }
+    end = high == Long.MAX_VALUE ? end : countBefore(leaf, high + 1);
     while (first < end) {
       int middle = (first + end) >>> 1;
       int order = compare(key, high, low, entry(leaf, middle));
@@ -250,6 +261,23 @@ final class KeyIndex {
       }
     }
     return ~first;
+  }
+
+  /**
+   * Counts the entries with a lower first word: every third, and then the two in between. With no
+   * jump to wait for, all the leaf's cache lines are fetched at once.
+   */
+  private static int countBefore(long leaf, long high) {
+    int count = count(leaf);
+    int before = 0;
+    for (long entry = entry(leaf, 2), end = entry(leaf, count); entry < end; entry += 3 * ENTRY_BYTES) {
+      before += 3 & (int) Branches.ifBelow(Native.getLong(entry), high);
+    }
+    return before + isBefore(leaf, before, high) + isBefore(leaf, before + 1, high);
+  }
+
+  private static int isBefore(long leaf, int at, long high) {
+    return ((at - count(leaf)) & (int) Branches.ifBelow(Native.getLong(entry(leaf, at)), high)) >>> (Integer.SIZE - 1);
   }
 
   private static int compare(Key key, long high, long low, long entry) {

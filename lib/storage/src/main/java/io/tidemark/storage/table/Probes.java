@@ -1,5 +1,7 @@
 package io.tidemark.storage.table;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Prefetch;
@@ -15,21 +17,16 @@ public final class Probes {
   /** Small enough for the rows to stay in the first-level cache, and for readers not to notice. */
   public static final int MAX_KEYS = 128;
 
-  /** A short key's length and its three words. */
-  private static final int WORDS_PER_KEY = 1 + Row.MAX_SHORT_KEY / Long.BYTES;
-
-  private static final long NOT_SHORT = -1;
-
   private static final int MAX_BORROWED_KEYS = 32 * MAX_KEYS;
-  private static final ThreadLocal<Room> ROOM_OF_THREAD =
-      ThreadLocal.withInitial(() -> new Room(MAX_BORROWED_KEYS));
+  private static final ThreadLocal<long[]> HINTS_OF_THREAD =
+      ThreadLocal.withInitial(() -> new long[MAX_BORROWED_KEYS]);
 
-  private record Room(long[] hints, int[] hashes, long[] keyWords) {
-    Room(int keyCount) {
-      int batch = Math.min(keyCount, MAX_KEYS);
-      this(new long[keyCount], new int[batch], new long[WORDS_PER_KEY * batch]);
-    }
-  }
+  private static final ThreadLocal<long[]> LEAVES_OF_THREAD =
+      ThreadLocal.withInitial(() -> new long[MAX_KEYS]);
+
+  /** A {@link Probe} for each of the keys that the thread has last prepared. */
+  private static final ThreadLocal<MemorySegment> PROBES_OF_THREAD =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate((long) MAX_KEYS * Probe.BYTES, Long.BYTES));
 
   private final RowMap map;
   private final BytesVector keys;
@@ -38,48 +35,45 @@ public final class Probes {
   /** For each key a cell, or on the way there its home in the index. */
   private final long[] hints;
 
-  // Of the keys that were last searched for, each at its index modulo MAX_KEYS.
-  private final int[] hashes;
-  private final long[] keyWords;
-
+  private long firstProbe;
+  private int missing;
   private int firstHashed;
   private int[] hintedStarts = {};
   private int hinted;
   private int searchedSlot;
 
   public Probes(RowMap map, BytesVector keys) {
-    this(map, keys, new Room(keys.size));
+    this(map, keys, new long[keys.size]);
   }
 
-  private Probes(RowMap map, BytesVector keys, Room room) {
+  private Probes(RowMap map, BytesVector keys, long[] hints) {
     this.map = map;
     this.keys = keys;
     this.key = map.newKey();
-    this.hints = room.hints;
-    this.hashes = room.hashes;
-    this.keyWords = room.keyWords;
-  }
+    this.hints = hints;
+}
 
   /** Returns probes that last until this thread's next call, and whose arrays are in its cache. */
   public static Probes borrow(RowMap map, BytesVector keys) {
     if (keys.size > MAX_BORROWED_KEYS) {
       return new Probes(map, keys);
     }
-    return new Probes(map, keys, ROOM_OF_THREAD.get());
+    return new Probes(map, keys, HINTS_OF_THREAD.get());
   }
 
-  /** Prepares as many keys as fit from this one on, and returns the index after the last. */
+  /** Prepares as many keys as fit from this one on, and returns the index after the last. They last until this thread prepares others. */
   public int prepare(int first) {
     int end = Math.min(keys.size, first + MAX_KEYS);
     if (end > hinted) {
       Arrays.fill(hints, hinted, Math.max(hinted, first), Row.VACANT);
-      if (!hashShort(first, end)) {
-        hashOthers(first, end);
+      firstProbe = PROBES_OF_THREAD.get().address();
+      firstHashed = first;
+      for (int i = hashShort(first, end); i < end; i = hashShort(i + 1, end)) {
+        hashAny(i);
       }
       findHomes(first, end);
       Prefetch.each(hints, first, end, HashIndex.USUAL_PROBE_BYTES);
       findCells(first, end);
-      firstHashed = first;
       hinted = end;
     }
     if (map.isNearlyAllCompact()) {
@@ -88,6 +82,25 @@ public final class Probes {
       Row.prefetch(hints, first, end);
     }
     return end;
+  }
+
+  /** Fetches what else changes if the prepared keys that have no value come or go. */
+ public void prefetchForChange(int first, int end) {
+ map.heap.prefetch(missing);
+    KeyIndex order = map.order;
+    if (order == null || end - first == 1) {
+      return;
+    }
+    long[] leaves = LEAVES_OF_THREAD.get();
+    int count = 0;
+    for (int i = first; i < end; i++) {
+      if (hints[i] == Row.VACANT || Row.isDeleted(hints[i])) {
+        Key unhashed = key.set(keys.data, keys.starts[i], keys.lengths[i], 0);
+        leaves[count] = order.guessLeaf(unhashed.sortWord(0), unhashed.sortWord(1));
+        count += count > 0 && leaves[count] == leaves[count - 1] ? 0 : 1;
+      }
+    }
+    KeyIndex.prefetch(leaves, count);
   }
 
   /** Returns a prepared key's row or tombstone, or {@link Row#NONE}. */
@@ -148,26 +161,9 @@ public final class Probes {
     return hints;
   }
 
-  /** Returns what {@link #holds} needs, for probes that have not been reused. */
-  public long[] keyWords() {
-    return keyWords;
-  }
-
-  /** Tells whether one of the last prepared keys is short, and a cell holds it. */
-  public static boolean holds(long cell, long header, long[] keyWords, int index) {
-    int at = placeOf(index) * WORDS_PER_KEY;
-    long length = keyWords[at];
-    long key = cell + Row.HEADER_BYTES;
-    long difference = (Row.keyLengthIn(header) ^ length) | (Native.getLong(key) ^ keyWords[at + 1]);
-    if (length > Long.BYTES) {
-      difference |= Native.getLong(key + 8) ^ keyWords[at + 2];
-      difference |= (Native.getLong(key + 16) ^ keyWords[at + 3]) & ((16 - length) >> 63);
-    }
-    return difference == 0;
-  }
-
-  private static int placeOf(int index) {
-    return index & (MAX_KEYS - 1);
+  /** Returns the {@link Probe} of a prepared key, or the end of the last. They must not have been reused. */
+  public long probe(int index) {
+    return firstProbe + (long) (index - firstHashed) * Probe.BYTES;
   }
 
   public BytesVector keys() {
@@ -177,7 +173,7 @@ public final class Probes {
   /** Returns one of the keys, which is good until the next call. */
   public Key keyAt(int index) {
     return index >= firstHashed && index < hinted
-        ? key.set(keys.data, keys.starts[index], keys.lengths[index], hashes[placeOf(index)])
+        ? key.set(keys.data, keys.starts[index], keys.lengths[index], Probe.hash(probe(index)))
         : key.set(keys, index);
   }
 
@@ -212,69 +208,78 @@ public final class Probes {
     return searchedSlot < 0 ? Row.NONE : map.row(searchedSlot);
   }
 
-  /** Takes the words and hashes of the short keys, and returns whether all are. */
-  private boolean hashShort(int first, int end) {
+  /** Takes the words and hashes of keys, up to the first that is not short or ends the array. */
+  private int hashShort(int from, int to) {
     byte[] data = keys.data;
     int[] starts = keys.starts;
     int[] lengths = keys.lengths;
-    long[] words = keyWords;
-    int[] hashes = this.hashes;
     long seed = map.seed;
-    boolean allShort = true;
-    for (int i = first; i < end; i++) {
+    long lastEnd = data.length - (Long.BYTES - 1L);
+    long probe = probe(from);
+    int i = from;
+    for (; i < to; i++, probe += Probe.BYTES) {
       int length = lengths[i];
-      int at = placeOf(i) * WORDS_PER_KEY;
-      if (length == 0 || length > Row.MAX_SHORT_KEY) {
-        words[at] = NOT_SHORT;
-        allShort = false;
-        continue;
+      long at = Integer.toUnsignedLong(starts[i]);
+      if (length < 1 || length > Row.MAX_SHORT_KEY || at + length > lastEnd) {
+        break;
       }
-      words[at] = length;
+      Native.putInt(probe, length);
       long state = Key.begin(seed, length);
-      int start = starts[i];
-      long word = NativeWords.read(data, start, length);
-      words[at + 1] = word;
+      long place = probe + Probe.WORDS;
       if (length > 8) {
-        state = Key.mix(state, word);
-        word = NativeWords.read(data, start + 8, length - 8);
-        words[at + 2] = word;
+        state = take(state, Native.getLong(data, at), place);
         if (length > 16) {
-          state = Key.mix(state, word);
-          word = NativeWords.read(data, start + 16, length - 16);
-          words[at + 3] = word;
+          state = take(state, Native.getLong(data, at + 8), place + 8);
         }
+        at += (length - 1) & -Long.BYTES;
+        place += (length - 1) & -Long.BYTES;
       }
-      hashes[placeOf(i)] = Key.finish(Key.mix(state, word));
+      long last = Native.getLong(data, at) & (-1L >>> (-Byte.SIZE * length));
+      Native.putInt(probe + Probe.HASH, Key.finish(take(state, last, place)));
     }
-    return allShort;
+    return i;
   }
 
-  private void hashOthers(int first, int end) {
-    for (int i = first; i < end; i++) {
-      if (keyWords[placeOf(i) * WORDS_PER_KEY] == NOT_SHORT) {
-        hashes[placeOf(i)] = Key.hash(map.seed, keys.data, keys.starts[i], keys.lengths[i]);
-      }
+  private static long take(long state, long word, long place) {
+    Native.putLong(place, word);
+    return Key.mix(state, word);
+  }
+
+  private void hashAny(int index) {
+    long probe = probe(index);
+    int length = keys.lengths[index];
+    boolean isShort = length > 0 && length <= Row.MAX_SHORT_KEY;
+    Native.putInt(probe, isShort ? length : Probe.NOT_SHORT);
+    Native.putInt(probe + Probe.HASH, Key.hash(map.seed, keys.data, keys.starts[index], length));
+    if (isShort) {
+      NativeWords.store(keys.data, keys.starts[index], length, probe + Probe.WORDS);
     }
   }
 
   private void findHomes(int first, int end) {
     HashIndex index = map.index;
     long[] hints = this.hints;
-    int[] hashes = this.hashes;
-    for (int i = first; i < end; i++) {
-      hints[i] = index.addressOf(index.home(hashes[placeOf(i)]));
+    long probe = firstProbe;
+    for (int i = first; i < end; i++, probe += Probe.BYTES) {
+      hints[i] = index.addressOfHome(Probe.hash(probe));
     }
   }
 
   private void findCells(int first, int end) {
     long[] hints = this.hints;
-    int[] hashes = this.hashes;
-    RowHeap heap = map.heap;
-    for (int i = first; i < end; i++) {
-      int hash = hashes[placeOf(i)];
+    long[] blocks = map.heap.blocks();
+    long probe = firstProbe;
+    long misses = 0;
+    for (int i = first; i < end; i++, probe += Probe.BYTES) {
+      int hash = Probe.hash(probe);
       long entry = Native.getLong(HashIndex.seekFrom(hints[i], hash));
-      hints[i] = HashIndex.hashOf(entry) == hash ? entry : HashIndex.EMPTY;
+      long ifMissing = (hash - HashIndex.hashOf(entry)) >> (Long.SIZE - 1);
+      long cell = RowHeap.address(blocks, entry & ~ifMissing);
+      cell ^= (cell ^ Row.VACANT) & ifMissing;
+      misses -= ifMissing;
+      Native.putLong(probe + Probe.CELL, cell);
+      hints[i] = cell;
     }
-    heap.resolve(hints, first, end);
+    missing = (int) misses;
   }
 }

@@ -32,6 +32,7 @@ public final class Row {
 
   public static final int MAX_SHORT_KEY = 3 * Long.BYTES;
   public static final int MAX_SHORT_VALUE = 4 * Long.BYTES;
+  public static final int MAX_SHORT_BYTES = HEADER_BYTES + MAX_SHORT_KEY + MAX_SHORT_VALUE;
 
   /** How much of a row is prefetched where rows are not compact. */
   public static final int USUAL_BYTES = 56;

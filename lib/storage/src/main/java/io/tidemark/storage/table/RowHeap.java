@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import static java.util.Objects.requireNonNull;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.memory.FifoMemory;
 import io.tidemark.storage.memory.Memory;
@@ -33,16 +34,19 @@ final class RowHeap {
     return tape.address(Integer.toUnsignedLong(reference) * Long.BYTES);
   }
 
-  /** Turns entries of a hash index into their rows, and empty ones into {@link Row#VACANT}. */
-  void resolve(long[] entries, int from, int to) {
-    long[] blocks = tape.blocks();
-    for (int i = from; i < to; i++) {
-      long entry = entries[i];
-      entries[i] =
-          entry == HashIndex.EMPTY
-              ? Row.VACANT
-              : FifoMemory.address(blocks, Integer.toUnsignedLong((int) entry) * Long.BYTES);
-    }
+  /** Returns what {@link #address(long[], long)} needs, until a cell is allocated. */
+  long[] blocks() {
+    return requireNonNull(tape.blocks());
+  }
+
+  /** Returns the row of an entry of the hash index. */
+  static long address(long[] blocks, long entry) {
+    return FifoMemory.addressOfKnown(blocks, (entry & 0xffffffffL) * Long.BYTES);
+  }
+
+  /** Fetches the room for so many new compact rows, since a store that misses holds up all others. */
+  void prefetch(int rows) {
+    tape.prefetchRoom(rows == 0 ? 0 : (rows + 1) * Row.COMPACT_BYTES);
   }
 
   int allocate(int bytes) {

@@ -1,5 +1,6 @@
 package io.tidemark.storage.table;
 
+import io.tidemark.storage.memory.Native;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.KeyRange;
@@ -25,7 +26,7 @@ public final class RowMap {
   final long seed;
   final RowHeap heap;
   HashIndex index;
-  private final @Nullable KeyIndex order;
+  final @Nullable KeyIndex order;
 
   public RowMap(Memory memory, TableId table, int expectedRows) {
     seed = Key.seedOf(table);
@@ -77,14 +78,38 @@ public final class RowMap {
     return initialize(insert(miss, key, bytes), key);
   }
 
+  /**
+   * As {@link #add}, for a short key of a table that has no order. Returns {@link Row#NONE} if the
+   * key may be there already.
+   */
+  public long tryAdd(long probe, int bytes) {
+    int hash = Probe.hash(probe);
+    int slot = index.seek(hash);
+    if (order != null || HashIndex.hashOf(index.get(slot)) == hash ) {
+      return Row.NONE;
+    }
+    int reference = heap.allocate(bytes);
+    long row = heap.address(reference);
+ Native.copyQuad(probe + Probe.WORDS - Row.HEADER_BYTES, row);
+    Native.putLong(row, Probe.keyLength(probe));
+    if (!index.insert(slot, HashIndex.entry(hash, reference))) {
+      enter(~slot, newKey().setFrom(row), reference);
+    }
+    return row;
+  }
+
   /** Enters a new cell in the hash index, and returns its reference. */
   private int insert(int miss, Key key, int bytes) {
     int reference = heap.allocate(bytes);
+    enter(miss, key, reference);
+    return reference;
+  }
+
+  private void enter(int miss, Key key, int reference) {
     while (!index.insert(~miss, HashIndex.entry(key.hash, reference))) {
       replaceIndex(index.grown(1));
       miss = seek(key);
     }
-    return reference;
   }
 
   /** As {@link #add}, in place of a row. That row's cell is freed. */
@@ -151,7 +176,7 @@ public final class RowMap {
       for (int i = 0; i < page.size(); i++) {
         if (isKept.test(page.row(i))) {
           rows[count] = page.row(i);
-          homes[count++] = index.addressOf(index.home(key.setFrom(page.row(i)).hash));
+          homes[count++] = index.addressOfHome(key.setFrom(page.row(i)).hash);
         }
       }
       Prefetch.each(homes, 0, count, HashIndex.USUAL_PROBE_BYTES);
@@ -208,7 +233,7 @@ public final class RowMap {
     return heap.usedBytes() <= (long) Row.COMPACT_BYTES * size() + size() / Long.BYTES;
   }
 
-  private boolean isMostlyCompact() {
+  public boolean isMostlyCompact() {
     return heap.usedBytes() <= (Row.COMPACT_BYTES + 2L) * size();
   }
 

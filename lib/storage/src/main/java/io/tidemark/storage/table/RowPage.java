@@ -83,10 +83,11 @@ public final class RowPage {
       }
     }
     int[] hashes = this.hashes;
+    long[] blocks = heap.blocks();
     for (int i = 0; i < count; i++) {
       hashes[i] = (int) HashIndex.hashOf(rows[i]);
+      rows[i] = RowHeap.address(blocks, rows[i]);
     }
-    heap.resolve(rows, 0, count);
     size = count;
     last = slot == index.capacity;
   }

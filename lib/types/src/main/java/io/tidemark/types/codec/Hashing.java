@@ -13,7 +13,9 @@ public final class Hashing {
   private static final long STEP = 0xbf58476d1ce4e5b9L;
   private static final long FINISH = 0x94d049bb133111ebL;
 
-  private Hashing() {}
+  public static final int SHORT_BYTES = 2 * Long.BYTES;
+
+ private Hashing() {}
 
   public static long hash(BytesVector vector, int row) {
     return hash(vector.data, vector.starts[row], vector.lengths[row]);
@@ -35,7 +37,22 @@ public final class Hashing {
         tail = tail << Byte.SIZE | (data[i] & 0xff);
       }
     }
-    return fold(fold(state ^ tail, STEP), FINISH);
+    return finish(state, tail);
+}
+
+  /** Does the same for under {@link #SHORT_BYTES}, where the array has so many from the offset on. */
+  public static long hashShort(byte[] data, int offset, int length) {
+    long state = SEED * (length + 1L);
+    long word = (long) LONGS.get(data, offset);
+    if (length >= Long.BYTES) {
+      state = fold(state ^ word, STEP);
+      word = (long) LONGS.get(data, offset + Long.BYTES);
+    }
+    return finish(state, word & ~(-1L << (Byte.SIZE * length)));
+  }
+
+  private static long finish(long state, long tail) {
+    return fold(fold(state ^ tail,STEP), FINISH) ;
   }
 
   private static long fold(long a, long b) {

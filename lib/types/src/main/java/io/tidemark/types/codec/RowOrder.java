@@ -35,6 +35,41 @@ public final class RowOrder {
     return 0;
   }
 
+  /** Lists those of so many rows that do not sort after a bound's first, and returns how many. */
+  public int selectUpTo(Vector[] rows, int size, Vector[] bound, int[] selected) {
+    int count = 0;
+    for (int row = skipLater(rows, 0, size, bound); row < size; row = skipLater(rows, row + 1, size, bound)) {
+      selected[count] = row;
+      count += compare(rows, row, bound, 0) <= 0 ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Passes over rows for as long as a number in their first field plainly puts them after the bound. */
+  private int skipLater(Vector[] rows, int row, int size, Vector[] bound) {
+    if (fields.length == 0) {
+      return row;
+    }
+    Vector column = rows[fields[0].column()];
+    Vector limit = bound[fields[0].column()];
+    long flip = fields[0].descending() ? -1 : 0;
+    if (column.hasNulls || limit.nulls[0]) {
+      return row;
+    } else if (column instanceof LongVector longs) {
+      long last = ((LongVector) limit).values[0] ^ flip;
+      while (row < size && (longs.values[row] ^ flip) > last) {
+        row++;
+      }
+    } else if (column instanceof DecimalVector numbers && ((DecimalVector) limit).scales[0] != DecimalVector.WIDE) {
+      long last = ((DecimalVector) limit).unscaled[0] ^ flip;
+      int scale = ((DecimalVector) limit).scales[0];
+      while (row < size && numbers.scales[row] == scale && (numbers.unscaled[row] ^ flip) > last) {
+        row++;
+      }
+    }
+    return row;
+  }
+
   /** Compares two values of vectors of one class. Two NULLs are equal. */
   public static int compareNullsLast(Vector a, int aRow, Vector b, int bRow) {
     return a.nulls[aRow] || b.nulls[bRow]

@@ -52,7 +52,12 @@ public final class Varints {
 
   /** Reads a number from 0 to 127, which has one byte. Any other reads as outside that range. */
   public static int readSmall(byte[] data, int at) {
-    return (data[at] & 0xff) - ZERO_TAG;
+    return ofSmall(data[at] & 0xff);
+  }
+
+  /** Does the same, given the unsigned byte. */
+  public static int ofSmall(int tag) {
+    return tag - ZERO_TAG;
   }
 
   /** Returns whether a value starts here, rather than the mark of a NULL. */
