@@ -20,7 +20,9 @@ public final class TableDirectory {
   private final AtomicLong completeFrom = new AtomicLong();
 
   private static final class Entry {
-    final BitSet shards = new BitSet();
+    /** Replaced and never changed, since all lanes read it in every epoch. */
+    volatile BitSet shards = new BitSet();
+
     volatile long changedEpoch;
   }
 
@@ -33,9 +35,17 @@ public final class TableDirectory {
 
   /** Notes that an epoch changes a table. Call it before that epoch can be read. */
   public void changed(TableId table, int shard, long epoch) {
-    Entry entry = entries.computeIfAbsent(table, _ -> new Entry());
+    Entry entry = entries.get(table);
+    if (entry != null && entry.changedEpoch >= epoch && entry.shards.get(shard)) {
+      return;
+    }
+    entry = entries.computeIfAbsent(table, _ -> new Entry());
     synchronized (entry) {
-      entry.shards.set(shard);
+      if (!entry.shards.get(shard)) {
+        BitSet more = BitSet.valueOf(entry.shards.toLongArray());
+        more.set(shard);
+        entry.shards = more;
+      }
       if (epoch > entry.changedEpoch) {
         entry.changedEpoch = epoch;
       }
@@ -57,9 +67,7 @@ public final class TableDirectory {
     if (epoch < completeFrom.get()) {
       shards.set(0, shardCount);
     } else if (entry != null) {
-      synchronized (entry) {
-        shards.or(entry.shards);
-      }
+      shards.or(entry.shards);
     }
   }
 

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.json;
 
-import java.util.Arrays;
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,10 +64,15 @@ final class Lead {
         : Arrays.equals(text, 0, length, bytes, at, at + length);
   }
 
-  /** Returns zero if these bytes stand at a position, from which the array has room for them and a word. */
+  /**
+   * Returns zero if these bytes stand at a position, from which the array has room for them and a
+   * word.
+   */
   long differences(byte[] bytes, int at) {
     long differences =
-        ((ByteTests.within(bytes, at) ^ firstWord) | (ByteTests.within(bytes, at + lastWordAt) ^ lastWord)) & firstMask;
+        ((ByteTests.within(bytes, at) ^ firstWord)
+                | (ByteTests.within(bytes, at + lastWordAt) ^ lastWord))
+            & firstMask;
     return length <= 2 * Long.BYTES ? differences : differences | middleDifferences(bytes, at);
   }
 

@@ -41,7 +41,10 @@ final class NumericReader extends FieldReader {
       boolean hasPoint = (byte) (whole >>> (Byte.SIZE * digits)) == '.';
       long fraction = ByteTests.within(bytes, from + digits + 1);
       int places = hasPoint ? ByteTests.first(ByteTests.notDigit(fraction)) : 0;
-      if (digits == 0 || digits > maxWholeDigits || places > Math.min(maxScale, MAX_DIGITS) || lead.differences(bytes, at) != 0) {
+      if (digits == 0
+          || digits > maxWholeDigits
+          || places > Math.min(maxScale, MAX_DIGITS)
+          || lead.differences(bytes, at) != 0) {
         break;
       }
       int scale = declared ? maxScale : places;

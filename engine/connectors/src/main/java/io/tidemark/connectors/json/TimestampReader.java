@@ -1,6 +1,5 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.types.Decimals;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
@@ -90,7 +89,9 @@ final class TimestampReader extends FieldReader {
 
   private static long microsInMinute(long digits, long mask) {
     long micros = ByteTests.number(digits & mask, Long.BYTES);
-    return (ByteTests.notDigit(digits) & mask) == 0 && micros < MICROS_PER_MINUTE ? micros : UNUSUAL;
+    return (ByteTests.notDigit(digits) & mask) == 0 && micros < MICROS_PER_MINUTE
+        ? micros
+        : UNUSUAL;
   }
 
   private long differencesFromLast(byte[] bytes, int from) {
@@ -109,11 +110,17 @@ final class TimestampReader extends FieldReader {
   private boolean learn(byte[] bytes, int from) {
     boolean hasPoint = bytes[from + FRACTION_AT - 1] == '.';
     int places =
-        hasPoint ? ByteTests.first(ByteTests.notDigit(ByteTests.within(bytes, from + FRACTION_AT))) : 0;
+        hasPoint
+            ? ByteTests.first(ByteTests.notDigit(ByteTests.within(bytes, from + FRACTION_AT)))
+            : 0;
     int zone = hasPoint ? FRACTION_AT + places : FRACTION_AT - 1;
     long mask = -1L >>> (Byte.SIZE * (MICRO_DIGITS - places));
     long micros = microsInMinute(digitsAt(bytes, from), mask);
-    if (bytes[from - 1] != '"' || bytes[from + COLON_AT] != ':' || (hasPoint && places == 0) || places > maxDigits || micros == UNUSUAL) {
+    if (bytes[from - 1] != '"'
+        || bytes[from + COLON_AT] != ':'
+        || (hasPoint && places == 0)
+        || places > maxDigits
+        || micros == UNUSUAL) {
       return false;
     }
     int zoneBytes = zoneEnd - zoneAt;

@@ -230,7 +230,7 @@ final class RecordCursor {
       byte next = bytes[at++];
       zigzag |= (next & 0x7FL) << shift;
       if (next >= 0) {
- return signed(zigzag);
+        return signed(zigzag);
       }
     }
     throw malformed();

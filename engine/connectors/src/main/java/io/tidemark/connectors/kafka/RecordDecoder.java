@@ -85,14 +85,24 @@ interface RecordDecoder {
       }
     }
 
-    /** Adds or rejects records whose values are {@linkplain JsonDecoder#countPlain plain}. None may wait. */
-    void addAll(int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
+    /**
+     * Adds or rejects records whose values are {@linkplain JsonDecoder#countPlain plain}. None may
+     * wait.
+     */
+    void addAll(
+        int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
       for (int from = 0; from < run.size; from += Events.CAPACITY) {
         long firstOffset = run.firstOffset + from;
-        waiting.set(run.valueStarts, run.valueEnds, from, Math.min(Events.CAPACITY, run.size - from), wereCounted);
+        waiting.set(
+            run.valueStarts,
+            run.valueEnds,
+            from,
+            Math.min(Events.CAPACITY, run.size - from),
+            wereCounted);
         values.addAll(
             waiting.in(bytes),
-            (event, reason) -> sink.rejected(partition, firstOffset + event, reason, waiting.copyOf(event)));
+            (event, reason) ->
+                sink.rejected(partition, firstOffset + event, reason, waiting.copyOf(event)));
       }
     }
 

@@ -36,7 +36,8 @@ final class RecordRun {
   void find(RecordCursor record, int most, long horizonMillis, int enoughBytes) {
     firstOffset = record.offset;
     size = 0;
-    while (size < most && findMore(record, Math.min(most, recordEnds.length)) == recordEnds.length) {
+    while (size < most
+        && findMore(record, Math.min(most, recordEnds.length)) == recordEnds.length) {
       valueStarts = Arrays.copyOf(valueStarts, 2 * size);
       valueEnds = Arrays.copyOf(valueEnds, 2 * size);
       recordEnds = Arrays.copyOf(recordEnds, 2 * size);

@@ -34,7 +34,7 @@ final class RowPositions implements SourceReader.Sink {
 
   void add(int partition, long offset, long timeMillis) {
     reserve(1);
-if (keepsTimes) {
+    if (keepsTimes) {
       recordMillis[size] = timeMillis;
     }
     partitions[size] = partition;

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets.Verdict;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.accumulator;
 
-import static java.util.Objects.requireNonNull;
-import io.tidemark.storage.memory.Native;
-import java.util.Arrays;
 import static io.tidemark.storage.ValueEditor.MAX_WORDS;
+import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.memory.Native;
+import java.util.Arrays;
 
 /**
  * Some bits of a packed state, whose place and width depend on how many words the state has.
@@ -128,7 +128,9 @@ final class BitField {
     return lookUp(table, MOST, cell);
   }
 
-  /** Returns its highest bit in those bytes. With that inverted, numbers count up from the least. */
+  /**
+   * Returns its highest bit in those bytes. With that inverted, numbers count up from the least.
+   */
   static long signBit(long[] table, long cell) {
     return lookUp(table, SIGN_BIT, cell);
   }

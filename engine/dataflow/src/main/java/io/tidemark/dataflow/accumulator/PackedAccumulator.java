@@ -8,8 +8,8 @@ interface PackedAccumulator {
   List<BitField> fields();
 
   /**
-   * Adds the selected rows to their cells. It leaves those selected that have no cell or do not fit,
-   * which have changed nothing. Only rows that can be retracted have weights.
+   * Adds the selected rows to their cells. It leaves those selected that have no cell or do not
+   * fit, which have changed nothing. Only rows that can be retracted have weights.
    */
   void addInPlace(long[] cells, Selection rows, Vector argument);
 

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
 import static io.tidemark.storage.ValueEditor.NO_CELL;
+
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 import java.util.List;
@@ -39,19 +40,23 @@ final class PackedCount implements PackedAccumulator {
     for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell == NO_CELL) { break; }
-long address = BitField.address(table, cell);
+      if (cell == NO_CELL) {
+        break;
+      }
+      long address = BitField.address(table, cell);
       int shift = BitField.shift(table, cell);
       long most = BitField.most(table, cell);
       long word = Native.getLong(address);
       long weight = weights[row];
-      if (Long.compareUnsigned((word >>> shift & most) + weight - 1, most) >= 0) { break; }
+      if (Long.compareUnsigned((word >>> shift & most) + weight - 1, most) >= 0) {
+        break;
+      }
       Native.putLong(address, word + (weight << shift));
     }
     return i;
   }
 
-@Override
+  @Override
   public void merge(StateReader in) {
     for (int i = 0; i < in.count; i++) {
       long spot = in.spot(i);

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.accumulator;
 
 import static io.tidemark.storage.ValueEditor.NO_CELL;
+
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.Vector;
 
 /** The minimum or maximum of integers, times or numerics that are never retracted. */
 final class PackedExtreme extends PackedNumber {
@@ -29,7 +29,7 @@ final class PackedExtreme extends PackedNumber {
   }
 
   @Override
- int addIntegers(long[] cells, Selection rows, int from, long[] values) {
+  int addIntegers(long[] cells, Selection rows, int from, long[] values) {
     long[] table = field.table();
     int[] selected = rows.rows;
     long flip = this.flip;
@@ -37,13 +37,15 @@ final class PackedExtreme extends PackedNumber {
     for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell == NO_CELL || !tryAdd(table, cell, values[row], 1, INTEGER_TAG_BITS, flip)) { break; }
+      if (cell == NO_CELL || !tryAdd(table, cell, values[row], 1, INTEGER_TAG_BITS, flip)) {
+        break;
+      }
     }
     return i;
   }
 
   @Override
- int addNumerics(long[] cells, Selection rows, int from, long[] values, byte[] scales) {
+  int addNumerics(long[] cells, Selection rows, int from, long[] values, byte[] scales) {
     long[] table = field.table();
     int[] selected = rows.rows;
     long flip = this.flip;
@@ -51,12 +53,16 @@ final class PackedExtreme extends PackedNumber {
     for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell == NO_CELL || !tryAdd(table, cell, values[row], tagOf(scales[row]), NUMERIC_TAG_BITS, flip)) { break; }
+      if (cell == NO_CELL
+          || !tryAdd(table, cell, values[row], tagOf(scales[row]), NUMERIC_TAG_BITS, flip)) {
+        break;
+      }
     }
     return i;
   }
 
-  private static boolean tryAdd(long[] table, long cell, long digits, long tag, int tagBits, long flip) {
+  private static boolean tryAdd(
+      long[] table, long cell, long digits, long tag, int tagBits, long flip) {
     long address = BitField.address(table, cell);
     int shift = BitField.shift(table, cell);
     int spareBits = BitField.spareBits(table, cell);

@@ -47,14 +47,18 @@ abstract class PackedNumber implements PackedAccumulator {
   /** Tells whether a tag fits, and the field is empty or has the same. An integer's always does. */
   static boolean admits(long tag, int tagBits, long oldCode) {
     long oldTag = oldCode & ((1 << NUMERIC_TAG_BITS) - 1);
-    return tagBits == INTEGER_TAG_BITS || ((tag >>> NUMERIC_TAG_BITS) | (oldTag * (oldTag ^ tag))) == 0;
+    return tagBits == INTEGER_TAG_BITS
+        || ((tag >>> NUMERIC_TAG_BITS) | (oldTag * (oldTag ^ tag))) == 0;
   }
 
   @Override
   public void addInPlace(long[] cells, Selection rows, Vector argument) {
     long[] values = digitsOf(argument);
     byte[] scales = scalesOf(argument);
-    rows.keepLeftBy(from -> scales == null ? addIntegers(cells, rows, from, values) : addNumerics(cells, rows, from, values, scales));
+    rows.keepLeftBy(from ->
+        scales == null
+            ? addIntegers(cells, rows, from, values)
+            : addNumerics(cells, rows, from, values, scales));
   }
 
   /** Adds selected rows from one on, and returns the place of the first that does not fit. */

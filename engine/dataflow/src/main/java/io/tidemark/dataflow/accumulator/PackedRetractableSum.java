@@ -1,19 +1,19 @@
 package io.tidemark.dataflow.accumulator;
 
-import org.jspecify.annotations.Nullable;
 import static io.tidemark.storage.ValueEditor.NO_CELL;
+
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.Vector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A sum with a second field, which counts its terms. */
 final class PackedRetractableSum extends PackedSum {
-  
+
   private final BitField terms = BitField.atLeast(PackedCount.LEAST_BITS);
 
   PackedRetractableSum(ExactSum sums, boolean scaled) {
     super(sums, scaled);
-    
   }
 
   @Override
@@ -36,16 +36,21 @@ final class PackedRetractableSum extends PackedSum {
     for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell == NO_CELL) { break; }
-long weight = rows.weights[row];
+      if (cell == NO_CELL) {
+        break;
+      }
+      long weight = rows.weights[row];
       long address = BitField.address(termTable, cell);
       long count = terms.unsigned(Native.getLong(address), cell) + weight;
       long product = values[row] * weight;
       if (count >>> terms.bits(cell) != 0
           || Math.multiplyHigh(values[row], weight) != product >> (Long.SIZE - 1)
-          || !tryAdd(table, cell, product, scales == null ? 1 : tagOf(scales[row]), tagBits)) { break; }
+          || !tryAdd(table, cell, product, scales == null ? 1 : tagOf(scales[row]), tagBits)) {
+        break;
+      }
       // The sum may lie in the same eight bytes, so they are loaded again.
-      Native.putLong(address, Native.getLong(address) + (weight << BitField.shift(termTable, cell)));
+      Native.putLong(
+          address, Native.getLong(address) + (weight << BitField.shift(termTable, cell)));
     }
     return i;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
 import static io.tidemark.storage.ValueEditor.NO_CELL;
+
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
@@ -84,7 +85,8 @@ final class PackedSet implements PackedAccumulator {
     int i = from;
     for (int end = rows.count; i < end; i++) {
       long cell = cells[selected[i]];
-      if (cell == NO_CELL || !tryAdd(cell, BitField.wordsOf(cell), memberOf(argument, selected[i]))) {
+      if (cell == NO_CELL
+          || !tryAdd(cell, BitField.wordsOf(cell), memberOf(argument, selected[i]))) {
         break;
       }
     }
@@ -103,7 +105,9 @@ final class PackedSet implements PackedAccumulator {
   }
 
   private boolean include(long cell, int words, long member, int size) {
-    for (int at = slots.firstByte(words), end = at + (slots.bits(words) >>> 3); at + size <= end; at += size) {
+    for (int at = slots.firstByte(words), end = at + (slots.bits(words) >>> 3);
+        at + size <= end;
+        at += size) {
       int offset = BitField.loadOffset(words, at);
       long address = BitField.addressOf(cell) + offset;
       long word = Native.getLong(address);

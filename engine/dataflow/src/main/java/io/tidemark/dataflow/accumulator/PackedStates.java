@@ -136,9 +136,9 @@ public final class PackedStates {
   /** See {@link PackedAccumulator#addInPlace}. */
   public void addInPlace(int state, long[] cells, Selection rows, Vector argument) {
     parts.get(state).addInPlace(cells, rows, argument);
- }
+  }
 
-/** Takes the packed states out of a reader, and adds them to their groups. */
+  /** Takes the packed states out of a reader, and adds them to their groups. */
   public void merge(StateReader states) {
     if (states.moveTo(reader, format)) {
       parts.forEach(part -> part.merge(reader));

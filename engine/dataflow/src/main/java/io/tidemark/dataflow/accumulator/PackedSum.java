@@ -1,9 +1,8 @@
 package io.tidemark.dataflow.accumulator;
 
 import static io.tidemark.storage.ValueEditor.NO_CELL;
+
 import io.tidemark.storage.memory.Native;
-import io.tidemark.types.Vector;
-import org.jspecify.annotations.Nullable;
 
 /** A sum of integers or numerics that are never retracted. */
 class PackedSum extends PackedNumber {
@@ -26,29 +25,34 @@ class PackedSum extends PackedNumber {
   }
 
   @Override
- int addIntegers(long[] cells, Selection rows, int from, long[] values) {
+  int addIntegers(long[] cells, Selection rows, int from, long[] values) {
     long[] table = field.table();
     int[] selected = rows.rows;
-    
+
     int i = from;
     for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell == NO_CELL || !tryAdd(table, cell, values[row], 1, INTEGER_TAG_BITS)) { break; }
+      if (cell == NO_CELL || !tryAdd(table, cell, values[row], 1, INTEGER_TAG_BITS)) {
+        break;
+      }
     }
     return i;
   }
 
   @Override
- int addNumerics(long[] cells, Selection rows, int from, long[] values, byte[] scales) {
+  int addNumerics(long[] cells, Selection rows, int from, long[] values, byte[] scales) {
     long[] table = field.table();
     int[] selected = rows.rows;
-    
+
     int i = from;
     for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
-      if (cell == NO_CELL || !tryAdd(table, cell, values[row], tagOf(scales[row]), NUMERIC_TAG_BITS)) { break; }
+      if (cell == NO_CELL
+          || !tryAdd(table, cell, values[row], tagOf(scales[row]), NUMERIC_TAG_BITS)) {
+        break;
+      }
     }
     return i;
   }

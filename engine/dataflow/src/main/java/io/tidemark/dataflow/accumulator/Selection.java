@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.accumulator;
 
-import java.util.function.IntUnaryOperator;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -100,7 +100,9 @@ public final class GroupTable {
     rowGroups = Scratch.atLeast(rowGroups, keys.size);
     Arrays.fill(rowGroups, 0, keys.size, NO_GROUP);
     // A failed group must hear of a sound row even if no accumulator does.
-    for (int row = nextWithoutCell(cells, 0, keys.size); row < keys.size; row = nextWithoutCell(cells, row + 1, keys.size)) {
+    for (int row = nextWithoutCell(cells, 0, keys.size);
+        row < keys.size;
+        row = nextWithoutCell(cells, row + 1, keys.size)) {
       giveGroup(keys, row);
     }
     groups.growTo(table.size());

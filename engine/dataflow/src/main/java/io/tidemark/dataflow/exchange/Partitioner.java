@@ -98,7 +98,10 @@ public abstract sealed class Partitioner {
         shards[row] = shardOf(Hashing.hashShort(data, at, length));
       }
       for (; row < count; row++) {
-        shards[row] = lengths[row] == 0 ? Dataflow.SINGLETON_SHARD : shardOf(Hashing.hash(data, starts[row], lengths[row]));
+        shards[row] =
+            lengths[row] == 0
+                ? Dataflow.SINGLETON_SHARD
+                : shardOf(Hashing.hash(data, starts[row], lengths[row]));
       }
     }
 

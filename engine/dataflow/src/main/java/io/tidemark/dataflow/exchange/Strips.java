@@ -84,7 +84,7 @@ final class Strips {
     int[] starts = strings.starts;
     int[] lengths = strings.hasNulls ? presentLengths(strings, rows) : strings.lengths;
     int longest = splitHeads(data, starts, lengths, rows, heads);
-if (longest > MAX_STRING_BYTES) {
+    if (longest > MAX_STRING_BYTES) {
       return false;
     }
     int wordCount = Math.max(wordCount(), Math.ceilDiv(longest - HEAD_BYTES, Long.BYTES));
@@ -112,7 +112,8 @@ if (longest > MAX_STRING_BYTES) {
     return longest;
   }
 
-  private static void splitWords(byte[] data, int[] starts, int[] lengths, int rows, int skipped, long[] words) {
+  private static void splitWords(
+      byte[] data, int[] starts, int[] lengths, int rows, int skipped, long[] words) {
     for (int row = 0; row < rows; row++) {
       words[row] = Words.prefix(data, starts[row] + skipped, Math.max(0, lengths[row] - skipped));
     }

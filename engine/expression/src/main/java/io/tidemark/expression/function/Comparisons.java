@@ -12,6 +12,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +111,7 @@ final class Comparisons {
       int[] leftLengths = a.lengths;
       int[] rightLengths = b.lengths;
       long ifEqual = comparison.truth(0);
-      for (int i = 0; i < count; i++) {
+      for (int i = equalToWord(a, b, rows, count, ifEqual, truths); i < count; i++) {
         int row = rows[i];
         int length = rightLengths[row];
         int leftAt = leftStarts[row];
@@ -128,6 +129,44 @@ final class Comparisons {
         truths[row] = ifEqual ^ ((difference | -difference) >>> (Long.SIZE - 1));
       }
     };
+  }
+
+  /**
+   * Compares rows for as long as the right side is one short string, as a constant's is, and counts
+   * them.
+   */
+  private static int equalToWord(
+      BytesVector a, BytesVector b, int[] rows, int count, long ifEqual, long[] truths) {
+    if (count == 0) {
+      return 0;
+    }
+    int start = b.starts[rows[0]];
+    int length = b.lengths[rows[0]];
+    if (length < 1
+        || length > Long.BYTES
+        || !hasWord(b.data, start)
+        || 2 * count < b.size
+        || !isUniform(b.starts, b.size)
+        || !isUniform(b.lengths, b.size)) {
+      return 0;
+    }
+    long word = (long) LONGS.get(b.data, start);
+    long mask = -1L >>> (Long.SIZE - Byte.SIZE * length);
+    byte[] data = a.data;
+    int[] starts = a.starts;
+    int[] lengths = a.lengths;
+    int i = 0;
+    for (; i < count && hasWord(data, starts[rows[i]]); i++) {
+      int row = rows[i];
+      long difference =
+          (((long) LONGS.get(data, starts[row]) ^ word) & mask) | (lengths[row] ^ length);
+      truths[row] = ifEqual ^ ((difference | -difference) >>> (Long.SIZE - 1));
+    }
+    return i;
+  }
+
+  private static boolean isUniform(int[] numbers, int size) {
+    return Arrays.equals(numbers, 0, size - 1, numbers, 1, size);
   }
 
   private static boolean hasWord(byte[] data, int at) {

@@ -1,7 +1,7 @@
 package io.tidemark.storage.format;
 
-import io.tidemark.types.codec.Varints;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.types.codec.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -1,10 +1,10 @@
 package io.tidemark.storage.format;
 
+import io.tidemark.storage.memory.Native;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.util.Objects;
 import java.util.stream.LongStream;
-import java.lang.foreign.ValueLayout;
-import java.lang.foreign.Arena;
-import io.tidemark.storage.memory.Native;
 
 /**
  * A value, written as its difference from the old one: one mask byte for each word of the value,
@@ -18,7 +18,9 @@ public final class Patch {
 
   private static final long BYTES_OF_MASKS =
       Arena.global()
-          .allocateFrom(ValueLayout.JAVA_LONG, LongStream.range(0, 256).map(mask -> Long.expand(mask, LOW_BITS) * 0xff).toArray())
+          .allocateFrom(
+              ValueLayout.JAVA_LONG,
+              LongStream.range(0, 256).map(mask -> Long.expand(mask, LOW_BITS) * 0xff).toArray())
           .address();
 
   private Patch() {}
@@ -127,7 +129,8 @@ public final class Patch {
 
   private static long applyWord(byte[] data, long mask, long at, long word) {
     long changed = Native.getUnsignedByte(data, mask);
-    Native.putLong(word, Native.getLong(word) ^ Long.expand(Native.getLong(data, at), bytesOf(changed)));
+    Native.putLong(
+        word, Native.getLong(word) ^ Long.expand(Native.getLong(data, at), bytesOf(changed)));
     return at + Long.bitCount(changed);
   }
 

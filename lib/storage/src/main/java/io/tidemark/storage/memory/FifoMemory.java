@@ -58,7 +58,8 @@ public final class FifoMemory {
   }
 
   public long address(long position) {
-    return addresses[(int) ((position >>> OFFSET_BITS) - firstBlock)] + (position & (MAX_BLOCK_BYTES - 1));
+    return addresses[(int) ((position >>> OFFSET_BITS) - firstBlock)]
+        + (position & (MAX_BLOCK_BYTES - 1));
   }
 
   /** Does the same, unchecked, for a position that counts from the first of the {@link #blocks}. */

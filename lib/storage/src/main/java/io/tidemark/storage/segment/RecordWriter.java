@@ -1,12 +1,12 @@
 package io.tidemark.storage.segment;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowPage;
 import io.tidemark.types.Stamp;
-import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -98,7 +98,7 @@ public final class RecordWriter {
 
   private int copyShort(long[] rows, int from, int to, long firstVersion, long mark) {
     byte[] data = requireNonNull(out.array());
- long at = out.size();
+    long at = out.size();
     int i = from;
     for (; i < to; i++) {
       long row = rows[i];

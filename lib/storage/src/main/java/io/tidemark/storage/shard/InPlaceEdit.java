@@ -1,19 +1,20 @@
 package io.tidemark.storage.shard;
 
 import static java.util.Objects.requireNonNull;
-import io.tidemark.storage.table.Probe;
-import java.util.Objects;
+
 import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.storage.table.Probe;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * One edit of a table that is all in memory, by a thread that holds the shard's monitor throughout.
@@ -92,11 +93,15 @@ final class InPlaceEdit implements ValueEditor {
     Objects.checkFromIndexSize(end, 2 * (to - from), opened.length);
     Objects.checkFromToIndex(from, to, hints.length);
     long i = from;
-    for (long probe = probes.probe(from), last = probes.probe(from + undo.roomFor(table, to - from)); probe != last; probe += Probe.BYTES) {
+    for (long probe = probes.probe(from),
+            last = probes.probe(from + undo.roomFor(table, to - from));
+        probe != last;
+        probe += Probe.BYTES) {
       long row = Probe.cell(probe);
       long header = Row.header(row);
       long length = Row.valueLengthIn(header);
-      if (((length - Long.BYTES) & ~(Row.MAX_SHORT_VALUE - Long.BYTES)) != 0 || !Probe.isIn(probe, row, header)) {
+      if (((length - Long.BYTES) & ~(Row.MAX_SHORT_VALUE - Long.BYTES)) != 0
+          || !Probe.isIn(probe, row, header)) {
         break;
       }
       long offset = Row.shortValue(0, Row.keyLengthIn(header));
@@ -109,8 +114,10 @@ final class InPlaceEdit implements ValueEditor {
       long ifFirst = (Row.versionIn(header) - firstVersion) >> (Long.SIZE - 1);
       next -= 2 * ifFirst;
       long change = (header ^ Row.withVersion(header, entry - shift)) & ifFirst;
-      
-      entry += ShortRows.save(row, (offset + length) & (ifFirst | ifLong), entry, header ^ change) & ifFirst;
+
+      entry +=
+          ShortRows.save(row, (offset + length) & (ifFirst | ifLong), entry, header ^ change)
+              & ifFirst;
     }
     end = (int) next;
     undo.addSaved(entry - shift);

@@ -1,11 +1,11 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.table.Probe;
 import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.storage.table.Probe;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;
@@ -32,7 +32,9 @@ final class ShortRows {
     long entry = undo.end() + shift;
     long growth = 0;
     long probe = probes.probe(from);
-    for (long end = probes.probe(from + undo.roomFor(table, to - from)); probe != end && at <= last; probe += Probe.BYTES) {
+    for (long end = probes.probe(from + undo.roomFor(table, to - from));
+        probe != end && at <= last;
+        probe += Probe.BYTES) {
       long row = Probe.cell(probe);
       long header = Row.header(row);
       int oldLength = Row.valueLengthIn(header);
@@ -46,7 +48,9 @@ final class ShortRows {
       }
       long value = Row.shortValue(row, Row.keyLengthIn(header));
       int words = (length + Long.BYTES - 1) >>> 3;
-      entry += save(row, value - row + Long.BYTES * words, entry, Row.withVersion(header, entry - shift));
+      entry +=
+          save(
+              row, value - row + Long.BYTES * words, entry, Row.withVersion(header, entry - shift));
       at = Patch.applyWords(data, at + 1, value, words);
     }
     in.seek((int) at);

@@ -4,7 +4,6 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.memory.FifoMemory;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
-import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.storage.table.Row;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,5 +1,8 @@
 package io.tidemark.storage.table;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.storage.memory.Native;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,25 +38,29 @@ final class Branches {
 
   /** Returns the range that the key belongs in. */
   int find(Key key) {
+    return findBetween(0, size() - 1, key, key.sortWord(0), key.sortWord(1));
+  }
+
+  /** Does the same in growing steps from a guess, which new ranges before it may have moved. */
+  int findFrom(int guess, Key key) {
     long high = key.sortWord(0);
     long low = key.sortWord(1);
-    int last = guess(high, low);
-    if (high != words[last * WORDS] || low != words[last * WORDS + 1]) {
-      return last;
+    int last = size() - 1;
+    int first = Math.min(guess, last);
+    if (first > 0 && !reaches(first, key, high, low)) {
+      return findBetween(0, first - 1, key, high, low);
     }
-    int first = 0;
+    int step = 1;
+    for (; step <= last - first && reaches(first + step, key, high, low); step *= 2) {
+      first += step;
+    }
+    return findBetween(first, Math.min(last, first + step - 1), key, high, low);
+  }
+
+  private int findBetween(int first, int last, Key key, long high, long low) {
     while (first < last) {
       int middle = (first + last + 1) >>> 1;
-      int order = compare(high, low, words[middle * WORDS], words[middle * WORDS + 1]);
-      if (order == 0) {
-        order =
-            compare(
-                key.sortWord(2),
-                key.sortWord(3),
-                words[middle * WORDS + 2],
-                words[middle * WORDS + 3]);
-      }
-      if ((order != 0 ? order : key.compareTo(bounds.get(middle))) >= 0) {
+      if (reaches(middle, key, high, low)) {
         first = middle;
       } else {
         last = middle - 1;
@@ -62,19 +69,28 @@ final class Branches {
     return first;
   }
 
-  /**
-   * Returns the last range that a key with these first sort words can belong in. It has no
-   * jump to mispredict, so the searches for several keys overlap.
-   */
+  private boolean reaches(int branch, Key key, long high, long low) {
+    int order = compare(high, low, words[branch * WORDS], words[branch * WORDS + 1]);
+    return (order != 0 ? order : compareRest(branch, key)) >= 0;
+  }
+
+  private int compareRest(int branch, Key key) {
+    int order =
+        compare(
+            key.sortWord(2), key.sortWord(3), words[branch * WORDS + 2], words[branch * WORDS + 3]);
+    return order != 0 ? order : key.compareTo(bounds.get(branch));
+  }
+
+  /** Returns about the range of a key with these first sort words, with no jump to mispredict. */
   int guess(long high, long low) {
-    long[] words = this.words;
-    int first = 0;
+    long[] words = requireNonNull(this.words);
+    long first = 0;
     for (int left = size(); left > 1; left -= left >>> 1) {
-      int at = (first + (left >>> 1)) * WORDS;
-      long ifBefore = ifBelow(high, words[at]) | (~ifBelow(words[at], high) & ifBelow(low, words[at + 1]));
-      first += (left >>> 1) & ~(int) ifBefore;
+      long middle = first + (long) (left >>> 1) * WORDS;
+      long reach = low < Native.get(words, middle + 1) ? high - 1 : high;
+      first = Native.get(words, middle) <= reach ? middle : first;
     }
-    return first;
+    return (int) first / WORDS;
   }
 
   /** Returns all ones if one number is less than another, and otherwise zero. */

@@ -5,12 +5,13 @@ import io.tidemark.storage.memory.Native;
 
 /**
  * Linear probing with the entries kept sorted by hash, so that a miss stops early and a walk over
- * the slots is in an order that all replicas share. An entry is a hash above a row's reference.
- * There is no wrapping: spare slots follow the last home, and the very last slot stays empty.
+ * the slots is in an order that all replicas share. An entry is a hash above a row's reference. A
+ * home is the first slot of a cache line, so most searches read just that line. There is no
+ * wrapping: spare slots follow the last home, and the very last slot stays empty.
  */
 final class HashIndex {
   static final long EMPTY = -1;
-  static final int USUAL_PROBE_BYTES = 4 * Long.BYTES;
+  private static final int SLOTS_PER_LINE = Memory.CACHE_LINE_BYTES / Long.BYTES;
 
   private static final int MIN_CAPACITY = Memory.MIN_BLOCK_BYTES / Long.BYTES;
 
@@ -65,7 +66,7 @@ final class HashIndex {
   }
 
   int home(long hash) {
-    return (int) ((hash * homes) >>> 31);
+    return (int) ((hash * homes) >>> 31) & -SLOTS_PER_LINE;
   }
 
   long addressOf(int slot) {
@@ -73,7 +74,7 @@ final class HashIndex {
   }
 
   long addressOfHome(long hash) {
-    return address + ((hash * homes) >>> 31) * Long.BYTES;
+    return address + ((hash * homes) >>> 31 & -SLOTS_PER_LINE) * Long.BYTES;
   }
 
   long get(int slot) {
@@ -89,13 +90,21 @@ final class HashIndex {
     return (int) ((seekFrom(addressOf(home(hash)), hash) - address) >>> 3);
   }
 
-  /** As {@link #seek}, from the address of the hash's home to that of the slot. */
-  static long seekFrom(long home, int hash) {
-    // Most entries are this close to home, and counting has no branch to mispredict.
-    long slot =
-        home
-            + Long.BYTES
-                * (isBelow(home, hash) + isBelow(home + 8, hash) + isBelow(home + 16, hash));
+  /** Returns the address of a line, or of the next one if the hash lies beyond it. */
+  static long lineFrom(long line, int hash) {
+    return line
+        + Memory.CACHE_LINE_BYTES * isBelow(line + Memory.CACHE_LINE_BYTES - Long.BYTES, hash);
+  }
+
+  /**
+   * As {@link #seek}, from the address of the hash's home or {@linkplain #lineFrom line} to that of
+   * the slot.
+   */
+  static long seekFrom(long line, int hash) {
+    // Empty slots are the last of their line, and halving it has no jump to mispredict.
+    long slot = line + 32 * isBelow(line + 24, hash);
+    slot += 16 * isBelow(slot + 8, hash);
+    slot += 8 * isBelow(slot, hash);
     while (hashOf(Native.getLong(slot)) < hash) {
       slot += Long.BYTES;
     }
@@ -156,7 +165,8 @@ final class HashIndex {
   }
 
   private boolean copyTo(HashIndex larger) {
-    // Whether a slot is empty is hard to predict. An empty one is copied too, to the next free slot.
+    // Whether a slot is empty is hard to predict. An empty one is copied too, to the next free
+    // slot.
     long free = larger.address;
     long last = larger.addressOf(larger.capacity - 1);
     for (long slot = address, end = addressOf(capacity); slot != end; slot += Long.BYTES) {

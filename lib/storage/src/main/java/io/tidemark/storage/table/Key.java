@@ -19,6 +19,11 @@ public final class Key {
   int length;
   int hash;
 
+  /**
+   * Where a search in a {@link KeyIndex} begins. Any number is right, and a good guess is quicker.
+   */
+  int place;
+
   Key(long seed) {
     this.seed = seed;
   }

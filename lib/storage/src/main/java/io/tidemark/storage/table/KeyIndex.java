@@ -1,8 +1,8 @@
 package io.tidemark.storage.table;
 
-import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
+import io.tidemark.storage.memory.Prefetch;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +49,9 @@ final class KeyIndex {
 
   /** Adds the key, or points it to another row. The row that it had must still be readable. */
   void put(Key key, long row) {
-    int groupAt = root.find(key);
+    int groupAt = root.findFrom(key.place / MAX_GROUP_LEAVES, key);
     Branches group = groups.get(groupAt);
-    int branch = group.find(key);
+    int branch = group.findFrom(key.place % MAX_GROUP_LEAVES, key);
     long leaf = group.target(branch);
     int at = search(leaf, key);
     if (at >= 0) {
@@ -61,10 +61,15 @@ final class KeyIndex {
     insert(groupAt, branch, ~at, key, row);
   }
 
-  /** Returns the leaf that a key with these first sort words is likely to belong in. */
-  long guessLeaf(long high, long low) {
-    Branches group = groups.get(root.guess(high, low));
-    return group.target(group.guess(high, low));
+  /** Returns a {@link Key#place}, given the key's first sort words. */
+  int guessPlace(long high, long low) {
+    int groupAt = root.guess(high, low);
+    return groupAt * MAX_GROUP_LEAVES + groups.get(groupAt).guess(high, low);
+  }
+
+  /** Returns the leaf of a place that has just been guessed. */
+  long leafAt(int place) {
+    return groups.get(place / MAX_GROUP_LEAVES).target(place % MAX_GROUP_LEAVES);
   }
 
   /** Fetches the entries of some leaves. */
@@ -159,9 +164,9 @@ final class KeyIndex {
   }
 
   void remove(Key key) {
-    int groupAt = root.find(key);
+    int groupAt = root.findFrom(key.place / MAX_GROUP_LEAVES, key);
     Branches group = groups.get(groupAt);
-    int branch = group.find(key);
+    int branch = group.findFrom(key.place % MAX_GROUP_LEAVES, key);
     long leaf = group.target(branch);
     shift(leaf, search(leaf, key) + 1, -1);
     if (count(leaf) == 0 && leaves > 1) {
@@ -270,14 +275,17 @@ final class KeyIndex {
   private static int countBefore(long leaf, long high) {
     int count = count(leaf);
     int before = 0;
-    for (long entry = entry(leaf, 2), end = entry(leaf, count); entry < end; entry += 3 * ENTRY_BYTES) {
+    for (long entry = entry(leaf, 2), end = entry(leaf, count);
+        entry < end;
+        entry += 3 * ENTRY_BYTES) {
       before += 3 & (int) Branches.ifBelow(Native.getLong(entry), high);
     }
     return before + isBefore(leaf, before, high) + isBefore(leaf, before + 1, high);
   }
 
   private static int isBefore(long leaf, int at, long high) {
-    return ((at - count(leaf)) & (int) Branches.ifBelow(Native.getLong(entry(leaf, at)), high)) >>> (Integer.SIZE - 1);
+    return ((at - count(leaf)) & (int) Branches.ifBelow(Native.getLong(entry(leaf, at)), high))
+        >>> (Integer.SIZE - 1);
   }
 
   private static int compare(Key key, long high, long low, long entry) {

@@ -47,6 +47,7 @@ public final class Probe {
   }
 
   private static boolean hasWord(long probe, long cell, int offset) {
-    return Native.getLong(cell + Row.HEADER_BYTES + offset) == Native.getLong(probe + WORDS + offset);
+    return Native.getLong(cell + Row.HEADER_BYTES + offset)
+        == Native.getLong(probe + WORDS + offset);
   }
 }

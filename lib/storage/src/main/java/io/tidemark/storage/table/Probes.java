@@ -1,11 +1,11 @@
 package io.tidemark.storage.table;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Prefetch;
 import io.tidemark.types.BytesVector;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
@@ -17,6 +17,7 @@ public final class Probes {
   /** Small enough for the rows to stay in the first-level cache, and for readers not to notice. */
   public static final int MAX_KEYS = 128;
 
+  private static final int[] NO_PLACES = {};
   private static final int MAX_BORROWED_KEYS = 32 * MAX_KEYS;
   private static final ThreadLocal<long[]> HINTS_OF_THREAD =
       ThreadLocal.withInitial(() -> new long[MAX_BORROWED_KEYS]);
@@ -26,7 +27,8 @@ public final class Probes {
 
   /** A {@link Probe} for each of the keys that the thread has last prepared. */
   private static final ThreadLocal<MemorySegment> PROBES_OF_THREAD =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate((long) MAX_KEYS * Probe.BYTES, Long.BYTES));
+      ThreadLocal.withInitial(
+          () -> Arena.ofAuto().allocate((long) MAX_KEYS * Probe.BYTES, Long.BYTES));
 
   private final RowMap map;
   private final BytesVector keys;
@@ -37,6 +39,10 @@ public final class Probes {
 
   private long firstProbe;
   private int missing;
+
+  /** See {@link Key#place}. */
+  private int[] places = NO_PLACES;
+
   private int firstHashed;
   private int[] hintedStarts = {};
   private int hinted;
@@ -51,7 +57,7 @@ public final class Probes {
     this.keys = keys;
     this.key = map.newKey();
     this.hints = hints;
-}
+  }
 
   /** Returns probes that last until this thread's next call, and whose arrays are in its cache. */
   public static Probes borrow(RowMap map, BytesVector keys) {
@@ -61,7 +67,10 @@ public final class Probes {
     return new Probes(map, keys, HINTS_OF_THREAD.get());
   }
 
-  /** Prepares as many keys as fit from this one on, and returns the index after the last. They last until this thread prepares others. */
+  /**
+   * Prepares as many keys as fit from this one on, and returns the index after the last. They last
+   * until this thread prepares others.
+   */
   public int prepare(int first) {
     int end = Math.min(keys.size, first + MAX_KEYS);
     if (end > hinted) {
@@ -72,7 +81,8 @@ public final class Probes {
         hashAny(i);
       }
       findHomes(first, end);
-      Prefetch.each(hints, first, end, HashIndex.USUAL_PROBE_BYTES);
+      Prefetch.each(hints, first, end, Long.BYTES);
+      findLines(first, end);
       findCells(first, end);
       hinted = end;
     }
@@ -85,8 +95,8 @@ public final class Probes {
   }
 
   /** Fetches what else changes if the prepared keys that have no value come or go. */
- public void prefetchForChange(int first, int end) {
- map.heap.prefetch(missing);
+  public void prefetchForChange(int first, int end) {
+    map.heap.prefetch(missing);
     KeyIndex order = map.order;
     if (order == null || end - first == 1) {
       return;
@@ -96,7 +106,10 @@ public final class Probes {
     for (int i = first; i < end; i++) {
       if (hints[i] == Row.VACANT || Row.isDeleted(hints[i])) {
         Key unhashed = key.set(keys.data, keys.starts[i], keys.lengths[i], 0);
-        leaves[count] = order.guessLeaf(unhashed.sortWord(0), unhashed.sortWord(1));
+        int place = order.guessPlace(unhashed.sortWord(0), unhashed.sortWord(1));
+        places = places.length > 0 ? places : new int[keys.size];
+        places[i] = place;
+        leaves[count] = order.leafAt(place);
         count += count > 0 && leaves[count] == leaves[count - 1] ? 0 : 1;
       }
     }
@@ -161,7 +174,10 @@ public final class Probes {
     return hints;
   }
 
-  /** Returns the {@link Probe} of a prepared key, or the end of the last. They must not have been reused. */
+  /**
+   * Returns the {@link Probe} of a prepared key, or the end of the last. They must not have been
+   * reused.
+   */
   public long probe(int index) {
     return firstProbe + (long) (index - firstHashed) * Probe.BYTES;
   }
@@ -172,9 +188,13 @@ public final class Probes {
 
   /** Returns one of the keys, which is good until the next call. */
   public Key keyAt(int index) {
-    return index >= firstHashed && index < hinted
-        ? key.set(keys.data, keys.starts[index], keys.lengths[index], Probe.hash(probe(index)))
-        : key.set(keys, index);
+    if (index >= firstHashed && index < hinted) {
+      key.set(keys.data, keys.starts[index], keys.lengths[index], Probe.hash(probe(index)));
+    } else {
+      key.set(keys, index);
+    }
+    key.place = index < places.length ? places[index] : 0;
+    return key;
   }
 
   public boolean isFor(RowMap other) {
@@ -263,6 +283,19 @@ public final class Probes {
     for (int i = first; i < end; i++, probe += Probe.BYTES) {
       hints[i] = index.addressOfHome(Probe.hash(probe));
     }
+  }
+
+  /** Goes on to the next line for the few keys whose home is full, and fetches that. */
+  private void findLines(int first, int end) {
+    long[] hints = this.hints;
+    long probe = firstProbe;
+    long sum = 0;
+    for (int i = first; i < end; i++, probe += Probe.BYTES) {
+      long line = HashIndex.lineFrom(hints[i], Probe.hash(probe));
+      hints[i] = line;
+      sum += Native.getLong(line);
+    }
+    Prefetch.consume(sum);
   }
 
   private void findCells(int first, int end) {

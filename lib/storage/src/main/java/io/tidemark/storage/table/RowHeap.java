@@ -1,6 +1,7 @@
 package io.tidemark.storage.table;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.memory.FifoMemory;
 import io.tidemark.storage.memory.Memory;
@@ -44,7 +45,9 @@ final class RowHeap {
     return FifoMemory.addressOfKnown(blocks, (entry & 0xffffffffL) * Long.BYTES);
   }
 
-  /** Fetches the room for so many new compact rows, since a store that misses holds up all others. */
+  /**
+   * Fetches the room for so many new compact rows, since a store that misses holds up all others.
+   */
   void prefetch(int rows) {
     tape.prefetchRoom(rows == 0 ? 0 : (rows + 1) * Row.COMPACT_BYTES);
   }

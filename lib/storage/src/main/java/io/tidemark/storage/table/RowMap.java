@@ -1,11 +1,11 @@
 package io.tidemark.storage.table;
 
-import io.tidemark.storage.memory.Native;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.memory.Prefetch;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
@@ -85,12 +85,12 @@ public final class RowMap {
   public long tryAdd(long probe, int bytes) {
     int hash = Probe.hash(probe);
     int slot = index.seek(hash);
-    if (order != null || HashIndex.hashOf(index.get(slot)) == hash ) {
+    if (order != null || HashIndex.hashOf(index.get(slot)) == hash) {
       return Row.NONE;
     }
     int reference = heap.allocate(bytes);
     long row = heap.address(reference);
- Native.copyQuad(probe + Probe.WORDS - Row.HEADER_BYTES, row);
+    Native.copyQuad(probe + Probe.WORDS - Row.HEADER_BYTES, row);
     Native.putLong(row, Probe.keyLength(probe));
     if (!index.insert(slot, HashIndex.entry(hash, reference))) {
       enter(~slot, newKey().setFrom(row), reference);
@@ -179,7 +179,7 @@ public final class RowMap {
           homes[count++] = index.addressOfHome(key.setFrom(page.row(i)).hash);
         }
       }
-      Prefetch.each(homes, 0, count, HashIndex.USUAL_PROBE_BYTES);
+      Prefetch.each(homes, 0, count, Long.BYTES);
       for (int i = 0; i < count; i++) {
         long copy = heap.address(insert(seek(key.setFrom(rows[i])), key, Row.bytes(rows[i])));
         Row.copy(rows[i], copy);

@@ -21,7 +21,7 @@ public final class ScatteredProbes {
       HashIndex index = maps[i].index;
       places[i] = index.addressOf(index.home(hashes[i]));
     }
-    Prefetch.each(places, 0, count, HashIndex.USUAL_PROBE_BYTES);
+    Prefetch.each(places, 0, count, Long.BYTES);
     for (int i = 0; i < count; i++) {
       HashIndex index = maps[i].index;
       places[i] = index.get(index.seek(hashes[i]));

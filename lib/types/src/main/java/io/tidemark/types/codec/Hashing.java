@@ -15,7 +15,7 @@ public final class Hashing {
 
   public static final int SHORT_BYTES = 2 * Long.BYTES;
 
- private Hashing() {}
+  private Hashing() {}
 
   public static long hash(BytesVector vector, int row) {
     return hash(vector.data, vector.starts[row], vector.lengths[row]);
@@ -38,9 +38,11 @@ public final class Hashing {
       }
     }
     return finish(state, tail);
-}
+  }
 
-  /** Does the same for under {@link #SHORT_BYTES}, where the array has so many from the offset on. */
+  /**
+   * Does the same for under {@link #SHORT_BYTES}, where the array has so many from the offset on.
+   */
   public static long hashShort(byte[] data, int offset, int length) {
     long state = SEED * (length + 1L);
     long word = (long) LONGS.get(data, offset);
@@ -52,7 +54,7 @@ public final class Hashing {
   }
 
   private static long finish(long state, long tail) {
-    return fold(fold(state ^ tail,STEP), FINISH) ;
+    return fold(fold(state ^ tail, STEP), FINISH);
   }
 
   private static long fold(long a, long b) {

@@ -38,14 +38,19 @@ public final class RowOrder {
   /** Lists those of so many rows that do not sort after a bound's first, and returns how many. */
   public int selectUpTo(Vector[] rows, int size, Vector[] bound, int[] selected) {
     int count = 0;
-    for (int row = skipLater(rows, 0, size, bound); row < size; row = skipLater(rows, row + 1, size, bound)) {
+    for (int row = skipLater(rows, 0, size, bound);
+        row < size;
+        row = skipLater(rows, row + 1, size, bound)) {
       selected[count] = row;
       count += compare(rows, row, bound, 0) <= 0 ? 1 : 0;
     }
     return count;
   }
 
-  /** Passes over rows for as long as a number in their first field plainly puts them after the bound. */
+  /**
+   * Passes over rows for as long as a number in their first field plainly puts them after the
+   * bound.
+   */
   private int skipLater(Vector[] rows, int row, int size, Vector[] bound) {
     if (fields.length == 0) {
       return row;
@@ -60,7 +65,8 @@ public final class RowOrder {
       while (row < size && (longs.values[row] ^ flip) > last) {
         row++;
       }
-    } else if (column instanceof DecimalVector numbers && ((DecimalVector) limit).scales[0] != DecimalVector.WIDE) {
+    } else if (column instanceof DecimalVector numbers
+        && ((DecimalVector) limit).scales[0] != DecimalVector.WIDE) {
       long last = ((DecimalVector) limit).unscaled[0] ^ flip;
       int scale = ((DecimalVector) limit).scales[0];
       while (row < size && numbers.scales[row] == scale && (numbers.unscaled[row] ^ flip) > last) {

@@ -98,9 +98,12 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     into.reserveBytes(count * Varints.MAX_BYTES);
     int first = into.size;
     int at = into.used;
+    byte[] data = into.data;
+    int[] starts = into.starts;
+    int[] lengths = into.lengths;
     for (int i = 0; i < count; i++, at += Varints.MAX_BYTES) {
-      into.starts[first + i] = at;
-      into.lengths[first + i] = Varints.write(into.data, at, values[i] ^ flip) - at;
+      starts[first + i] = at;
+      lengths[first + i] = Varints.write(data, at, values[i] ^ flip) - at;
     }
     into.used = at;
     into.size += count;

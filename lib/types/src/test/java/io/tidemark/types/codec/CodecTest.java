@@ -93,6 +93,29 @@ class CodecTest {
   }
 
   @Test
+  void theRowsUpToABoundAreThoseThatCompareSo() {
+    for (int seed = 0; seed < 5000; seed++) {
+      Random random = new Random(seed);
+      Vector[] rows = randomBatch(random, 4).columns();
+      Vector[] bound = randomBatch(random, 1).columns();
+      RowOrder order =
+          new RowOrder(
+              random
+                  .ints(2, 0, TYPES.size())
+                  .mapToObj(column ->
+                      new Field(
+                          column, TYPES.get(column), random.nextBoolean(), random.nextBoolean()))
+                  .toList());
+      int[] selected = new int[4];
+      assertThat(Arrays.copyOf(selected, order.selectUpTo(rows, 4, bound, selected)))
+          .containsExactly(
+              IntStream.range(0, 4)
+                  .filter(row -> order.compare(rows, row, bound, 0) <= 0)
+                  .toArray());
+    }
+  }
+
+  @Test
   void equalValuesHaveEqualKeys() {
     assertThat(key(SqlType.NUMERIC, "1.0")).isEqualTo(key(SqlType.NUMERIC, "1." + "0".repeat(30)));
     assertThat(key(SqlType.NUMERIC, "-2.5")).isEqualTo(key(SqlType.numeric(12, 2), "-2.50"));
@@ -154,6 +177,8 @@ class CodecTest {
       int end = Varints.write(buffer, 3, id);
       long hash = Hashing.hash(buffer, 3, end - 3);
       assertThat(hash).isEqualTo(Hashing.hash(Arrays.copyOfRange(buffer, 3, end), 0, end - 3));
+      assertThat(Hashing.hashShort(buffer, 3, id % Hashing.SHORT_BYTES))
+          .isEqualTo(Hashing.hash(buffer, 3, id % Hashing.SHORT_BYTES));
       byLowBits[(int) hash & 0xff]++;
       byHighBits[(int) (hash >>> 56)]++;
     }
