@@ -27,7 +27,7 @@ final class ShortRows {
   static int apply(Table table, UndoLog undo, Probes probes, int from, int to, Input in) {
     byte[] data = in.array();
     long at = in.position();
-    long last = data.length - MAX_ENTRY_BYTES;
+    long last = (long) data.length - MAX_ENTRY_BYTES;
     long shift = undo.addressShift();
     long entry = undo.end() + shift;
     long growth = 0;
@@ -50,7 +50,10 @@ final class ShortRows {
       int words = (length + Long.BYTES - 1) >>> 3;
       entry +=
           save(
-              row, value - row + Long.BYTES * words, entry, Row.withVersion(header, entry - shift));
+              row,
+              value - row + (long) Long.BYTES * words,
+              entry,
+              Row.withVersion(header, entry - shift));
       at = Patch.applyWords(data, at + 1, value, words);
     }
     in.seek((int) at);

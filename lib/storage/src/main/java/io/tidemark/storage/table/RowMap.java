@@ -83,9 +83,12 @@ public final class RowMap {
    * key may be there already.
    */
   public long tryAdd(long probe, int bytes) {
+    if (order != null) {
+      return Row.NONE;
+    }
     int hash = Probe.hash(probe);
     int slot = index.seek(hash);
-    if (order != null || HashIndex.hashOf(index.get(slot)) == hash) {
+    if (HashIndex.hashOf(index.get(slot)) == hash) {
       return Row.NONE;
     }
     int reference = heap.allocate(bytes);
