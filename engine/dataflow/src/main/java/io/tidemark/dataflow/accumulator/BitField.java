@@ -58,9 +58,9 @@ final class BitField {
 
   void place(int words, int firstBit, int bits) {
     int offset = loadOffset(words, firstBit / Byte.SIZE);
-    table[OFFSET + words] = offset - words;
+    table[OFFSET + words] = (long) offset - words;
     table[SHIFT + words] = firstBit - (long) Byte.SIZE * offset;
-    table[SPARE_BITS + words] = Long.SIZE - bits;
+    table[SPARE_BITS + words] = (long) Long.SIZE - bits;
     table[MOST + words] = ~(-1L << bits);
     table[SIGN_BIT + words] = Long.highestOneBit(placed(-1, words));
   }
