@@ -129,6 +129,7 @@ The [bugs](bugs.md) have a short page each.
 | [Avro](avro.md) | Avro is turned into JSON, so that both formats have one set of rules. |
 | [Which record of a key wins](upsert-order.md) | The partition with the key's greatest record time owns it. |
 | [Grouping sets, percentiles and arrays](sorted-aggregates.md) | Copies of rows for the sets, and a slice of each group's sorted values for the others. |
+| [Functions in SQL](sql-functions.md) | They are written out like plain views, and replacing one replaces its callers. |
 | [Widening a source's column](widening-columns.md) | All dependents are replaced, and keep the state that differs only in widths. |
 | [Adding a column to an upsert source](added-columns-of-upserts.md) | A row has the default only if its record had no such field. |
 | [Changes that Debezium sends again](repeated-changes.md) | A change is passed over only if its key remembers having had it. |

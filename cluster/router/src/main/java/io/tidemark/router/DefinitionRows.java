@@ -72,6 +72,7 @@ final class DefinitionRows {
   private static @Nullable Interval staleness(Relation relation, Snapshot snapshot) {
     Duration staleness = snapshot.staleness(relation.id());
     return relation instanceof Relation.PlainView
+            || relation instanceof Relation.SqlFunction
             || snapshot.catalog().suspended().containsKey(relation.id())
             || staleness.compareTo(UNKNOWN_STALENESS) > 0
         ? null

@@ -52,7 +52,8 @@ final class Sql {
       case Relation.Table t ->
           new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
       case Relation.View v -> v.renumbered(old -> old.equals(v.id()) ? id : old);
-      case Relation.Virtual _, Relation.PlainView _ -> relation.renumbered(_ -> id);
+      case Relation.Virtual _, Relation.SqlFunction _, Relation.PlainView _ ->
+          relation.renumbered(_ -> id);
     };
   }
 }

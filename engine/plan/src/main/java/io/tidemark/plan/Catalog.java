@@ -186,6 +186,14 @@ public record Catalog(
     return List.copyOf(found.values());
   }
 
+  /** Returns the published functions of a name, whatever their parameters are. */
+  public Stream<Relation.SqlFunction> functionsNamed(String name) {
+    return userRelations.stream()
+        .filter(Relation.SqlFunction.class::isInstance)
+        .map(Relation.SqlFunction.class::cast)
+        .filter(function -> !function.building() && function.bareName().equals(name));
+  }
+
   /** Finds the build that adds a relation. */
   public Optional<Build> buildOf(RelationId id) {
     return builds.stream().filter(build -> build.adds().contains(id)).findFirst();

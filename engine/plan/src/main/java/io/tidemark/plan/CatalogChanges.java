@@ -77,7 +77,10 @@ public final class CatalogChanges {
     if (create.orReplace()) {
       throw existing.building() ? stillBuilding(existing) : changedMeanwhile(relation);
     }
-    throw alreadyExists(relation.name());
+    throw relation instanceof Relation.SqlFunction
+        ? new SqlException(
+            SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(relation.name()))
+        : alreadyExists(relation.name());
   }
 
   private static SqlException alreadyExists(String name) {
@@ -291,7 +294,11 @@ public final class CatalogChanges {
         named(catalog, name)
             .orElseThrow(() ->
                 new SqlException(
-                    kind == ObjectKind.INDEX ? SqlState.UNDEFINED_OBJECT : SqlState.UNDEFINED_TABLE,
+                    switch (kind) {
+                      case INDEX -> SqlState.UNDEFINED_OBJECT;
+                      case FUNCTION -> SqlState.UNDEFINED_FUNCTION;
+                      default -> SqlState.UNDEFINED_TABLE;
+                    },
                     "%s \"%s\" does not exist".formatted(kind.noun(), name)));
     if (relation.id().value() < Catalog.FIRST_USER_ID) {
       throw new SqlException(

@@ -3,7 +3,9 @@ package io.tidemark.plan;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -671,6 +673,51 @@ public sealed interface Relation {
     @Override
     public PlainView withBuilding(boolean hidden) {
       return new PlainView(id, name, columns, definition, hidden);
+    }
+  }
+
+  /**
+   * A function in SQL. Statements that call it get its body instead, and depend on it as on a plain
+   * view, so its replacement replaces them too.
+   *
+   * @param name its {@link #signature}
+   * @param columns its parameters, whose names may be empty
+   */
+  record SqlFunction(
+      RelationId id,
+      String name,
+      List<Column> columns,
+      SqlType result,
+      Definition definition,
+      boolean building)
+      implements Derived {
+    public static String signature(String bareName, List<Column> parameters) {
+      return parameters.stream()
+          .map(each -> TypeNames.of(each.type()))
+          .collect(Collectors.joining(", ", bareName + "(", ")"));
+    }
+
+    public String bareName() {
+      return name.substring(0, name.lastIndexOf('('));
+    }
+
+    @Override
+    public SqlFunction renumbered(UnaryOperator<RelationId> ids) {
+      return new SqlFunction(
+          ids.apply(id), name, columns, result, definition.renumbered(ids), building);
+    }
+
+    @Override
+    public SqlFunction renamed(String otherName) {
+      if (!otherName.equals(name)) {
+        throw SqlException.unsupported("renaming a function");
+      }
+      return this;
+    }
+
+    @Override
+    public SqlFunction withBuilding(boolean hidden) {
+      return new SqlFunction(id, name, columns, result, definition, hidden);
     }
   }
 

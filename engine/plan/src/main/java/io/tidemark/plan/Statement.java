@@ -203,7 +203,8 @@ public sealed interface Statement {
     MATERIALIZED_VIEW,
     VIEW,
     INDEX,
-    SINK;
+    SINK,
+    FUNCTION;
 
     public static ObjectKind of(Relation relation) {
       return switch (relation) {
@@ -212,6 +213,7 @@ public sealed interface Statement {
         case Relation.View view when view.isSink() -> SINK;
         case Relation.View view -> view.isIndex() ? INDEX : MATERIALIZED_VIEW;
         case Relation.PlainView _ -> VIEW;
+        case Relation.SqlFunction _ -> FUNCTION;
       };
     }
 

@@ -216,7 +216,7 @@ public final class ViewGraphs {
         yield new Edge(new Edge.Stored(id), new Traits(Distribution.singleton(), key, true), rows);
       }
       case Relation.View view -> new Edge(new Edge.Stored(id), of(view).traits(), rows);
-      case Relation.Virtual _, Relation.PlainView _ ->
+      case Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ ->
           throw SqlException.unsupported("a materialized view over " + relation.name());
     };
   }

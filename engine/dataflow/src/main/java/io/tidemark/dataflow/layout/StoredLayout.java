@@ -33,7 +33,7 @@ public sealed interface StoredLayout
       case Relation.View view -> of(new ViewGraphs(catalog).of(view));
       case Relation.Table table -> of(table);
       case Relation.Source source when Upserts.feed(source) -> of(ViewGraphs.of(source));
-      case Relation.Source _, Relation.Virtual _, Relation.PlainView _ ->
+      case Relation.Source _, Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ ->
           throw new InvariantViolation("relation %s is not stored".formatted(relation));
     };
   }

@@ -32,7 +32,7 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
   public static List<ClassEntry> allOf(Catalog catalog) {
     return Stream.concat(CatalogSchema.relations(), catalog.relations())
         .filter(relation -> !relation.building() && !relation.equals(SystemRelations.REJECTIONS))
-        .filter(relation -> !relation.isSink())
+        .filter(relation -> !relation.isSink() && !(relation instanceof Relation.SqlFunction))
         .flatMap(relation -> entries(relation, catalog))
         .toList();
   }
@@ -49,7 +49,7 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
           case Relation.Table _, Relation.Virtual _ -> 'r';
           case Relation.Source _ -> 'f';
           case Relation.View _ -> 'm';
-          case Relation.PlainView _ -> 'v';
+          case Relation.Derived _ -> 'v';
         };
     ClassEntry own = new ClassEntry(oid, name, kind, relation, List.of());
     List<SortKey> key = SortKey.ascending(primaryKey(relation));

@@ -22,7 +22,7 @@ final class Layouts {
   /** Returns a relation's layout, unless its rows are not stored. */
   Optional<StoredLayout> of(RelationId relation) {
     return switch (catalog.get(relation)) {
-      case Relation.Virtual _, Relation.PlainView _ -> Optional.empty();
+      case Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ -> Optional.empty();
       case Relation.Source source when !Upserts.feed(source) -> Optional.empty();
       case Relation.Source _, Relation.Table _, Relation.View _ ->
           Optional.of(known.computeIfAbsent(relation, id -> StoredLayout.of(catalog, id)));

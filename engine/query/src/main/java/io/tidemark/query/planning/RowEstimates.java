@@ -97,7 +97,7 @@ final class RowEstimates {
           switch (catalog.get(id)) {
             case Relation.Source _ -> SOURCE_ROWS;
             case Relation.Table _ -> TABLE_ROWS;
-            case Relation.Virtual _, Relation.PlainView _ -> SYSTEM_ROWS;
+            case Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ -> SYSTEM_ROWS;
             case Relation.View view -> of(view.plan());
           };
       relations.put(id, rows);

@@ -26,6 +26,10 @@ definition
       (emit='emit' 'on' 'window' 'close')? ('with' 'data')?                       # createView
   | 'create' ('or' replace='replace')? 'view' qualifiedName
         nameList? withOptions? 'as' query                                           # createPlainView
+  | 'create' ('or' replace='replace')? 'function' qualifiedName
+      functionDefinition withOptions?                                         # createFunction
+  | 'drop' 'function' ('if' exists='exists')? signature (',' signature)*
+      (cascade='cascade' | 'restrict')?                                       # dropFunctions
     | 'create' 'index' 'concurrently'? (ifNotExists? index=name)? 'on' qualifiedName
         ('using' method=name)? '(' indexKey (',' indexKey)* ')'
         withOptions? ('where' expression)?                                          # createIndex
@@ -53,6 +57,18 @@ definition
   | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
   | (verb='grant' granted 'to' | verb='revoke' granted 'from') grantee (',' grantee)*
       ('cascade' | 'restrict')?                                               # changeRights
+  ;
+
+functionDefinition: parameters 'returns' type functionOption* ('return' expression)?;
+signature: qualifiedName parameters?;
+parameters: '(' (parameter (',' parameter)*)? ')';
+parameter: 'in'? (type | name type) (('default' | '=') expression)?;
+
+functionOption
+  : 'language' language=(NAME | STRING)
+  | 'as' body=STRING
+  | (strict='strict' | (strict='returns' 'null' | 'called') 'on' 'null' 'input')
+  | ('immutable' | 'stable' | 'volatile' | 'parallel' NAME | 'security' 'invoker')
   ;
 
 granted: privileges 'on' grantTarget | name (',' name)*;
@@ -340,6 +356,8 @@ bareLabel
   | 'database' | 'privileges' | 'revoke' | 'schema' | 'tables'
   | 'current' | 'exclude' | 'following' | 'groups' | 'no' | 'others' | 'preceding' | 'range' | 'ties'
   | 'unbounded' | 'asof'
+  | 'called' | 'function' | 'immutable' | 'input' | 'invoker' | 'language' | 'parallel' | 'return'
+  | 'returns' | 'security' | 'stable' | 'strict' | 'volatile'
   | 'cube' | 'grouping' | 'rollup' | 'sets'
   ;
 

@@ -143,6 +143,7 @@ public final class Binding {
         .meaningOf(name)
         .flatMap(catalog::find)
         .or(() -> catalog.find(name))
+        .filter(found -> !(found instanceof Relation.SqlFunction))
         .or(() -> catalogTerms.relation(name))
         .orElseThrow(() ->
             name.startsWith("pg_") || name.startsWith("information_schema.")

@@ -6,6 +6,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
+import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -32,6 +33,7 @@ public final class Inputs {
   private final Zone zone;
   private @Nullable Definition earlier;
   private int viewDepth;
+  private int callDepth;
   private boolean zoneIsOpen;
 
   Inputs(@Nullable Definition earlier, Zone zone) {
@@ -91,7 +93,7 @@ public final class Inputs {
   }
 
   /** Binds the text of a plain view that the statement names. */
-  public <T> T inside(Relation.PlainView view, Supplier<T> binder) {
+  public <T> T inside(Relation.Derived view, Supplier<T> binder) {
     Definition outer = earlier;
     earlier = view.definition();
     viewDepth++;
@@ -99,6 +101,23 @@ public final class Inputs {
     viewDepth--;
     earlier = outer;
     return bound;
+  }
+
+  /** A text that is bound again knows no function that was created after it. */
+  public boolean mayCall(Relation.SqlFunction function) {
+    return earlier == null || earlier.input(function.id()).isPresent();
+  }
+
+  /** Binds the body of a function, whose call lies at some depth in the text being bound. */
+  public Expr calling(Relation.SqlFunction function, int depth, Supplier<Expr> binder) {
+    if (viewDepth == 0) {
+      named.put(function.id(), new Definition.Input(function.id(), function.name(), List.of()));
+    }
+    callDepth += depth;
+    StatementLimits.checkTreeDepth(callDepth);
+    Expr body = inside(function, binder);
+    callDepth -= depth;
+    return body;
   }
 
   public Definition definition(String sql) {

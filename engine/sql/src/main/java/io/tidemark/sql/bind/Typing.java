@@ -60,6 +60,12 @@ public final class Typing {
         : value;
   }
 
+  /** Finds the built-in function that takes some arguments. */
+  public static Signature signatureOf(String name, List<Expr> arguments) {
+    List<SqlType> types = Exprs.types(arguments);
+    return SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
+  }
+
   public Expr.Call call(String name, Expr... arguments) {
     return call(name, List.of(arguments));
   }
@@ -67,9 +73,7 @@ public final class Typing {
   public Expr.Call call(String name, List<Expr> given) {
     List<Expr> arguments =
         PaddedText.occursIn(given) ? new PaddedText(this).arguments(name, given) : given;
-    List<SqlType> types = Exprs.types(arguments);
-    Signature signature =
-        SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
+    Signature signature = signatureOf(name, arguments);
 
     // Not only implicit casts: || takes any value as text.
     List<Expr> converted =

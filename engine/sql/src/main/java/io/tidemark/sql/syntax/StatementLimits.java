@@ -25,7 +25,7 @@ public final class StatementLimits {
 
   private StatementLimits() {}
 
-  static void checkTreeDepth(int depth) {
+  public static void checkTreeDepth(int depth) {
     if (depth > TREE_DEPTH) {
       throw tooComplex("it nests more than " + TREE_DEPTH + " levels deep");
     }

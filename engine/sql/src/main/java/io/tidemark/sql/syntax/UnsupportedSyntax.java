@@ -30,7 +30,9 @@ final class UnsupportedSyntax {
           alter materialized view = this form of ALTER MATERIALIZED VIEW,
           alter view = this form of ALTER VIEW, alter index = this form of ALTER INDEX, create unique index,
 
-          create or replace function, create or replace procedure, create temp, create temporary,
+          create function = this form of CREATE FUNCTION,
+          create or replace function = this form of CREATE FUNCTION,
+          create or replace procedure, create temp, create temporary,
           create unlogged, create recursive, create global, create local\
           """);
 

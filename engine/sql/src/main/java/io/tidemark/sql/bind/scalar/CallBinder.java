@@ -79,7 +79,19 @@ final class CallBinder {
 
   private Expr call(CallContext call) {
     String name = nameOf(call.functionName());
-    checkSchema(call.functionName().qualifiedName());
+    QualifiedNameContext written = call.functionName().qualifiedName();
+    if (written != null
+        && Names.parts(written).equals(List.of("public", name))
+        && call.window() == null
+        && call.withinGroup() == null) {
+      refuseAggregateSyntax(name, call);
+      List<Expr> arguments = expressions.bind(call.expressions());
+      return new FunctionCalls(expressions.binding(), name, arguments, call.depth())
+          .bind(() -> {
+            throw Aggregates.undefined(name, arguments);
+          });
+    }
+    checkSchema(written);
     if (call.window() != null) {
       return new WindowBinder(expressions).bind(name, call);
     }
@@ -106,7 +118,11 @@ final class CallBinder {
           .requireAggregates()
           .grouping(expressions.bind(call.expressions()));
     }
-    return function(name, expressions.bind(call.expressions()));
+    List<Expr> arguments = expressions.bind(call.expressions());
+    return written == null || written.label().isEmpty()
+        ? new FunctionCalls(expressions.binding(), name, arguments, call.depth())
+            .bind(() -> function(name, arguments))
+        : function(name, arguments);
   }
 
   private static void checkSchema(@Nullable QualifiedNameContext name) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param windows collects window function calls; null where they are not allowed
  */
 public record Clause(String name, @Nullable Aggregates aggregates, @Nullable Windows windows) {
+  static final Clause FUNCTION = plain("the body of a function");
+
   /** A clause that allows neither aggregates nor window functions. */
   public static Clause plain(String name) {
     return new Clause(name, null, null);

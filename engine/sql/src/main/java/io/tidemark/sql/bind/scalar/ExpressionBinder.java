@@ -6,6 +6,7 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.Subscripts;
 import io.tidemark.sql.bind.TypeBinder;
@@ -188,6 +189,12 @@ public final class ExpressionBinder {
   }
 
   private Expr parameter(String token) {
+    if (clause.equals(Clause.FUNCTION)) {
+      return Namespace.find(scope.names().columns(), FunctionBody.nameOfParameter(token))
+          .orElseThrow(
+              () -> Errors.of(SqlState.UNDEFINED_PARAMETER, "there is no parameter %s", token))
+          .value();
+    }
     if (binding.definesView()) {
       throw SqlException.unsupported("a parameter in a materialized view");
     }

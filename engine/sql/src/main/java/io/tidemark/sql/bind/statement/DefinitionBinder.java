@@ -16,6 +16,7 @@ import io.tidemark.sql.grammar.SqlParser.AlterSinkContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
 import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
+import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSinkContext;
@@ -25,6 +26,7 @@ import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.DropContext;
+import io.tidemark.sql.grammar.SqlParser.DropFunctionsContext;
 import io.tidemark.sql.grammar.SqlParser.DropUserContext;
 import io.tidemark.sql.grammar.SqlParser.FinalizeUpgradeContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
@@ -100,6 +102,13 @@ final class DefinitionBinder {
             ? Replacements.of(view, create.withOptions(), binding.catalog())
             : new Statement.Create(view, create.ifNotExists() != null, false);
       }
+      case CreateFunctionContext create -> {
+        Relation.Derived function = ViewBinder.bind(create, script, binding);
+        yield create.replace == null
+            ? new Statement.Create(function, false, false)
+            : Replacements.of(function, create.withOptions(), binding.catalog());
+      }
+      case DropFunctionsContext drop -> FunctionBinder.drop(drop, binding.catalog());
       case CreatePlainViewContext create -> {
         Relation.Derived view = ViewBinder.bind(create, script, binding);
         yield create.replace != null

@@ -10,7 +10,7 @@ import io.tidemark.plan.ViewOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Parameters;
-import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
+import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.sql.syntax.ScriptParser;
@@ -45,6 +45,11 @@ final class Replacements {
     if (old instanceof Relation.PlainView) {
       requireOnlyAddedColumns(old, version);
     }
+    if (old instanceof Relation.SqlFunction function
+        && !function.result().equals(((Relation.SqlFunction) version).result())) {
+      throw Errors.of(
+          SqlState.INVALID_FUNCTION_DEFINITION, "cannot change return type of existing function");
+    }
     List<Relation> affected =
         catalog.withDependents(old.id()).stream().filter(relation -> !relation.building()).toList();
     List<RelationId> replaced = affected.stream().map(Relation::id).toList();
@@ -57,7 +62,8 @@ final class Replacements {
 
     Relation.Derived before = (Relation.Derived) old;
     boolean sameText = isSameText(before, version);
-    boolean samePlan = isSamePlan(before, version, catalog);
+    boolean samePlan =
+        old instanceof Relation.SqlFunction ? sameText : isSamePlan(before, version, catalog);
     Catalog after =
         with(
             catalog.removing(replaced),
@@ -161,19 +167,25 @@ final class Replacements {
   private static Map<String, String> optionsOf(Relation.Derived view) {
     return view instanceof Relation.View materialized
         ? materialized.options()
-        : Options.of(((CreatePlainViewContext) parse(view.definition())).withOptions());
+        : Options.of(parse(view.definition()).getRuleContext(WithOptionsContext.class, 0));
   }
 
   /** Returns whether the queries have the same words, and their names mean the same relations. */
   private static boolean isSameText(Relation.Derived old, Relation.Derived version) {
     try {
-      return words(ViewBinder.queryOf(parse(old.definition())))
-              .equals(words(ViewBinder.queryOf(parse(version.definition()))))
+      return words(bodyOf(parse(old.definition())))
+              .equals(words(bodyOf(parse(version.definition()))))
           && meanings(old.definition()).equals(meanings(version.definition()));
     } catch (SqlException _) {
       // An earlier release accepted the old text.
       return false;
     }
+  }
+
+  private static ParseTree bodyOf(DefinitionContext statement) {
+    return statement instanceof CreateFunctionContext create
+        ? create.functionDefinition()
+        : ViewBinder.queryOf(statement);
   }
 
   private static Set<List<Object>> meanings(Definition definition) {

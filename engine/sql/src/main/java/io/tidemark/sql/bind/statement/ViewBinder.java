@@ -14,12 +14,14 @@ import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.query.QueryBinder;
 import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
+import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
+import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
@@ -37,6 +39,7 @@ final class ViewBinder {
     return switch (statement) {
       case CreateViewContext create -> materialized(create, sql, binding);
       case CreatePlainViewContext create -> plain(create, sql, binding);
+      case CreateFunctionContext create -> FunctionBinder.bind(create, sql, binding);
       case CreateIndexContext create -> IndexBinder.bind(create, sql, binding);
       default -> throw Errors.unknownRule(statement);
     };
@@ -81,13 +84,17 @@ final class ViewBinder {
         false);
   }
 
+  /** A replacement builds the materialized views above again, which may have to discard history. */
+  static void allowOnlyDiscard(@Nullable WithOptionsContext with, String kind) {
+    Map<String, String> options = Options.of(with);
+    if (options.size() != 1 || !ViewOptions.discardHistory(options)) {
+      DefinitionBinder.refuseOptions(with, kind);
+    }
+  }
+
   private static Relation.PlainView plain(
       CreatePlainViewContext create, String sql, Binding binding) {
-    Map<String, String> options = Options.of(create.withOptions());
-    // A replacement builds the materialized views over it again, which may have to discard history.
-    if (options.size() != 1 || !ViewOptions.discardHistory(options)) {
-      DefinitionBinder.refuseOptions(create.withOptions(), "view");
-    }
+    allowOnlyDiscard(create.withOptions(), "view");
     String name = DefinitionBinder.userName(create.qualifiedName());
     Statement.Query query = query(name, create.nameList(), create.query(), binding);
     return new Relation.PlainView(

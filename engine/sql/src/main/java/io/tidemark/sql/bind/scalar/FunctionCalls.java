@@ -1,0 +1,99 @@
+package io.tidemark.sql.bind.scalar;
+
+import com.google.common.collect.Streams;
+import io.tidemark.expression.function.CastContext;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation.SqlFunction;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Typing;
+import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
+import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.sql.syntax.StatementLimits;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses between users' functions and the built-in one of a name, and writes a user's out.
+ *
+ * @param depth how deep the call lies in its own text
+ */
+record FunctionCalls(Binding binding, String name, List<Expr> arguments, int depth) {
+  Expr bind(Supplier<Expr> builtIn) {
+    List<SqlFunction> fitting =
+        binding
+            .catalog()
+            .functionsNamed(name)
+            .filter(binding.inputs()::mayCall)
+            .filter(this::fits)
+            .toList();
+    if (fitting.isEmpty()) {
+      return builtIn.get();
+    }
+    long most = fitting.stream().mapToLong(each -> matches(each.types())).max().orElseThrow();
+    List<SqlFunction> best =
+        fitting.stream().filter(each -> matches(each.types()) == most).toList();
+    try {
+      // As in PostgreSQL's path, the built-in functions come first.
+      if (matches(Typing.signatureOf(name, arguments).parameters()) >= most) {
+        return builtIn.get();
+      }
+    } catch (SqlException _) {
+      // None takes these arguments, or the call names the users' schema.
+    }
+    if (best.size() > 1) {
+      throw Errors.of(
+          SqlState.AMBIGUOUS_FUNCTION, "function %s is not unique; cast its arguments", name);
+    }
+    return writtenOut(best.getFirst());
+  }
+
+  private boolean fits(SqlFunction function) {
+    List<SqlType> types = function.types();
+    return types.size() == arguments.size()
+        && IntStream.range(0, types.size())
+            .allMatch(i ->
+                Functions.canCast(arguments.get(i).type(), types.get(i), CastContext.IMPLICIT));
+  }
+
+  /** Counts the arguments that need no conversion. A quoted literal prefers to be text. */
+  private long matches(List<SqlType> parameters) {
+    return IntStream.range(0, parameters.size())
+        .filter(i -> {
+          Expr given = arguments.get(i);
+          return parameters.get(i).kind()
+              == (Typing.isOpen(given) ? SqlType.Kind.TEXT : given.type().kind());
+        })
+        .count();
+  }
+
+  private Expr writtenOut(SqlFunction function) {
+    List<Expr> converted =
+        Streams.zip(arguments.stream(), function.types().stream(), binding.typing()::implicit)
+            .toList();
+    CreateFunctionContext create =
+        (CreateFunctionContext)
+            ScriptParser.parse(function.definition().sql()).getFirst().definition();
+    FunctionBody body = FunctionBody.of(create.functionDefinition());
+    binding.countNodes(function.definition().sql().length());
+    Expr result =
+        binding.inputs().calling(function, depth, () -> body.bind(function, converted, binding));
+    // Each mention of a parameter copies its argument.
+    if (result.exceeds(StatementLimits.EXPRESSION_NODES)) {
+      binding.countNodes(StatementLimits.EXPRESSION_NODES);
+    }
+    binding.countCopies(result, 1);
+    checkDepth(result, 0);
+    return result;
+  }
+
+  private static void checkDepth(Expr value, int depth) {
+    StatementLimits.checkTreeDepth(depth);
+    value.children().forEach(child -> checkDepth(child, depth + 1));
+  }
+}
