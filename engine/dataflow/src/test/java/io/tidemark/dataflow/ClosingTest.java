@@ -174,6 +174,18 @@ class ClosingTest {
   }
 
   @Test
+  void anEstimateOfEventsStoresNoValuesAndEqualsThatOfRowsWhichCanGo() {
+    engine.create("CREATE MATERIALIZED VIEW v AS SELECT approx_count_distinct(n) FROM a");
+    for (int epoch = 0; epoch < 30; epoch++) {
+      engine.insert("a", random.ints(10 << (epoch % 10), 0, 40_000).mapToObj(n -> START + ",1," + n).toArray(String[]::new));
+      engine.restart().catchUp();
+    }
+    assertThat(engine.storedRows()).isEqualTo(1);
+    engine.create("CREATE MATERIALIZED VIEW open AS SELECT approx_count_distinct(n) FROM (SELECT n FROM a GROUP BY n HAVING sum(k) > 0) d");
+    assertThat(engine.catchUp().read("v")).isEqualTo(engine.read("open"));
+  }
+
+  @Test
   void aViewsOwnGroupsLoseOnlyTheirSets() {
     engine.create(
         SKIP + "SELECT date_trunc('minute', ts), count(DISTINCT md5(n::text)) FROM a GROUP BY 1");

@@ -73,7 +73,8 @@ class FraudTablesTest {
             table.headings().stream()
                 .map(ExpectedTable.Heading::name)
                 .collect(Collectors.joining(", "))
-                .replace("last_seen", "(extract(epoch FROM last_seen) * 1000)::int8");
+                .replace("trunc(dollars, 2)", "trunc(dollars * 100)")
+.replace("last_seen", "(extract(epoch FROM last_seen) * 1000)::int8");
         String rows =
             Scripts.value(
                 sql,
