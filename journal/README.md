@@ -106,6 +106,8 @@ The [bugs](bugs.md) have a short page each.
 | [Infinite times and `NaN`](non-finite-values.md) | Such values have stand-ins that sort correctly and cost ordinary values nothing. |
 | [Time zones](time-zones.md) | The binder writes the session's zone into the plan. |
 | [Watermarks](watermarks.md) | An event is judged by its own partition, and one analysis says when rows close and state can go. |
+| [As-of joins](as-of-joins.md) | An as-of join is a window over both sides, in which the right rows are marked. |
+| [Approximate aggregates](approximate-aggregates.md) | Both sketches depend only on the rows, also under retraction. |
 | [Padded text](padded-text.md) | A `char(n)` is held without its spaces, and padded on output. |
 | [Timestamps with a precision](timestamp-precision.md) | A value is rounded where it gets the type, and compared without it. |
 | [Windows, percentiles and variances](windows-in-queries.md) | One sorting operator on the gateway computes windows and percentiles, and variances are exact sums. |

@@ -177,11 +177,17 @@ class ClosingTest {
   void anEstimateOfEventsStoresNoValuesAndEqualsThatOfRowsWhichCanGo() {
     engine.create("CREATE MATERIALIZED VIEW v AS SELECT approx_count_distinct(n) FROM a");
     for (int epoch = 0; epoch < 30; epoch++) {
-      engine.insert("a", random.ints(10 << (epoch % 10), 0, 40_000).mapToObj(n -> START + ",1," + n).toArray(String[]::new));
+      engine.insert(
+          "a",
+          random
+              .ints(10 << (epoch % 10), 0, 40_000)
+              .mapToObj(n -> START + ",1," + n)
+              .toArray(String[]::new));
       engine.restart().catchUp();
     }
     assertThat(engine.storedRows()).isEqualTo(1);
-    engine.create("CREATE MATERIALIZED VIEW open AS SELECT approx_count_distinct(n) FROM (SELECT n FROM a GROUP BY n HAVING sum(k) > 0) d");
+    engine.create(
+        "CREATE MATERIALIZED VIEW open AS SELECT approx_count_distinct(n) FROM (SELECT n FROM a GROUP BY n HAVING sum(k) > 0) d");
     assertThat(engine.catchUp().read("v")).isEqualTo(engine.read("open"));
   }
 

@@ -74,7 +74,7 @@ class FraudTablesTest {
                 .map(ExpectedTable.Heading::name)
                 .collect(Collectors.joining(", "))
                 .replace("trunc(dollars, 2)", "trunc(dollars * 100)")
-.replace("last_seen", "(extract(epoch FROM last_seen) * 1000)::int8");
+                .replace("last_seen", "(extract(epoch FROM last_seen) * 1000)::int8");
         String rows =
             Scripts.value(
                 sql,
