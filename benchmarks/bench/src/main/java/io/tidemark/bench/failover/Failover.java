@@ -1,5 +1,9 @@
 package io.tidemark.bench.failover;
 
+import static java.util.Objects.requireNonNull;
+import java.util.stream.Stream;
+import java.sql.SQLException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
@@ -17,13 +21,16 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a timeline of what clients see, and fails a local cluster's nodes in turn. */
 final class Failover implements Scenario {
   /** Faults come at the start of each whole period that follows the warm-up. */
-  record Plan(Fault fault, int periodSeconds, Duration away, int tries) {}
+  record Plan(List<List<Injection>> faults, int periodSeconds, Duration away, int tries) {}
 
   private final @Nullable Plan plan;
   private final PrintWriter csv;
   private final Meter meter = new Meter();
   private final List<Second> timeline = new ArrayList<>();
-  private @Nullable LocalCluster cluster;
+  private final List<Recovery> recoveries = new CopyOnWriteArrayList<>();
+  private @Nullable Injector injector;
+  private @Nullable Schedule schedule;
+  private List<Sighting> sightings = List.of();
   private CompletableFuture<Void> lastFault = CompletableFuture.completedFuture(null);
   private int tries;
 
@@ -35,6 +42,32 @@ final class Failover implements Scenario {
 
   List<Outage> outages() {
     return Outage.findIn(timeline);
+  }
+
+  /** Returns a table of the faults that were injected here, once the job has ended. */
+  List<String> table() {
+    if (recoveries.isEmpty()) {
+      return List.of();
+    }
+    recoveries.getLast().end(timeline.getLast().endMillis());
+    return Stream.concat(
+            Stream.of(Recovery.header()),
+            recoveries.stream().map(each -> each.describe(requireNonNull(schedule), sightings)))
+        .toList();
+  }
+
+  /** Returns the most events a second that the tables took in over three seconds or more. */
+  long bestRate() {
+    long best = 0;
+    int first = 0;
+    for (Sighting last : sightings) {
+      for (; last.seenMillis() - sightings.get(first).seenMillis() >= 3000; first++) {
+        Sighting from = sightings.get(first);
+        long events = last.offsets().events() - from.offsets().events();
+        best = Math.max(best, events * 1000 / (last.seenMillis() - from.seenMillis()));
+      }
+    }
+    return best;
   }
 
   /** Returns the queries that failed after the last second, or never got an answer. */
@@ -49,38 +82,48 @@ final class Failover implements Scenario {
 
   @Override
   public void clusterStarted(LocalCluster started) {
-    cluster = started;
+    injector = plan == null ? null : new Injector(started, plan.away(), this::follow);
   }
 
   @Override
   public void queryEnded(Gateway gateway, long latencyNanos, @Nullable String error) {
     meter.add(gateway, latencyNanos, error);
+    if (!recoveries.isEmpty()) {
+      recoveries.getLast().add(gateway, latencyNanos, error);
+    }
   }
 
   @Override
   public void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {
-    Second seen = meter.take(System.currentTimeMillis(), schedule, sightings);
+    this.schedule = schedule;
+ this.sightings = sightings;
+ Second seen = meter.take(System.currentTimeMillis(), schedule, sightings);
     if (second > 0) {
       timeline.add(seen);
       csv.println(seen.csv());
       csv.flush();
     }
-    if (plan != null && cluster != null && lastFault.isDone()) {
+    if (plan != null && injector != null && lastFault.isDone()) {
       lastFault.join();
       if (tries < plan.tries() && second >= tries * plan.periodSeconds()) {
-        lastFault = startFault(plan, cluster, tries++ % cluster.members().size());
+        lastFault = start(injector, plan.faults().get(tries++ % plan.faults().size()));
       }
     }
   }
 
-  private static CompletableFuture<Void> startFault(Plan plan, LocalCluster cluster, int node) {
-    System.out.println(
-        Instant.now() + "  " + plan.fault() + " " + cluster.members().get(node).name());
+  private void follow(Recovery next) {
+    recoveries.forEach(earlier -> earlier.end(System.currentTimeMillis()));
+    recoveries.add(next);
+  }
+
+  private static CompletableFuture<Void> start(Injector injector, List<Injection> faults) {
     return CompletableFuture.runAsync(() -> {
       try {
-        plan.fault().inflict(cluster, node, plan.away());
+        injector.play(faults);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
+      } catch (SQLException e) {
+        throw new IllegalStateException("cannot find the leading coordinator", e);
       }
     });
   }

@@ -1,5 +1,6 @@
 package io.tidemark.bench.failover;
 
+import java.util.ArrayList;
 import io.tidemark.bench.marrowgate.MainJob;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -25,9 +26,11 @@ public final class FailoverCommand implements Callable<Integer> {
 
   @Option(
       names = "--fault",
-      description =
-          "KILL, TERM, PAUSE or WIPE: does this to each local node in turn. KILL_ALL: kills them all. Default: the faults are left to you.")
-  private @Nullable Fault fault;
+      split = ",",
+      description = {
+          "Faults for the local nodes, which are repeated in this order. KILL, TERM, PAUSE or WIPE hits each node in turn, or with @leader, @follower or @worker one of that kind. KILL_ALL kills them all.",
+          "A+B injects B once A has lasted --away, and heals both together. Default: the faults are left to you."})
+  private List<String> faults = new ArrayList<>();
 
   @Option(
       names = "--every",
@@ -51,7 +54,7 @@ public final class FailoverCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Failover.Plan plan = fault == null ? null : plan(fault);
+    Failover.Plan plan = faults.isEmpty() ? null : plan();
     try (PrintWriter csv =
         new PrintWriter(
             timeline == null ? Writer.nullWriter() : Files.newBufferedWriter(timeline))) {
@@ -63,17 +66,20 @@ public final class FailoverCommand implements Callable<Integer> {
       if (!failover.lateFailures().isEmpty()) {
         System.out.println("Failed or unanswered at the end: " + failover.lateFailures());
       }
+      System.out.printf("Best rate over 3 s: %,d events a second%n", failover.bestRate());
+      failover.table().forEach(System.out::println);
       return right ? 0 : 1;
     }
   }
 
-  private Failover.Plan plan(Fault chosen) {
+  private Failover.Plan plan() {
+List<List<Injection>> chosen = faults.stream().map(Injection::parseAll).toList();
     job.require(job.isLocal(), "--fault cannot reach the nodes of a cluster named by --gateways");
     job.require(
         0 <= awaySeconds && awaySeconds < periodSeconds,
         "--away must be less than --every, and not negative");
+    job.lastAtLeast(chosen.size() * periodSeconds + CALM_END_SECONDS);
     int tries = (job.seconds() - CALM_END_SECONDS) / periodSeconds;
-    job.require(tries > 0, "--seconds must be at least --every and " + CALM_END_SECONDS + " more");
-    return new Failover.Plan(chosen, periodSeconds, Duration.ofSeconds(awaySeconds), tries);
+return new Failover.Plan(chosen, periodSeconds, Duration.ofSeconds(awaySeconds), tries);
   }
 }

@@ -18,6 +18,15 @@ public enum Fault {
 
   /** Takes the node away, and brings it back after the time. */
   public void inflict(LocalCluster cluster, int node, Duration away) throws InterruptedException {
+    begin(cluster, node);
+    try {
+      Thread.sleep(away);
+    } finally {
+      heal(cluster, node);
+    }
+  }
+
+  void begin(LocalCluster cluster, int node) {
     switch (this) {
       case KILL -> cluster.kill(node);
       case KILL_ALL -> cluster.killAll();
@@ -28,13 +37,9 @@ public enum Fault {
         Folders.delete(cluster.members().get(node).dataDir(), _ -> true);
       }
     }
-    try {
-      Thread.sleep(away);
-    } finally {
-      switch (this) {
-        case KILL, TERM, WIPE, KILL_ALL -> cluster.restart();
-        case PAUSE -> cluster.resume(node);
-      }
     }
+
+  void heal(LocalCluster cluster, int node) {
+switch (this) { case KILL, TERM, WIPE, KILL_ALL -> cluster.restart(); case PAUSE -> cluster.resume(node); }
   }
 }

@@ -23,7 +23,7 @@ public record Second(
     SortedMap<String, Long> slow) {
   static final String CSV_HEADER = "unix_ms,stall_ms,lag_ms,wait_ms,failures,slow";
 
-  private static final long FRESH_MILLIS = 2000;
+  static final long FRESH_MILLIS = 2000;
   private static final long USUAL_STALL_MILLIS = 1000;
   private static final long USUAL_WAIT_MILLIS = 500;
 

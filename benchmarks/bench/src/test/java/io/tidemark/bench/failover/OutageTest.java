@@ -1,5 +1,6 @@
 package io.tidemark.bench.failover;
 
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
@@ -62,6 +63,37 @@ class OutageTest {
     List<Outage> outages = Outage.findIn(timeline);
     assertThat(outages).extracting(o -> o.worst(Second::waitMillis)).containsExactly(0L, 700L);
     assertThat(outages.getFirst().failures()).containsExactly(entry("a:1 08006", 2L));
+  }
+
+  @Test
+  void aFaultsFiguresCountFromItsInjection() {
+    pass(5, now -> now - 200);
+    Recovery recovery = new Recovery("KILL", Set.of(1), 5100);
+    pass(3, _ -> 4800);
+    pass(2, now -> now - 200);
+    recovery.healed(nowMillis);
+    pass(1, _ -> 9800);
+    pass(2, now -> now - 200);
+    recovery.add(new Gateway("a", 1), 0, "08006 its own gateway");
+    recovery.add(new Gateway("a", 2), 0, "57P03 another");
+    recovery.add(new Gateway("a", 2), 1_500_000, null);
+    recovery.end(nowMillis);
+
+    Recovery.Figures figures = recovery.figures(schedule, sightings);
+    assertThat(figures.resumed()).isEqualTo(3100);
+    assertThat(figures.fresh()).isEqualTo(3100);
+    assertThat(figures.laterStall()).isEqualTo(1200);
+    assertThat(recovery.describe(schedule, sightings)).matches(".* 2 +2 +1");
+  }
+
+  @Test
+  void aStallThatOutlastsTheRunIsNoRecovery() {
+    pass(5, now -> now - 200);
+    Recovery recovery = new Recovery("KILL", Set.of(), nowMillis);
+    pass(4, _ -> 4800);
+    recovery.end(nowMillis);
+
+    assertThat(recovery.describe(schedule, sightings)).contains("4000", "never");
   }
 
   /** Commits five epochs a second, each with the events that were due by the function's time. */

@@ -1,0 +1,100 @@
+package io.tidemark.bench.failover;
+
+import java.util.Comparator;
+import io.tidemark.testkit.LocalCluster;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Fails a local cluster's nodes, and brings them back. */
+final class Injector {
+  private final LocalCluster cluster;
+  private final Duration away;
+  private final Consumer<Recovery> onFault;
+  private int turn;
+
+  Injector(LocalCluster cluster, Duration away, Consumer<Recovery> onFault) {
+    this.cluster = cluster;
+    this.away = away;
+    this.onFault = onFault;
+  }
+
+  /** Injects faults one after the other, and heals none before the last has had its time. */
+  void play(List<Injection> injections) throws InterruptedException, SQLException {
+    Map<Integer, Fault> victims = new LinkedHashMap<>();
+    for (Injection injection : injections) {
+      int node = choose(injection.target(), victims.keySet());
+      victims.put(node, injection.fault());
+      Recovery recovery =
+          injection.fault() == Fault.KILL_ALL ? killAll() : hit(injection, node, victims.keySet());
+      if (victims.size() == injections.size()) {
+        recovery.healed(System.currentTimeMillis());
+      }
+    }
+    // A start waits for all nodes, so those that are paused go first.
+    victims.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.comparing(fault -> fault != Fault.PAUSE)))
+        .forEachOrdered(victim -> victim.getValue().heal(cluster, victim.getKey()));
+  }
+
+  private Recovery hit(Injection injection, int node, Set<Integer> victims)
+      throws InterruptedException {
+    Recovery recovery = begin(injection + " " + cluster.members().get(node).name(), victims, System.currentTimeMillis());
+    injection.fault().begin(cluster, node);
+    Thread.sleep(Math.max(0, away.toMillis() - recovery.ageMillis()));
+    return recovery;
+  }
+
+  /** No node can do anything while all are down, so the times count from their start. */
+  private Recovery killAll() throws InterruptedException {
+    long startMillis = System.currentTimeMillis() + away.toMillis();
+    Recovery recovery =
+        begin("KILL_ALL", nodes().boxed().collect(Collectors.toSet()), startMillis);
+    cluster.killAll();
+    Thread.sleep(Math.max(0, -recovery.ageMillis()));
+    return recovery;
+  }
+
+  private Recovery begin(String name, Set<Integer> victims, long millis) {
+    System.out.println(Instant.now() + "  " + name);
+    Recovery recovery =
+        new Recovery(name, victims.stream().map(cluster::sqlPort).collect(Collectors.toSet()), millis);
+    onFault.accept(recovery);
+    return recovery;
+  }
+
+  private int choose(Injection.Target target, Set<Integer> victims) throws SQLException {
+    int first = turn++;
+    int count = cluster.members().size();
+    List<Integer> running =
+        nodes().mapToObj(i -> (first + i) % count).filter(node -> !victims.contains(node)).toList();
+    String leader = target == Injection.Target.ANY ? "" : leaderAmong(running);
+    return running.stream()
+        .filter(node -> target.includes(cluster.members().get(node), leader))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no running node is a " + target));
+  }
+
+  private String leaderAmong(List<Integer> running) throws SQLException {
+    int gateway = running.stream().filter(node -> cluster.sqlPort(node) > 0).findFirst().orElseThrow();
+    try (Connection connection = cluster.connect(gateway);
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery("SELECT name FROM tidemark.nodes WHERE is_leader")) {
+      return rows.next() ? rows.getString(1) : "";
+    }
+  }
+
+  private IntStream nodes() {
+    return IntStream.range(0, cluster.members().size());
+  }
+}
