@@ -65,6 +65,10 @@ Without that record, an honest late worker would have to copy all its shards ane
 A majority does not decide, since two strays would outvote the right folder. A lone replica waits until the shard's other workers have been heard. The price is that an upgrade with two
 workers down may wait, until they return or start on empty folders.
 
-If all the compared replicas of a shard are of one other cluster, nothing tells them from the right ones. That is a condition in the guarantees. Only the last commit is compared, not pinned epochs before it.
+If all the compared replicas of a shard are of one other cluster, nothing tells them from the right ones. That is a condition in the guarantees.
 
-A further corner was only read: an unmarked replica is not compared with those that 0.3.0 marked in a run that committed nothing.
+**Two corners, both real.** At first only the last commit was compared. A stray with the same rows there, and others at a pinned epoch, was admitted. Workers now report every epoch that
+they hold, and the pins are compared too.
+
+And 0.3.0 marks a folder as it enters a generation, without comparing. If that run committed nothing, a stray still had the right stamps, and nobody to be compared with. So a marked
+folder reports its sums as well, until it knows of a commit in its generation. It needs no second replica. `StrayFoldersTest` has both cases.

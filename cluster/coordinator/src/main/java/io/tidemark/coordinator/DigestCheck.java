@@ -24,7 +24,7 @@ import java.util.TreeSet;
  */
 final class DigestCheck {
   private final WorkerHeartbeats workers;
-  private final Set<NodeId> anonymous = new TreeSet<>();
+  private final Set<NodeId> reporting = new TreeSet<>();
 
   DigestCheck(WorkerHeartbeats workers) {
     this.workers = workers;
@@ -33,15 +33,15 @@ final class DigestCheck {
   /** Takes note of a worker whose status has just come. */
   void heard(NodeId worker) {
     if (workers.status(worker).digests().isEmpty()) {
-      anonymous.remove(worker);
+      reporting.remove(worker);
     } else {
-      anonymous.add(worker);
+      reporting.add(worker);
     }
   }
 
   /** Returns whether a worker has other rows than the log says. */
   boolean isStranger(ClusterState state, NodeId worker) {
-    if (!anonymous.contains(worker)) {
+    if (!reporting.contains(worker)) {
       return false;
     }
     Map<Long, Map<Integer, ReplicaDigest>> byEpoch = new HashMap<>();
@@ -59,25 +59,24 @@ final class DigestCheck {
 
   /** Returns the digests that the log lacks. They are agreed on if there is no obstacle. */
   List<ReplicaDigest> unlogged(ClusterState state) {
-    return unloggedByShard(state).values().stream()
-        .map(replicas -> replicas.values().iterator().next())
-        .toList();
+    return unloggedVersions(state).stream().map(replicas -> replicas.firstEntry().getValue()).toList();
   }
 
   /** Returns why the replicas must not be used yet, or an empty string. */
   String obstacle(ClusterState state) {
     Set<NodeId> awaited = new TreeSet<>();
-    for (var shard : unloggedByShard(state).entrySet()) {
-      SortedMap<NodeId, ReplicaDigest> replicas = shard.getValue();
+    for (SortedMap<NodeId, ReplicaDigest> replicas : unloggedVersions(state)) {
+      int shard = replicas.firstEntry().getValue().shard();
       Map<Map<RelationId, Long>, List<NodeId>> sides = new LinkedHashMap<>();
       replicas.forEach((worker, digest) ->
           sides.computeIfAbsent(liveSums(digest, state), _ -> new ArrayList<>()).add(worker));
       if (sides.size() > 1) {
         return "an operator: the groups of workers %s have different rows in shard %d, so some have the folders of another cluster with this id, such as a restored copy. Start those on their right folders, or on empty ones, and keep the stray folders aside"
-            .formatted(sides.values(), shard.getKey());
+            .formatted(sides.values(), shard);
       }
-      state.placement().shards().get(shard.getKey()).inSync().stream()
-          .filter(node -> replicas.size() == 1 ? !workers.isUp(node) : workers.isLoading(node))
+      boolean isUnproven = replicas.size() == 1 && workers.status(replicas.firstKey()).anonymous();
+      state.placement().shards().get(shard).inSync().stream()
+          .filter(node -> isUnproven ? !workers.isUp(node) : workers.isLoading(node))
           .forEach(awaited::add);
     }
     return awaited.isEmpty()
@@ -86,22 +85,34 @@ final class DigestCheck {
             .formatted(awaited);
   }
 
-  private Map<Integer, SortedMap<NodeId, ReplicaDigest>> unloggedByShard(ClusterState state) {
-    if (anonymous.isEmpty()) {
-      return Map.of();
+  /** Returns the workers' digests for each shard, at the last commit and at each pin. */
+  private List<SortedMap<NodeId, ReplicaDigest>> unloggedVersions(ClusterState state) {
+    if (reporting.isEmpty()) {
+      return List.of();
     }
-    long epoch = state.history().latest().epoch();
+    long latest = state.history().latest().epoch();
+    Map<Integer, SortedMap<NodeId, ReplicaDigest>> shards = byShard(state, latest);
+    state.digests().stream()
+        .filter(agreed -> agreed.epoch() == latest)
+        .forEach(agreed -> shards.remove(agreed.shard()));
+    List<SortedMap<NodeId, ReplicaDigest>> versions = new ArrayList<>(shards.values());
+    for (long pin : state.history().pinnedEpochs()) {
+      Map<Integer, SortedMap<NodeId, ReplicaDigest>> pinned = byShard(state, pin);
+      pinned.keySet().retainAll(shards.keySet());
+      versions.addAll(pinned.values());
+    }
+    return versions;
+  }
+
+  private Map<Integer, SortedMap<NodeId, ReplicaDigest>> byShard(ClusterState state, long epoch) {
     SortedMap<Integer, SortedMap<NodeId, ReplicaDigest>> shards = new TreeMap<>();
-    for (NodeId worker : anonymous) {
+    for (NodeId worker : reporting) {
       if (workers.isUp(worker)) {
         digestsOf(worker, state, epoch)
             .forEach((shard, digest) ->
                 shards.computeIfAbsent(shard, _ -> new TreeMap<>()).put(worker, digest));
       }
     }
-    state.digests().stream()
-        .filter(agreed -> agreed.epoch() == epoch)
-        .forEach(agreed -> shards.remove(agreed.shard()));
     return shards.headMap(state.placement().shards().size());
   }
 

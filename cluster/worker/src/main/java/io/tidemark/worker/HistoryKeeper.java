@@ -34,6 +34,7 @@ final class HistoryKeeper {
   private final Loop control;
   private final Loop aside;
   private final Runnable onKept;
+  private final KnownHistory loaded;
   private KnownHistory known;
   private boolean hasReadStore;
   private boolean isKeeping;
@@ -67,7 +68,8 @@ final class HistoryKeeper {
     this.onKept = onKept;
     aside = platform.newLoop("history");
     files = new HistoryFiles(platform.disk());
-    known = files.load().map(Saved::known).orElse(KnownHistory.NONE);
+    loaded = files.load().map(Saved::known).orElse(KnownHistory.NONE);
+    known = loaded;
     placed = platform.knowsItsCluster() || known.generationId() != Lineage.NO_ID;
   }
 
@@ -79,6 +81,19 @@ final class HistoryKeeper {
   /** Returns whether the replicas are known to be this cluster's. Safe from any thread. */
   boolean belongs() {
     return placed;
+  }
+
+  /**
+   * Returns whether another cluster's replicas could pass for these. A generation's id rules that
+   * out only once that generation has committed an epoch. Safe from any thread.
+   */
+  boolean needsComparing(Store store) {
+    return !belongs()
+        || (!platform.knowsItsCluster()
+            && loaded.committed().generation() < loaded.generation()
+            && store.shards().stream()
+                .mapToObj(shard -> requireNonNull(store.shard(shard)).horizon())
+                .allMatch(horizon -> horizon.generation() < loaded.generation()));
   }
 
   void read(Store store) {

@@ -24,23 +24,24 @@ final class ReplicaDigests {
 
   private ReplicaDigests() {}
 
-  /** Returns each replica's digest at every epoch that may have been the last to commit. */
+  /** Returns each replica's digest at all its epochs, since any may be pinned or the last commit. */
   static List<ReplicaDigest> of(Store store) {
     List<ReplicaDigest> digests = new ArrayList<>();
     for (int shard : store.shards().stream().toArray()) {
       Shard replica = requireNonNull(store.shard(shard));
-      Stamp head = replica.head();
-      ShardReader newest = requireNonNull(replica.snapshot(head));
-      List<TableId> tables = newest.tables();
-      SortedMap<RelationId, Long> atHead = new TreeMap<>();
-      add(atHead, 1, newest, tables);
-      digests.add(new ReplicaDigest(shard, head.epoch(), atHead));
-      long oldest = Math.max(replica.horizon().epoch(), head.epoch() - Timings.EPOCHS_IN_FLIGHT);
-      for (long epoch = oldest; epoch < head.epoch(); epoch++) {
-        SortedMap<RelationId, Long> sums = new TreeMap<>(atHead);
-        add(sums, -1, newest.changedSince(epoch, false), tables);
-        add(sums, 1, newest.changedSince(epoch, true), tables);
-        digests.add(new ReplicaDigest(shard, epoch, sums));
+      List<TableId> tables = requireNonNull(replica.snapshot(replica.head())).tables();
+      SortedMap<RelationId, Long> sums = new TreeMap<>();
+      ShardReader later = null;
+      for (Stamp stamp : replica.epochs().reversed()) {
+        ShardReader reader = requireNonNull(replica.snapshot(stamp));
+        if (later == null) {
+          add(sums, 1, reader, tables);
+        } else {
+          add(sums, -1, later.changedSince(stamp.epoch(), false), tables);
+          add(sums, 1, later.changedSince(stamp.epoch(), true), tables);
+        }
+        digests.add(new ReplicaDigest(shard, stamp.epoch(), new TreeMap<>(sums)));
+        later = reader;
       }
     }
     return digests;

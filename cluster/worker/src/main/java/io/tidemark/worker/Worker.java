@@ -430,7 +430,7 @@ public final class Worker {
         member,
         history.known(),
         !history.belongs(),
-        history.belongs() || keeper.store() == null ? List.of() : digests,
+        placement.version() > 0 || keeper.store() == null ? List.of() : digests,
         durable,
         current == null ? List.of() : current.transfers().silentPeers(),
         current == null ? ToCoordinator.Work.idle(0, List.of()) : current.work());
@@ -468,7 +468,7 @@ public final class Worker {
   private Store load(Supplier<Store> opener) {
     Store opened = opener.get();
     try {
-      digests = history.belongs() ? List.of() : ReplicaDigests.of(opened);
+      digests = history.needsComparing(opened) ? ReplicaDigests.of(opened) : List.of();
       return opened;
     } catch (StorageFailure e) {
       opened.close();

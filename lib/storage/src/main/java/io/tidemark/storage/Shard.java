@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import java.util.List;
 import io.tidemark.types.Stamp;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ public interface Shard {
 
   /** Returns the oldest epoch that it can roll back to, which is committed. */
   Stamp horizon();
+
+  /** Returns all epochs that it can read, oldest first: its pins, and those from the horizon on. */
+  List<Stamp> epochs();
 
   /** Returns the writer of the open epoch, for the replica that leads. */
   ShardWriter writer();

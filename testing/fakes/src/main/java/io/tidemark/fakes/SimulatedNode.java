@@ -52,6 +52,10 @@ public final class SimulatedNode {
     knowsItsCluster = false;
   }
 
+  public void recallCluster() {
+    knowsItsCluster = true;
+  }
+
   /** Returns whether a process has closed the folder to earlier releases. */
   public boolean hasOpenedState() {
     return hasOpenedState;

@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import java.util.function.Consumer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
@@ -85,6 +86,57 @@ class StrayFoldersTest {
     assertThat(three.count(0)).contains(ROWS);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10})
+  void aStrayIsComparedWithFoldersThatWereNamedWithoutACommit(int secondsLate) {
+    Payments named = stoppedWithIdsFrom(100);
+    nameFoldersWithoutACommit(named);
+    named.disk(3).restore(own.disk(3).copy());
+
+    named.simulation.network().dropIf(sent -> sent.channel() == Channel.DATA);
+    named.start(0, 1, 2);
+    named.simulation.runFor(Duration.ofSeconds(secondsLate));
+    named.start(3);
+    named.simulation.runFor(Duration.ofSeconds(10));
+    named.simulation.network().heal();
+    named.simulation.runFor(Duration.ofSeconds(60));
+
+    assertThat(named.count(3)).isEmpty();
+  }
+
+  @Test
+  void replicasThatDifferOnlyAtAPinStopTheUpgrade() {
+    Payments emptied = stoppedWithIdsFrom(100, Shape.small(4), StrayFoldersTest::pinAndDelete);
+    Payments other = stoppedWithIdsFrom(200, Shape.small(4), StrayFoldersTest::pinAndDelete);
+    SimulatedDisk.Image right = emptied.disk(3).copy();
+    emptied.disk(3).restore(other.disk(3).copy());
+
+    emptied.start(3, 0, 1, 2);
+    assertThat(emptied.count(0)).isEmpty();
+
+    emptied.kill(3);
+    emptied.disk(3).restore(right);
+    emptied.start(3);
+    assertThat(emptied.count(0)).contains(0);
+  }
+
+  private static void pinAndDelete(Payments cluster) {
+    Session session = cluster.session(0);
+    cluster.outcome(session.latest().thenCompose(session::pin));
+    cluster.outcome(session.write("DELETE FROM payments WHERE id > $1", 0));
+    cluster.simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Starts a generation on three nodes as release 0.3.0 did, which compared no replicas. */
+  private static void nameFoldersWithoutACommit(Payments cluster) {
+    cluster.simulation.network().dropIf(sent -> sent.channel() == Channel.DATA);
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).recallCluster());
+    cluster.start(0, 1, 2);
+    cluster.simulation.runFor(Duration.ofSeconds(5));
+    cluster.kill(0, 1, 2);
+    IntStream.range(0, 3).forEach(node -> cluster.node(node).forgetCluster());
+  }
+
   private void assertWhole() {
     own.simulation.runFor(Duration.ofSeconds(30));
     assertThat(own.nodesWhere("copies_in_sync > 0")).containsExactly(0, 1, 2, 3);
@@ -110,10 +162,15 @@ class StrayFoldersTest {
   }
 
   private static Payments stoppedWithIdsFrom(int first, Shape shape) {
+    return stoppedWithIdsFrom(first, shape, _ -> {});
+  }
+
+  private static Payments stoppedWithIdsFrom(int first, Shape shape, Consumer<Payments> lastStep) {
     Payments cluster = new Payments(shape);
     for (int id = first; id < first + ROWS; id++) {
       cluster.outcome(cluster.session(0).write("INSERT INTO payments VALUES ($1)", id));
     }
+    lastStep.accept(cluster);
     for (int node = 0; node < cluster.simulation.nodes().size(); node++) {
       cluster.kill(node);
       cluster.disk(node).root().delete("generation");

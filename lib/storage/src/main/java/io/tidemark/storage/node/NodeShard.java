@@ -64,6 +64,11 @@ final class NodeShard implements Shard {
   }
 
   @Override
+  public List<Stamp> epochs() {
+    return replica.state.stamps();
+  }
+
+  @Override
   public ShardWriter writer() {
     return replica.state.writer();
   }

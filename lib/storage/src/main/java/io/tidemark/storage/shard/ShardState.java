@@ -127,6 +127,10 @@ public final class ShardState {
     };
   }
 
+  public List<Stamp> stamps() {
+    return chain.between(-1, Long.MAX_VALUE).stream().map(EpochState::stamp).toList();
+  }
+
   /** Returns the epochs from the horizon to the head. */
   public List<EpochState> recentEpochs() {
     synchronized (tables) {
