@@ -275,7 +275,7 @@ public final class Coordinator {
         workers.up().size(),
         isFormed() ? null : origins.own(),
         platform.clock().wallMillis(),
-        announcer.servedEpoch());
+        announcer.servedEpoch(), register().ping());
   }
 
   private void receive(NodeId from, ToCoordinator message) {
@@ -305,8 +305,8 @@ public final class Coordinator {
           leader.sinks().accept(from, status);
         }
       }
-      case GatewayStatus status -> renew(from, status);
-      case ToCoordinator.AskGateways question -> askGateways(from, question);
+      case GatewayStatus status -> requests().renew(from, status, state, leader);
+      case ToCoordinator.AskGateways question -> requests().askGateways(from, question);
       case ToCoordinator.TellGateway(NodeId asker, var answer) ->
           network.send(asker, Channel.GATEWAY, answer);
       case ToCoordinator.CoordinatorStatus status -> {
@@ -335,7 +335,7 @@ public final class Coordinator {
           step();
         }
       }
-      case ToCoordinator.Submit request -> submit(from, request);
+      case ToCoordinator.Submit request -> requests().submit(from, request, state, leader);
       case ToCoordinator.Confirm confirm -> announcer.confirm(from, confirm);
     }
   }
@@ -374,79 +374,8 @@ public final class Coordinator {
     }
   }
 
-  private void askGateways(NodeId asker, ToCoordinator.AskGateways question) {
-    List<NodeId> all =
-        Stream.concat(Stream.of(asker), gateways.heard().stream().map(GatewayStatus::gateway))
-            .distinct()
-            .toList();
-    ToGateway order = new ToGateway.SessionsAsked(asker, question.id(), question.order(), all);
-    all.stream()
-        .filter(gateway -> gateway.equals(asker) || !question.answered().contains(gateway))
-        .forEach(gateway -> network.send(gateway, Channel.GATEWAY, order));
-  }
-
-  private void renew(NodeId from, GatewayStatus status) {
-    if (announcer.refused().contains(status.gateway())) {
-      return;
-    }
-    boolean isNews = gateways.accept(status);
-    if (!from.equals(status.gateway())) {
-      return;
-    }
-    if (leader == null) {
-      log()
-          .leader()
-          .filter(node -> !node.equals(network.self()))
-          .ifPresent(node -> network.send(node, Channel.COORDINATOR, status));
-    }
-    // A follower answers too, since the leader's announcements may not reach this gateway.
-    if (isNews && (leader != null || log().isCaughtUp())) {
-      announcer.tell(status);
-      if (status.fromServingNode() && announcer.servedEpoch() > 0) {
-        network.send(
-            from,
-            Channel.GATEWAY,
-            new ToGateway.Kept(state.history().notice(state.placement().generation())));
-      }
-    }
-  }
-
-  private void submit(NodeId gateway, ToCoordinator.Submit request) {
-    RequestId id = request.id();
-    Receipts receipts = state.receiptsOf(gateway, id);
-    Outcome outcome = receipts.outcomeOf(id);
-    if (outcome != null && (!request.administers() || outcome instanceof Outcome.Failed)) {
-      if (leader != null) {
-        leader.repeated(id);
-      }
-      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
-      return;
-    }
-    if (leader == null) {
-      return;
-    }
-    Command command = request.command();
-    if (command instanceof Command.Administer order) {
-      leader.membershipManager().submit(gateway, id, order);
-    } else if (command instanceof Command.Report) {
-      Outcome report =
-          new Outcome.Done(Codec.encode(reporter.report(state, leader, register(), announcer)));
-      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
-    } else if (command instanceof Command.Pin
-        && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
-      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
-    } else if (receipts.isNew(id)) {
-      Outcome.Failed refusal =
-          Finalization.isAskedBy(command)
-              ? Finalization.refusal(reporter.report(state, leader, register(), announcer).nodes())
-              : null;
-      if (refusal == null) {
-        leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
-      } else {
-        // It goes through the log, since a repeat of the request may be judged differently.
-        leader.append(new CommitLogRecord.Administered(gateway, id, null, refusal));
-      }
-    }
+  private GatewayRequests requests() {
+    return new GatewayRequests(network, log(), register(), workers, gateways, announcer, reporter);
   }
 
   private void announce() {

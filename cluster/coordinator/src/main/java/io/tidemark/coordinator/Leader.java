@@ -201,33 +201,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Returns the present output of each controller. */
   List<Decision> decisions() {
-    long lagMillis = state.history().latest().lagMillis();
-    List<Decision> all = new ArrayList<>();
-    all.add(new Decision("lag_millis", null, lagMillis));
-    all.add(new Decision("behind", null, timings().isBehind(lagMillis) ? 1 : 0));
-    all.add(
-        new Decision("cluster_version", null, state.history().newestCatalog().clusterVersion()));
-    all.add(new Decision("generation", null, state.placement().generation()));
-    all.add(new Decision("patience_millis", null, stalls.patienceNanos(timings()) / 1_000_000));
-    InputQuota quota = InputQuota.of(state, workers);
-    all.add(
-        new Decision(
-            "stored_input_bytes",
-            null,
-            quota.storedBytes().values().stream().reduce(0L, Math::max)));
-    all.add(new Decision("stored_input_quota_bytes", null, quota.quotaBytes()));
-    all.addAll(pacing.decisions(workers.worstStrain()));
-    for (Placement.Member member : state.placement().members()) {
-      all.add(new Decision("weight", member.node(), member.weight()));
-      all.add(new Decision("partitions", member.node(), readers.countOf(member.node())));
-    }
-    for (NodeId node : workers.up()) {
-      all.add(
-          new Decision(
-              "probation_seconds", node, placementManager.trust().probation(node).toSeconds()));
-    }
-    return all;
-  }
+return new Decisions(pacing, readers, stalls, placementManager.trust()).list(state, workers);
+}
 
   BackfillMeter meter() {
     return meter;
@@ -334,6 +309,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             floor,
             gateways.holds(history, epoch.epoch()),
             written));
+    if (proposed.generation() != epoch.stamp().generation()) {
+      LOG.info("Generation {} commits its first epoch", epoch.stamp().generation());
+    }
     proposed = epoch.stamp();
     meter.observe();
     stalls.committed(driver().orElseThrow().overdueNanos(), timings());
@@ -366,7 +344,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Prefers the coordinators that reach the workers, or else the sources, as this one does not. */
   private void considerRivals() {
-    List<NodeId> rivals = reach.betterPlaced(state.placement(), obstacle() != null);
+    List<NodeId> rivals = reach.betterPlaced(state.placement(), obstacle() != null, placementManager.areMostWorkersFar());
     membershipManager.voterChange().prefer(rivals.isEmpty() ? watch.betterPlaced() : rivals);
     if (watch.seemsCutOff()) {
       membershipManager.voterChange().tryNext();

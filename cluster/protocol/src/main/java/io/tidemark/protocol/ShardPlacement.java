@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * The replicas of one shard.
  *
  * @param leader the replica that runs the dataflow, from the next barrier on
- * @param assigned the nodes that should have a replica
+ * @param assigned the nodes that should have a replica. Any beyond the third stand in for absent ones.
  * @param inSync the replicas that hold every committed epoch, and that each commit waits for
  */
 public record ShardPlacement(
@@ -22,6 +22,11 @@ public record ShardPlacement(
     return inSync.containsAll(assigned)
         ? inSync
         : Stream.concat(inSync.stream(), assigned.stream()).distinct().toList();
+  }
+
+  /** Returns the assigned nodes without the stand-ins. */
+  public List<NodeId> permanent() {
+    return assigned.subList(0, Math.min(REPLICAS, assigned.size()));
   }
 
   public ShardPlacement withLeader(NodeId node) {

@@ -56,6 +56,7 @@ public record Timings(
   private static final long BEHIND_MILLIS = 750;
 
   private static final int FAR_BEHIND = 4;
+private static final int ABSENT_HEARTBEATS = 20;
 
   /** Returns the most that the lag of a source reads as while it keeps up. */
   public long healthyLagMillis() {
@@ -75,6 +76,16 @@ public record Timings(
   /** Judges a {@linkplain CommittedEpoch#lagMillis commit's lag}. */
   public boolean isBehind(long lagMillis) {
     return lagMillis > behindMillis();
+  }
+
+  /** Returns for how long a worker has counted as failed before others stand in for its replicas. */
+  public Duration absence() {
+    return heartbeat.multipliedBy(ABSENT_HEARTBEATS);
+  }
+
+  /** Returns the round trip beyond which a node is far away. */
+  public long farNanos() {
+    return silence.toNanos() / 2;
   }
 
   /** Returns how much later than usual a heartbeat may come while the cluster rests. */

@@ -26,7 +26,7 @@ public sealed interface ToCoordinator {
    * @param placementVersion the newest placement that it has
    * @param history null until it has read its disk
    * @param anonymous whether nothing in its folder tells its replicas from those of another cluster
-   * @param digests of its replicas, while it is anonymous
+   * @param digests of its replicas, until it is placed, if another cluster's could pass for them
    * @param durable what its disk holds
    * @param silentPeers the workers that have not answered it since it asked them for a replica
    * @param work its part in the newest generation that it has rolled back to
@@ -203,8 +203,16 @@ public sealed interface ToCoordinator {
       int workersUp,
       @Nullable RestorePoint origin,
       long wallMillis,
-      long servedEpoch)
+      long servedEpoch, Ping ping)
       implements ToCoordinator {}
+
+  /**
+   * The part of a heartbeat that measures round trips.
+   *
+   * @param echoNanos each coordinator's last {@code sentNanos}, plus the time since that arrived
+   * @param majorityNanos the sender's round trip to a majority, if it reaches one
+   */
+  record Ping(long sentNanos, SortedMap<NodeId, Long> echoNanos, @Nullable Long majorityNanos) {}
 
   /** Asks a node that is no coordinator in this era to get ready for the next, and to report. */
   record StandBy(int era) implements ToCoordinator {}

@@ -202,7 +202,7 @@ public final class Worker {
     NodeId self = network.self();
     long behind =
         placement.shards().stream()
-            .filter(shard -> shard.assigned().contains(self) && !shard.inSync().contains(self))
+            .filter(shard -> shard.permanent().contains(self) && !shard.inSync().contains(self))
             .count();
     return behind == 0 ? "" : behind + " copies are not in sync";
   }

@@ -165,7 +165,7 @@ public final class NodeCommands {
             .filter(node -> !departures.isDeparting(node))
             .limit(ShardPlacement.REPLICAS)
             .count();
-    long replicas = Math.max(serving, state.placement().shards().getFirst().assigned().size());
+    long replicas = Math.max(serving, state.placement().shards().getFirst().permanent().size());
     List<NodeId> remaining = workers.up().stream().filter(node -> !next.isDeparting(node)).toList();
     if (remaining.size() < replicas) {
       throw refusal(

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.membership;
 
+import io.tidemark.protocol.ToCoordinator.Ping;
+import java.util.function.Predicate;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.log.Era;
 import io.tidemark.protocol.CoordinatorList;
@@ -54,6 +56,7 @@ public final class NodeRegistry {
   private final Map<NodeId, Heard<CoordinatorStatus>> coordinators = new HashMap<>();
   private final Map<NodeId, Heard<Long>> clocks = new HashMap<>();
   private final Set<NodeId> workers = new HashSet<>();
+  private final RoundTrips roundTrips;
   private int publishedEra;
   private long soughtNanos;
   private long soughtVotersNanos;
@@ -66,6 +69,7 @@ public final class NodeRegistry {
     this.clock = platform.clock();
     this.network = platform.network();
     this.log = log;
+roundTrips = new RoundTrips(clock, network.self());
     this.firstAddresses = firstAddresses;
     soughtNanos = clock.nanos();
     soughtVotersNanos = soughtNanos;
@@ -90,6 +94,15 @@ public final class NodeRegistry {
 
   public void accept(NodeId coordinator, CoordinatorStatus status) {
     coordinators.put(coordinator, new Heard<>(status, clock.nanos()));
+    roundTrips.accept(coordinator, status.ping());
+  }
+
+  public Ping ping() {
+    return roundTrips.ping(majorityNanos());
+  }
+
+  private @Nullable Long majorityNanos() {
+    return roundTrips.nanosToReach(voters().size() / 2 + 1, votersWhose(_ -> true));
   }
 
   /** Workers report theirs too, since an epoch may open before their nodes have called. */
@@ -234,10 +247,23 @@ public final class NodeRegistry {
   }
 
   List<NodeId> hearingMoreWorkersThan(int count) {
+    return votersWhose(status -> status.workersUp() > count);
+  }
+
+  /** Returns the coordinators that a majority answers so much sooner than it answers this one. */
+  List<NodeId> nearerBy(long nanos) {
+    Long own = majorityNanos();
+    return votersWhose(status -> {
+      Long theirs = status.ping().majorityNanos();
+      return own != null && theirs != null && own - theirs > nanos;
+    });
+  }
+
+  private List<NodeId> votersWhose(Predicate<CoordinatorStatus> test) {
     return voters().stream()
         .filter(node -> {
           CoordinatorStatus status = within(coordinators.get(node), RECENT_NANOS);
-          return status != null && status.workersUp() > count;
+          return status != null && test.test(status);
         })
         .toList();
   }

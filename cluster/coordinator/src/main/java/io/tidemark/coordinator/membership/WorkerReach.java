@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Notices that the leader is cut off from the workers, in either direction, while it still has its
+ * Notices that the leader is far from the workers, or cut off from them in either direction, while it still has its
  * majority of the coordinators and so would never be deposed.
  */
 public final class WorkerReach {
@@ -20,6 +20,7 @@ public final class WorkerReach {
   private final NodeRegistry register;
   private long hearingNanos;
   private long heardNanos;
+private long nearNanos;
 
   /** A version of the placement that was sent at {@link #heardNanos}. */
   private long sentVersion;
@@ -30,14 +31,16 @@ public final class WorkerReach {
     this.register = register;
     hearingNanos = clock.nanos();
     heardNanos = hearingNanos;
+nearNanos = hearingNanos;
   }
 
   /**
    * Returns the coordinators that should rather lead. Call it at every check.
    *
    * @param lacksWorkers whether commits wait for workers that this one does not hear
+   * @param areWorkersFar whether most are slow to answer, which may also be because they are busy
    */
-  public List<NodeId> betterPlaced(Placement placement, boolean lacksWorkers) {
+  public List<NodeId> betterPlaced(Placement placement, boolean lacksWorkers, boolean areWorkersFar) {
     long now = clock.nanos();
     List<NodeId> up = workers.up();
     List<NodeId> hearingMore =
@@ -53,6 +56,13 @@ public final class WorkerReach {
     }
     if (now - hearingNanos > PATIENCE_NANOS) {
       return hearingMore;
+    }
+    List<NodeId> nearer =
+        areWorkersFar ? register.nearerBy(placement.grid().timings().farNanos()) : List.of();
+    if (nearer.isEmpty()) {
+      nearNanos = now;
+    } else if (now - nearNanos > PATIENCE_NANOS) {
+      return nearer;
     }
     // A large cluster's workers take long over a whole placement.
     return now - heardNanos > PATIENCE_NANOS + 8 * placement.grid().timings().resend().toNanos()

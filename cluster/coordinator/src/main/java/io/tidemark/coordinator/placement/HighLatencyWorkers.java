@@ -27,6 +27,7 @@ final class HighLatencyWorkers {
   private final NavigableMap<Long, Long> committedNanos = new TreeMap<>();
   private final Map<NodeId, Echo> echoes = new HashMap<>();
   private final Map<NodeId, Late> late = new HashMap<>();
+private boolean areMostFar;
 
   /** The newest commit that a worker has reported, and how long after it. */
   private record Echo(long epoch, double nanos) {}
@@ -54,7 +55,8 @@ final class HighLatencyWorkers {
       return;
     }
     double usual = Weights.median(echoes.values().stream().map(Echo::nanos).toList());
-    double limit = timings.silence().toNanos() / 2.0;
+    double limit = (double) timings.farNanos();
+areMostFar = usual > limit;
     for (NodeId node : measured) {
       double excess = echoes.getOrDefault(node, new Echo(0, 0)).nanos() - usual;
       if (excess > (isFar(node) ? NEAR_SHARE_OF_LIMIT * limit : limit)) {
@@ -65,7 +67,12 @@ final class HighLatencyWorkers {
     }
   }
 
-  boolean isFar(NodeId node) {
+  /** Returns whether the median worker is far, as it seems to a leader that is far itself. */
+boolean areMostFar() {
+return areMostFar;
+}
+
+boolean isFar(NodeId node) {
     return hasBeenLateFor(node, PlacementLimits.FAR_AFTER);
   }
 

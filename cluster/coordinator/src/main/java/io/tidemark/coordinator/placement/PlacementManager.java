@@ -111,7 +111,11 @@ public final class PlacementManager {
     return index;
   }
 
-  public boolean isFar(NodeId node) {
+  public boolean areMostWorkersFar() {
+return far.areMostFar();
+}
+
+public boolean isFar(NodeId node) {
     return far.isFar(node);
   }
 

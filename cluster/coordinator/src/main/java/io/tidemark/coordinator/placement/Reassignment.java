@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.stream.Stream;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
@@ -28,6 +29,10 @@ final class Reassignment {
   private SortedMap<NodeId, ReplicaPlacer.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
   private final Map<NodeId, Outdated> outdated = new HashMap<>();
+  
+  /** The absent workers that said they would stop, and so are likely to be back soon. */
+  private final Set<NodeId> stopped = new HashSet<>();
+
   private Set<NodeId> cutOff = Set.of();
   private long joinedNanos;
 
@@ -57,6 +62,8 @@ final class Reassignment {
     noteCutOff(replicas);
     // A worker that is loading its replicas will be up sooner than they could be rebuilt.
     downSinceNanos.keySet().removeIf(node -> isPresent(node) || workers.isLoading(node));
+    stopped.removeIf(this::isPresent);
+    replicas.assignedNodes().stream().filter(leavers::isStopping).forEach(stopped::add);
     Set<NodeId> awaited = new HashSet<>();
     for (NodeId node : replicas.assignedNodes()) {
       if (!isPresent(node)
@@ -80,7 +87,42 @@ final class Reassignment {
         : unblock(placement, replicas, usable);
   }
 
-  /** Rebuilds only the shards for which commits wait. The others can wait for their nodes. */
+  /**
+   * Adds a stand-in for each replica whose worker has failed, so that a second failure finds three
+   * again. The worker keeps its place, and the stand-in is dropped if it returns in time.
+   */
+  private List<List<NodeId>> withStandIns(
+      Placement placement, ReplicaIndex replicas, List<NodeId> usable) {
+    long absenceNanos = placement.grid().timings().absence().toNanos();
+    Set<NodeId> failed =
+        replicas.assignedNodes().stream()
+            .filter(node -> !workers.isUp(node) && !workers.isLoading(node))
+            .filter(node -> !stopped.contains(node) && downNanos(node) >= absenceNanos)
+            .collect(Collectors.toSet());
+    if (failed.isEmpty()) {
+      return replicas.assigned();
+    }
+    List<List<NodeId>> all = new ArrayList<>(replicas.assigned());
+    List<List<NodeId>> spread = null;
+    for (int shard : replicas.unsettled().stream().toArray()) {
+      List<NodeId> assigned = all.get(shard);
+      long lacking =
+          Math.min(ShardPlacement.REPLICAS, usable.size())
+              - assigned.stream().filter(node -> !failed.contains(node)).count();
+      if (lacking > 0) {
+        spread = spread == null ? spread(replicas.assigned(), usable) : spread;
+        all.set(
+            shard,
+            Stream.concat(assigned.stream(), spread.get(shard).stream())
+                .distinct()
+                .limit(assigned.size() + lacking)
+                .toList());
+      }
+    }
+    return all;
+  }
+
+  /** Moves only the shards for which commits wait. The others can wait for their nodes. */
   private List<List<NodeId>> unblock(
       Placement placement, ReplicaIndex replicas, List<NodeId> usable) {
     Predicate<NodeId> isExpected =
@@ -99,8 +141,7 @@ final class Reassignment {
                   .isMetBy(shard.holders().stream().filter(isExpected).toList());
             })
             .toArray();
-    if (blocked.length == 0) {
-      return replicas.assigned();
+    if (blocked.length == 0) { return withStandIns(placement, replicas, usable);
     }
     List<List<NodeId>> spread = spread(replicas.assigned(), usable);
     List<List<NodeId>> assigned = new ArrayList<>(replicas.assigned());
@@ -175,7 +216,7 @@ final class Reassignment {
             .filter(node -> trust.probation(node).compareTo(PlacementLimits.REBUILD_AFTER) < 0)
             .filter(node -> !far.hasBeenLateFor(node, PlacementLimits.REBUILD_AFTER))
             .toList();
-    if (sound.size() >= placement.shards().getFirst().assigned().size()
+    if (sound.size() >= placement.shards().getFirst().permanent().size()
         && placement.redundancy().isMetBy(sound)) {
       return sound;
     }

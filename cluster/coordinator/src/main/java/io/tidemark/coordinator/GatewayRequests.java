@@ -1,0 +1,126 @@
+package io.tidemark.coordinator;
+
+import static java.util.Objects.requireNonNull;
+import io.tidemark.connectors.Connectors;
+import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.consensus.ReplicatedLogs;
+import io.tidemark.consensus.restart.Loss;
+import io.tidemark.coordinator.membership.NodeRegistry;
+import io.tidemark.coordinator.placement.PlacementManager;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.reads.Announcer;
+import io.tidemark.coordinator.reads.GatewayLeases;
+import io.tidemark.coordinator.reads.PinLimits;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.LogFormat;
+import io.tidemark.coordinator.state.Migration;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.Receipts;
+import io.tidemark.protocol.ReplicaDigest;
+import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.StateFormat;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToCoordinator.GatewayStatus;
+import io.tidemark.protocol.ToCoordinator.WorkerStatus;
+import io.tidemark.protocol.ToGateway;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Packed;
+import io.tidemark.runtime.Platform;
+import io.tidemark.runtime.Ticker;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers what gateways send a coordinator. Its calls take a leader only while that leads. */
+record GatewayRequests(Network network, ReplicatedLog log, NodeRegistry register, WorkerHeartbeats workers, GatewayLeases gateways, Announcer announcer, ClusterReporter reporter) {
+  void askGateways(NodeId asker, ToCoordinator.AskGateways question) {
+    List<NodeId> all =
+        Stream.concat(Stream.of(asker), gateways.heard().stream().map(GatewayStatus::gateway))
+            .distinct()
+            .toList();
+    ToGateway order = new ToGateway.SessionsAsked(asker, question.id(), question.order(), all);
+    all.stream()
+        .filter(gateway -> gateway.equals(asker) || !question.answered().contains(gateway))
+        .forEach(gateway -> network.send(gateway, Channel.GATEWAY, order));
+  }
+
+  void renew(NodeId from, GatewayStatus status, ClusterState state, @Nullable Leader leader) {
+    if (announcer.refused().contains(status.gateway())) {
+      return;
+    }
+    boolean isNews = gateways.accept(status);
+    if (!from.equals(status.gateway())) {
+      return;
+    }
+    if (leader == null) {
+      log
+          .leader()
+          .filter(node -> !node.equals(network.self()))
+          .ifPresent(node -> network.send(node, Channel.COORDINATOR, status));
+    }
+    // A follower answers too, since the leader's announcements may not reach this gateway.
+    if (isNews && (leader != null || log.isCaughtUp())) {
+      announcer.tell(status);
+      if (status.fromServingNode() && announcer.servedEpoch() > 0) {
+        network.send(
+            from,
+            Channel.GATEWAY,
+            new ToGateway.Kept(state.history().notice(state.placement().generation())));
+      }
+    }
+  }
+
+  void submit(NodeId gateway, ToCoordinator.Submit request, ClusterState state, @Nullable Leader leader) {
+    RequestId id = request.id();
+    Receipts receipts = state.receiptsOf(gateway, id);
+    Outcome outcome = receipts.outcomeOf(id);
+    if (outcome != null && (!request.administers() || outcome instanceof Outcome.Failed)) {
+      if (leader != null) {
+        leader.repeated(id);
+      }
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, outcome));
+      return;
+    }
+    if (leader == null) {
+      return;
+    }
+    Command command = request.command();
+    if (command instanceof Command.Administer order) {
+      leader.membershipManager().submit(gateway, id, order);
+    } else if (command instanceof Command.Report) {
+      Outcome report =
+          new Outcome.Done(Codec.encode(reporter.report(state, leader, register, announcer)));
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
+    } else if (command instanceof Command.Pin
+        && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
+      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
+    } else if (receipts.isNew(id)) {
+      Outcome.Failed refusal =
+          Finalization.isAskedBy(command)
+              ? Finalization.refusal(reporter.report(state, leader, register, announcer).nodes())
+              : null;
+      if (refusal == null) {
+        leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
+      } else {
+        // It goes through the log, since a repeat of the request may be judged differently.
+        leader.append(new CommitLogRecord.Administered(gateway, id, null, refusal));
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.runtime.NodeId;
+import io.tidemark.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that is far away does not set the pace of those that can do without it. */
+class FarNodesTest {
+  private final Payments payments = new Payments(Shape.small(3));
+  private final int leader = payments.nodesWhere("is_leader")[0];
+  private final int follower = (leader + 1) % 3;
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 450, 700})
+  void aFarLeaderHandsTheLeadOn(int millisEachWay) {
+    moveAway(leader, millisEachWay);
+
+    payments.simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(payments.pay(follower, 3)).isTrue();
+    moveAway(leader, 0);
+    assertThat(payments.nodesWhere("is_leader")).hasSize(1).doesNotContain(leader);
+  }
+
+  @Test
+  void theLeadStaysIfAllAreFarFromEachOther() {
+    payments
+        .simulation
+        .network()
+        .delay(sent -> Duration.ofMillis(sent.from().equals(sent.to()) ? 0 : 300));
+    payments.simulation.runFor(Duration.ofSeconds(20));
+    List<String> before = generation();
+
+    assertThat(payments.pay(follower, 10)).isTrue();
+
+    assertThat(generation()).isEqualTo(before);
+  }
+
+  private List<String> generation() {
+    return payments.query("SELECT value FROM tidemark.decisions WHERE name = 'generation'");
+  }
+
+  /** In small steps, since a sudden gap in a leader's heartbeats would depose it. */
+  private void moveAway(int node, int millisEachWay) {
+    NodeId far = payments.node(node).id();
+    for (int millis = 0; millis <= millisEachWay; millis += 10) {
+      Duration delay = Duration.ofMillis(millis);
+      payments
+          .simulation
+          .network()
+          .delay(sent -> sent.from().equals(far) != sent.to().equals(far) ? delay : Duration.ZERO);
+      payments.simulation.runFor(Duration.ofMillis(100));
+    }
+  }
+}

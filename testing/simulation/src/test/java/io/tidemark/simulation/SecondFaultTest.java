@@ -1,0 +1,48 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.simulation.SimulatedCluster.Shape;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Other workers stand in for a failed one's replicas, so that the next failure stops nothing. */
+class SecondFaultTest {
+  private static final String COPIES = "SELECT copies_in_sync FROM tidemark.nodes ORDER BY name";
+
+  private final Payments payments = new Payments(new Shape(5, 20, WorkerGroups.GROUPED_FROM, 1));
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void commitsResumeWithinASecondOfASecondKill(int second) {
+    assertThat(payments.pay(0, 5)).isTrue();
+    payments.kill(4);
+    payments.simulation.runFor(Duration.ofSeconds(8));
+    assertThat(payments.pay(0, 1)).isTrue();
+
+    payments.kill(second);
+    Duration killed = payments.simulation.now();
+
+    assertThat(payments.pay(0, 1)).isTrue();
+    assertThat(payments.simulation.now().minus(killed)).isLessThan(Duration.ofSeconds(1));
+    assertThat(payments.count(0)).contains(7);
+  }
+
+  @Test
+  void aWorkerThatReturnsInTimeKeepsItsReplicas() {
+    List<String> before = payments.query(COPIES);
+    payments.kill(4);
+    payments.simulation.runFor(Duration.ofSeconds(8));
+    assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes"))
+        .containsExactly("60");
+
+    payments.start(4);
+    payments.simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(payments.query(COPIES)).isEqualTo(before);
+  }
+}
