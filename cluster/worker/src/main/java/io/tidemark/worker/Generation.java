@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.worker.exchange.Retransmitter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
@@ -26,6 +27,7 @@ final class Generation {
   private final ShardRequests requests;
   private final Transfers transfers;
   private final Feeds feeds;
+private final Retransmitter data;
   private Placement placement;
   private @Nullable ReplicaManager replicas;
   private @Nullable EpochPipeline pipeline;
@@ -35,7 +37,8 @@ final class Generation {
       Placement placement,
       ShardRequests requests,
       Transfers transfers,
-      Feeds feeds) {
+      Feeds feeds, Retransmitter data) {
+this.data = data;
     this.feeds = feeds;
     this.context = context;
     this.placement = placement;
@@ -105,8 +108,23 @@ final class Generation {
     }
   }
 
-  /** Gives their memory back. Their gateways send them again. */
-  void dropWaitingWrites() {
+  /** Does what is due by time. */
+  void tick() {
+    data.tick(placement.grid().timings());
+    if (replicas != null) {
+      replicas.tick();
+    }
+  }
+
+  /** Stops its tasks, and gives back the memory that it has reserved. */
+  void end() {
+    scope().end();
+    dropWaitingWrites();
+    data.close();
+  }
+
+  /** Their gateways send them again. */
+  private void dropWaitingWrites() {
     if (pipeline != null) {
       pipeline.dropWaitingWrites();
     }
@@ -122,7 +140,8 @@ final class Generation {
     if (message.stamp().generation() != number()) {
       return;
     }
-    switch (message) {
+    switch (data.receive(sender, message)) {
+case null -> {}
       case DataMessage.Rows rows -> {
         if (pipeline != null) {
           pipeline.receive(sender, rows);
@@ -147,6 +166,7 @@ final class Generation {
       return;
     }
     replicas.committed(notice);
+data.committed(notice.stamp().epoch());
     if (pipeline != null) {
       pipeline.committed(notice.stamp().epoch());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.worker.exchange.Retransmitter;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -351,9 +352,8 @@ public final class Worker {
       inGeneration(current -> current.place(next));
       return;
     }
-    WorkerContext context =
-        new WorkerContext(
-            network,
+    Retransmitter data = new Retransmitter(network, platform.clock(), platform.memory().sentMessages());
+WorkerContext context = new WorkerContext(data,
             platform.clock(),
             platform.memory(),
             open,
@@ -362,7 +362,7 @@ public final class Worker {
             reports::changed);
     Generation entering =
         new Generation(
-            context, next, requests, new Transfers(context, transferLoop, copyRandom), feeds);
+            context, next, requests, new Transfers(context, transferLoop, copyRandom), feeds, data);
     leaveGeneration(() ->
         entering.scope().onControlLoop(() -> entering.enter(incarnation, this::renewIncarnation)));
     generation = entering;
@@ -373,8 +373,7 @@ public final class Worker {
     Generation leaving = generation;
     generation = null;
     if (leaving != null) {
-      leaving.scope().end();
-      leaving.dropWaitingWrites();
+      leaving.end();
       transferLoop.execute(leaving.transfers()::close);
     }
     List<Loop> loops =
@@ -405,12 +404,7 @@ public final class Worker {
   }
 
   private Duration tick() {
-    inGeneration(current -> {
-      ReplicaManager replicas = current.replicas();
-      if (replicas != null) {
-        replicas.tick();
-      }
-    });
+    inGeneration(Generation::tick);
     return resting ? RESTING_TICK : TICK;
   }
 

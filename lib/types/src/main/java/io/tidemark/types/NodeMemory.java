@@ -15,6 +15,7 @@ public final class NodeMemory {
   private final MemoryPool dataflow;
   private final MemoryPool fetches;
   private final MemoryPool messages;
+private final MemoryPool sentMessages;
   private final MemoryPool queuedWrites;
   private final MemoryPool queries;
   private final MemoryPool sessions;
@@ -31,7 +32,8 @@ public final class NodeMemory {
     dataflow = heap.child(worker ? heapBytes / 4 : 0, heapBytes);
     fetches = dataflow.child(0, heapBytes / 4);
     messages = dataflow.child(0, heapBytes / 4);
-    queuedWrites = dataflow.child(0, Math.min(MAX_QUEUED_WRITE_BYTES, heapBytes / 4));
+    sentMessages = dataflow.child(0, heapBytes / 32);
+queuedWrites = dataflow.child(0, Math.min(MAX_QUEUED_WRITE_BYTES, heapBytes / 4));
 
     queries = heap.child(0, heapBytes / 3);
     sessions = heap.child(heapBytes / 8, heapBytes / 4);
@@ -61,6 +63,11 @@ public final class NodeMemory {
   /** Returns the dataflow's pool for messages that wait to be sent to other nodes. */
   public MemoryPool messages() {
     return messages;
+  }
+
+  /** Returns the dataflow's pool for messages that are kept in case they were lost. */
+  public MemoryPool sentMessages() {
+    return sentMessages;
   }
 
   /** Returns the dataflow's pool for writes that wait for their epoch. */

@@ -41,7 +41,7 @@ class EmptyStagesTest {
     simulation
         .network()
         .dropIf(envelope -> {
-          if (envelope.message() instanceof DataMessage.Rows rows) {
+          if (envelope.message() instanceof DataMessage.Numbered(_, DataMessage.Rows rows)) {
             exchanged.add(rows.leg().stage());
           }
           return false;

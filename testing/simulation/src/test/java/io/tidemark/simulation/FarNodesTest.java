@@ -2,7 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.runtime.NodeId;
+import io.tidemark.types.NodeId;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.List;
