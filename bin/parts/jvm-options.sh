@@ -99,6 +99,13 @@ add_full_options() {
   fi
 }
 
+add_prepare_options() {
+  local memory collector=G1
+  memory=$(memory_mib "$@")
+  ((${memory:-0} < ZGC_MIB)) || collector=Z
+  options+=("-XX:+Use${collector}GC" -XX:+UseCompactObjectHeaders -XX:TieredStopAtLevel=1 -Xmx1g)
+}
+
 is_newer_than_jars() {
   local jar jars
   IFS=: read -ra jars <<<"$2"
@@ -110,9 +117,10 @@ is_newer_than_jars() {
 # The JVM caches only classes from jars.
 use_class_cache() {
   # ZGC cannot use a cache that was made for compressed pointers.
-  [[ ${options[*]} != *UseZGC* ]] || return 0
+  local name=classes
+  [[ ${options[*]} != *UseZGC* ]] || name=classes-zgc
   local server=("$TIDEMARK_BUILD"/cluster/server/target/tidemark-server-*.jar)
-  local jars=${server[0]}:${CLASSPATH#*:} cache=$TIDEMARK_BUILD/cluster/server/target/classes.aot
+  local jars=${server[0]}:${CLASSPATH#*:} cache=$TIDEMARK_BUILD/cluster/server/target/$name.aot
   if is_newer_than_jars "$cache" "$jars"; then
     [[ $1 != prepare ]] || exit 0
     # At its own address the file needs no changes, so all processes share its pages.

@@ -1,5 +1,6 @@
 package io.tidemark.server.cli;
 
+import picocli.CommandLine.Option;
 import io.tidemark.server.warmup.SampleQueries;
 import io.tidemark.server.warmup.ScratchCluster;
 import java.io.IOException;
@@ -25,6 +26,10 @@ final class PrepareCommand implements Callable<Integer> {
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int EVENTS_PER_SECOND = 2_000;
+
+  @SuppressWarnings("UnusedVariable") // The launcher reads it.
+  @Option(names = "--memory", paramLabel = "SIZE", converter = MemorySize.class, description = "The nodes' budget. From 4g on they need a cache of their own. Default: less.")
+  private long memoryBytes;
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException, SQLException {

@@ -1,5 +1,8 @@
 package io.tidemark.server.local;
 
+import io.tidemark.server.warmup.WarmUp;
+import java.util.ArrayList;
+import java.util.Optional;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -121,19 +124,34 @@ public final class ClusterFolder {
       node.checkPortsAreFree();
     }
     if (description().layout().isLarge()) {
-      // Without the cache of classes the nodes only start more slowly, so a failure is just logged.
-      new ProcessBuilder(NodeProcess.launcher(), "prepare")
-          .redirectErrorStream(true)
-          .redirectOutput(root.resolve("prepare.log").toFile())
-          .start()
-          .waitFor();
+      prepare(List.of()).waitFor();
     }
+    // Nodes that warm up have no use for the cache until they restart, so it is made meanwhile.
+    Optional<Process> preparing =
+        warmUp && missing.stream().map(NodeProcess::config).anyMatch(WarmUp::suits)
+            ? Optional.of(prepare(List.of("nice", "-n", "19")))
+            : Optional.empty();
     try (NodeSession session = new NodeSession(root)) {
       for (NodeProcess node : missing) {
         session.start(node, warmUp);
       }
       Readiness.await(session, missing, timeout);
+    } finally {
+      if (preparing.isPresent()) {
+        preparing.get().waitFor();
+      }
     }
+  }
+
+  /** Without the cache of classes the nodes only start more slowly, so a failure is just logged. */
+  private Process prepare(List<String> prefix) throws IOException {
+    List<String> command = new ArrayList<>(prefix);
+    long memoryBytes = nodes(description()).getLast().config().memoryBytes();
+    command.addAll(List.of(NodeProcess.launcher(), "prepare", "--memory=" + memoryBytes));
+    return new ProcessBuilder(command)
+        .redirectErrorStream(true)
+        .redirectOutput(root.resolve("prepare.log").toFile())
+        .start();
   }
 
   /** Refuses before a node is stopped or its folder upgraded, if it could not join again. */

@@ -55,7 +55,7 @@ public final class WarmUp {
    * failure is only logged.
    */
   public static boolean run(NodeConfig node) {
-    if (node.memoryBytes() < LEAST_MEMORY_BYTES || node.lanes() < 2) {
+    if (!suits(node)) {
       return false;
     }
     LOG.info("Warming up for at most {} s", LONGEST.toSeconds());
@@ -94,7 +94,11 @@ public final class WarmUp {
     return failure == null;
   }
 
-  private static Path folderOf(NodeConfig node) {
+  public static boolean suits(NodeConfig node) {
+return node.memoryBytes() >= LEAST_MEMORY_BYTES && node.lanes() >= 2;
+}
+
+private static Path folderOf(NodeConfig node) {
     return node.dataDir().resolve(FOLDER);
   }
 
