@@ -8,8 +8,10 @@
 **Cause.** [`FarWorkers`](bug-H17-replica-never-in-sync.md) compares each worker with the median, as the leader sees them. From a far leader most are
 late, so none stands out.
 
-**Not fixed.** No attempt was made in code. The leader could step down when most workers are much later than its own. But it sees the same
-when all nodes are far from each other, or when the others are overloaded, and there the lead would go round for nothing. Telling those
-apart takes the followers' round trips to each other, which nobody measures.
+**Rejected: step down when most workers are late.** The leader sees the same when all nodes are far from each other, or when the others are overloaded.
+There the lead would go round for nothing.
 
-**Test.** The expected failure `faults/far-leader-makes-tables-stale.py`.
+**Fix.** The coordinators' heartbeats echo each other, so each knows its round trip to a majority, and tells the others. No two clocks are compared. The trip to itself is taken off, so that a
+busy leader does not seem far. A leader hands on once most workers have been late, and another coordinator half a second nearer, for 4 s.
+
+**Test.** `FarNodesTest`, which also has the case in which all are far.

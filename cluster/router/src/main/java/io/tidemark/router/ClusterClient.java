@@ -84,7 +84,7 @@ public final class ClusterClient implements Cluster {
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
     commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation());
-    writes = new UserWrites(this, platform, loop, feed, visibility, this::use);
+    writes = new UserWrites(this, platform, loop, feed, visibility, confirmer, this::use);
     definitions = new DefinitionChanges(this, platform, loop, visibility, commands, writes);
   }
 

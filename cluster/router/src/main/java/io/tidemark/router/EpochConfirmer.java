@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import java.util.OptionalLong;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.protocol.CoordinatorList;
@@ -60,6 +61,8 @@ final class EpochConfirmer {
   private long rounds;
   private long roundsAtAnnouncement;
   private long usualNanos;
+private long lastRoundNanos;
+private OptionalLong servedNanos = OptionalLong.empty();
   private long nextRoundNanos;
 
   /** Queries that share their rounds. */
@@ -138,6 +141,15 @@ final class EpochConfirmer {
     }
   }
 
+  synchronized Duration lastRound() {
+    return Duration.ofNanos(lastRoundNanos);
+  }
+
+  /** Returns whether an epoch was confirmed less long ago than its answers were under way. */
+  synchronized boolean hasJustConfirmed() {
+    return servedNanos.isPresent() && clock.nanos() - servedNanos.getAsLong() < lastRoundNanos / 2;
+  }
+
   /** Returns whether the next round may start now, and otherwise has it start when it may. */
   private boolean isDueElseSchedule() {
     long pauseNanos = nextRoundNanos - clock.nanos();
@@ -202,6 +214,8 @@ final class EpochConfirmer {
         }
       }
       groups.removeAll(served);
+lastRoundNanos = tookNanos;
+servedNanos = served.isEmpty() ? OptionalLong.empty() : OptionalLong.of(clock.nanos());
       boolean learned =
           !groups.isEmpty()
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();

@@ -25,6 +25,7 @@ final class UserWrites {
   private final Loop loop;
   private final EpochFeed feed;
   private final Visibility visibility;
+private final EpochConfirmer confirmer;
   private final Runnable onUse;
   private final Requester requester;
 
@@ -36,13 +37,14 @@ final class UserWrites {
       Platform platform,
       Loop loop,
       EpochFeed feed,
-      Visibility visibility,
+      Visibility visibility, EpochConfirmer confirmer,
       Runnable onUse) {
     this.cluster = cluster;
     this.platform = platform;
     this.loop = loop;
     this.feed = feed;
     this.visibility = visibility;
+this.confirmer = confirmer;
     this.onUse = onUse;
     requester = new Requester(platform, platform.newRandom().nextLong(), Duration.ofSeconds(1));
   }
@@ -59,10 +61,10 @@ final class UserWrites {
               SqlState.INSUFFICIENT_RESOURCES, "too many writes are waiting; try again later"));
     }
     CompletableFuture<byte[]> result = new CompletableFuture<>();
+    // A gateway that is cut off refuses the write, rather than leave its outcome unknown.
+    CompletableFuture<?> inTouch = confirmer.hasJustConfirmed() ? CompletableFuture.completedFuture(null) : cluster.confirmed(loop);
     // Otherwise this would run on the caller's thread whenever the confirmation is first.
-    var _ =
-        cluster
-            .confirmed(loop)
+    var _ = inTouch
             .whenCompleteAsync(
                 (_, failure) -> {
                   if (failure == null) {
@@ -75,7 +77,7 @@ final class UserWrites {
                             cancel,
                             lockTimeout,
                             result)
-                        .offer();
+                        .start(confirmer.lastRound());
                   } else {
                     result.completeExceptionally(failure);
                   }

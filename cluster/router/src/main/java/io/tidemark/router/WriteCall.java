@@ -1,5 +1,7 @@
 package io.tidemark.router;
 
+import java.util.List;
+import java.util.Collections;
 import io.tidemark.query.WriteResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
@@ -23,7 +25,10 @@ final class WriteCall {
   /** It doubles whenever a write comes late, as it does while commits are slow. */
   private static final Duration FIRST_VALIDITY = Duration.ofSeconds(2);
 
-  /** The manual tells clients to wait this out after 40003. */
+  /** From the newest epoch that a gateway knows to a write's own: store, commit, note, send. */
+private static final int ROUND_TRIPS_BEHIND = 4;
+
+/** The manual tells clients to wait this out after 40003. */
   private static final Duration LONGEST_VALIDITY = Duration.ofSeconds(16);
 
   /** Has the shard answer a request exactly once. */
@@ -61,6 +66,16 @@ final class WriteCall {
     this.lockTimeout = lockTimeout;
     this.result = result;
     waitingSinceNanos = clock.nanos();
+  }
+
+  /** Takes the time of a round trip to a majority of the coordinators. */
+  void start(Duration roundTrip) {
+    lengthenValidity(roundTrip.multipliedBy(ROUND_TRIPS_BEHIND));
+    offer();
+  }
+
+  private void lengthenValidity(Duration more) {
+    validity = Collections.min(List.of(validity.plus(more), LONGEST_VALIDITY));
   }
 
   void offer() {
@@ -116,7 +131,7 @@ final class WriteCall {
       case LOCKED -> awaitLock();
       case BUSY, LATE -> {
         if (reached.kind() == WriteResult.Kind.LATE && !validity.equals(LONGEST_VALIDITY)) {
-          validity = validity.multipliedBy(2);
+          lengthenValidity(validity);
           waitingSinceNanos = clock.nanos();
           offer();
         } else if (clock.nanos() - waitingSinceNanos < PATIENCE_NANOS) {

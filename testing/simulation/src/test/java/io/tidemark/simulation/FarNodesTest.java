@@ -42,6 +42,19 @@ class FarNodesTest {
     assertThat(generation()).isEqualTo(before);
   }
 
+  @Test
+  void aWriteThatNeedsAFarNodeTakesUnderNineRoundTrips() {
+    payments.kill((leader + 2) % 3);
+    moveAway(follower, 350);
+    payments.simulation.runFor(Duration.ofSeconds(15));
+    Duration before = payments.simulation.now();
+
+    assertThat(payments.pay(leader, 10)).isTrue();
+
+    assertThat(payments.simulation.now().minus(before).dividedBy(10))
+        .isLessThan(Duration.ofMillis(9 * 700));
+  }
+
   private List<String> generation() {
     return payments.query("SELECT value FROM tidemark.decisions WHERE name = 'generation'");
   }
