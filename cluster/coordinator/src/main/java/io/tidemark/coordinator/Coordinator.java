@@ -11,23 +11,17 @@ import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.Announcer;
 import io.tidemark.coordinator.reads.GatewayLeases;
-import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.Migration;
 import io.tidemark.plan.Relation;
-import io.tidemark.protocol.Command;
-import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.ReplicaDigest;
-import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
-import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
@@ -43,7 +37,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -275,7 +268,8 @@ public final class Coordinator {
         workers.up().size(),
         isFormed() ? null : origins.own(),
         platform.clock().wallMillis(),
-        announcer.servedEpoch(), register().ping());
+        announcer.servedEpoch(),
+        register().ping());
   }
 
   private void receive(NodeId from, ToCoordinator message) {

@@ -59,7 +59,9 @@ final class DigestCheck {
 
   /** Returns the digests that the log lacks. They are agreed on if there is no obstacle. */
   List<ReplicaDigest> unlogged(ClusterState state) {
-    return unloggedVersions(state).stream().map(replicas -> replicas.firstEntry().getValue()).toList();
+    return unloggedVersions(state).stream()
+        .map(replicas -> replicas.firstEntry().getValue())
+        .toList();
   }
 
   /** Returns why the replicas must not be used yet, or an empty string. */

@@ -1,54 +1,37 @@
 package io.tidemark.coordinator;
 
-import static java.util.Objects.requireNonNull;
-import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
-import io.tidemark.consensus.ReplicatedLogs;
-import io.tidemark.consensus.restart.Loss;
 import io.tidemark.coordinator.membership.NodeRegistry;
-import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.Announcer;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.coordinator.state.LogFormat;
-import io.tidemark.coordinator.state.Migration;
-import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
-import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Receipts;
-import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.RequestId;
-import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
-import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Network;
-import io.tidemark.runtime.Packed;
-import io.tidemark.runtime.Platform;
-import io.tidemark.runtime.Ticker;
 import io.tidemark.runtime.codec.Codec;
-import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Set;
-import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Answers what gateways send a coordinator. Its calls take a leader only while that leads. */
-record GatewayRequests(Network network, ReplicatedLog log, NodeRegistry register, WorkerHeartbeats workers, GatewayLeases gateways, Announcer announcer, ClusterReporter reporter) {
+record GatewayRequests(
+    Network network,
+    ReplicatedLog log,
+    NodeRegistry register,
+    WorkerHeartbeats workers,
+    GatewayLeases gateways,
+    Announcer announcer,
+    ClusterReporter reporter) {
   void askGateways(NodeId asker, ToCoordinator.AskGateways question) {
     List<NodeId> all =
         Stream.concat(Stream.of(asker), gateways.heard().stream().map(GatewayStatus::gateway))
@@ -69,8 +52,7 @@ record GatewayRequests(Network network, ReplicatedLog log, NodeRegistry register
       return;
     }
     if (leader == null) {
-      log
-          .leader()
+      log.leader()
           .filter(node -> !node.equals(network.self()))
           .ifPresent(node -> network.send(node, Channel.COORDINATOR, status));
     }
@@ -86,7 +68,8 @@ record GatewayRequests(Network network, ReplicatedLog log, NodeRegistry register
     }
   }
 
-  void submit(NodeId gateway, ToCoordinator.Submit request, ClusterState state, @Nullable Leader leader) {
+  void submit(
+      NodeId gateway, ToCoordinator.Submit request, ClusterState state, @Nullable Leader leader) {
     RequestId id = request.id();
     Receipts receipts = state.receiptsOf(gateway, id);
     Outcome outcome = receipts.outcomeOf(id);

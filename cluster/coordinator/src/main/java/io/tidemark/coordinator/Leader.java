@@ -7,7 +7,6 @@ import io.tidemark.coordinator.epochs.Broadcast;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.EpochSizer;
-import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.coordinator.epochs.PartitionAssigner;
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
@@ -43,7 +42,6 @@ import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -201,8 +199,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Returns the present output of each controller. */
   List<Decision> decisions() {
-return new Decisions(pacing, readers, stalls, placementManager.trust()).list(state, workers);
-}
+    return new Decisions(pacing, readers, stalls, placementManager.trust()).list(state, workers);
+  }
 
   BackfillMeter meter() {
     return meter;
@@ -344,7 +342,9 @@ return new Decisions(pacing, readers, stalls, placementManager.trust()).list(sta
 
   /** Prefers the coordinators that reach the workers, or else the sources, as this one does not. */
   private void considerRivals() {
-    List<NodeId> rivals = reach.betterPlaced(state.placement(), obstacle() != null, placementManager.areMostWorkersFar());
+    List<NodeId> rivals =
+        reach.betterPlaced(
+            state.placement(), obstacle() != null, placementManager.areMostWorkersFar());
     membershipManager.voterChange().prefer(rivals.isEmpty() ? watch.betterPlaced() : rivals);
     if (watch.seemsCutOff()) {
       membershipManager.voterChange().tryNext();

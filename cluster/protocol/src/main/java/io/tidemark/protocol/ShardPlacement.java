@@ -9,7 +9,8 @@ import java.util.stream.Stream;
  * The replicas of one shard.
  *
  * @param leader the replica that runs the dataflow, from the next barrier on
- * @param assigned the nodes that should have a replica. Any beyond the third stand in for absent ones.
+ * @param assigned the nodes that should have a replica. Any beyond the third stand in for absent
+ *     ones.
  * @param inSync the replicas that hold every committed epoch, and that each commit waits for
  */
 public record ShardPlacement(

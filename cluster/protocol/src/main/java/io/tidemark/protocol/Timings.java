@@ -56,7 +56,7 @@ public record Timings(
   private static final long BEHIND_MILLIS = 750;
 
   private static final int FAR_BEHIND = 4;
-private static final int ABSENT_HEARTBEATS = 20;
+  private static final int ABSENT_HEARTBEATS = 20;
 
   /** Returns the most that the lag of a source reads as while it keeps up. */
   public long healthyLagMillis() {
@@ -78,7 +78,9 @@ private static final int ABSENT_HEARTBEATS = 20;
     return lagMillis > behindMillis();
   }
 
-  /** Returns for how long a worker has counted as failed before others stand in for its replicas. */
+  /**
+   * Returns for how long a worker has counted as failed before others stand in for its replicas.
+   */
   public Duration absence() {
     return heartbeat.multipliedBy(ABSENT_HEARTBEATS);
   }

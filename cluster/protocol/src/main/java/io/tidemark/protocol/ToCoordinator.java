@@ -203,7 +203,8 @@ public sealed interface ToCoordinator {
       int workersUp,
       @Nullable RestorePoint origin,
       long wallMillis,
-      long servedEpoch, Ping ping)
+      long servedEpoch,
+      Ping ping)
       implements ToCoordinator {}
 
   /**

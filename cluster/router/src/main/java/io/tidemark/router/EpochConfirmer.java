@@ -1,6 +1,5 @@
 package io.tidemark.router;
 
-import java.util.OptionalLong;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.protocol.CoordinatorList;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +61,8 @@ final class EpochConfirmer {
   private long rounds;
   private long roundsAtAnnouncement;
   private long usualNanos;
-private long lastRoundNanos;
-private OptionalLong servedNanos = OptionalLong.empty();
+  private long lastRoundNanos;
+  private OptionalLong servedNanos = OptionalLong.empty();
   private long nextRoundNanos;
 
   /** Queries that share their rounds. */
@@ -214,8 +214,8 @@ private OptionalLong servedNanos = OptionalLong.empty();
         }
       }
       groups.removeAll(served);
-lastRoundNanos = tookNanos;
-servedNanos = served.isEmpty() ? OptionalLong.empty() : OptionalLong.of(clock.nanos());
+      lastRoundNanos = tookNanos;
+      servedNanos = served.isEmpty() ? OptionalLong.empty() : OptionalLong.of(clock.nanos());
       boolean learned =
           !groups.isEmpty()
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();

@@ -25,7 +25,7 @@ final class UserWrites {
   private final Loop loop;
   private final EpochFeed feed;
   private final Visibility visibility;
-private final EpochConfirmer confirmer;
+  private final EpochConfirmer confirmer;
   private final Runnable onUse;
   private final Requester requester;
 
@@ -37,14 +37,15 @@ private final EpochConfirmer confirmer;
       Platform platform,
       Loop loop,
       EpochFeed feed,
-      Visibility visibility, EpochConfirmer confirmer,
+      Visibility visibility,
+      EpochConfirmer confirmer,
       Runnable onUse) {
     this.cluster = cluster;
     this.platform = platform;
     this.loop = loop;
     this.feed = feed;
     this.visibility = visibility;
-this.confirmer = confirmer;
+    this.confirmer = confirmer;
     this.onUse = onUse;
     requester = new Requester(platform, platform.newRandom().nextLong(), Duration.ofSeconds(1));
   }
@@ -62,27 +63,30 @@ this.confirmer = confirmer;
     }
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     // A gateway that is cut off refuses the write, rather than leave its outcome unknown.
-    CompletableFuture<?> inTouch = confirmer.hasJustConfirmed() ? CompletableFuture.completedFuture(null) : cluster.confirmed(loop);
+    CompletableFuture<?> inTouch =
+        confirmer.hasJustConfirmed()
+            ? CompletableFuture.completedFuture(null)
+            : cluster.confirmed(loop);
     // Otherwise this would run on the caller's thread whenever the confirmation is first.
-    var _ = inTouch
-            .whenCompleteAsync(
-                (_, failure) -> {
-                  if (failure == null) {
-                    new WriteCall(
-                            loop,
-                            platform.clock(),
-                            this::submit,
-                            request,
-                            build,
-                            cancel,
-                            lockTimeout,
-                            result)
-                        .start(confirmer.lastRound());
-                  } else {
-                    result.completeExceptionally(failure);
-                  }
-                },
-                loop);
+    var _ =
+        inTouch.whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                new WriteCall(
+                        loop,
+                        platform.clock(),
+                        this::submit,
+                        request,
+                        build,
+                        cancel,
+                        lockTimeout,
+                        result)
+                    .start(confirmer.lastRound());
+              } else {
+                result.completeExceptionally(failure);
+              }
+            },
+            loop);
     return result.whenComplete((_, _) -> memory.release(request.length));
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.router;
 
-import java.util.List;
-import java.util.Collections;
 import io.tidemark.query.WriteResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
@@ -9,6 +7,8 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +26,9 @@ final class WriteCall {
   private static final Duration FIRST_VALIDITY = Duration.ofSeconds(2);
 
   /** From the newest epoch that a gateway knows to a write's own: store, commit, note, send. */
-private static final int ROUND_TRIPS_BEHIND = 4;
+  private static final int ROUND_TRIPS_BEHIND = 4;
 
-/** The manual tells clients to wait this out after 40003. */
+  /** The manual tells clients to wait this out after 40003. */
   private static final Duration LONGEST_VALIDITY = Duration.ofSeconds(16);
 
   /** Has the shard answer a request exactly once. */

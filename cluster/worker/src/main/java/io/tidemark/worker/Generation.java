@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.worker.exchange.Retransmitter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
@@ -14,6 +13,7 @@ import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.EpochPipeline;
 import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.exchange.Retransmitter;
 import io.tidemark.worker.replicas.Feeds;
 import io.tidemark.worker.replicas.ReplicaManager;
 import io.tidemark.worker.replicas.Transfers;
@@ -27,7 +27,7 @@ final class Generation {
   private final ShardRequests requests;
   private final Transfers transfers;
   private final Feeds feeds;
-private final Retransmitter data;
+  private final Retransmitter data;
   private Placement placement;
   private @Nullable ReplicaManager replicas;
   private @Nullable EpochPipeline pipeline;
@@ -37,8 +37,9 @@ private final Retransmitter data;
       Placement placement,
       ShardRequests requests,
       Transfers transfers,
-      Feeds feeds, Retransmitter data) {
-this.data = data;
+      Feeds feeds,
+      Retransmitter data) {
+    this.data = data;
     this.feeds = feeds;
     this.context = context;
     this.placement = placement;
@@ -141,7 +142,7 @@ this.data = data;
       return;
     }
     switch (data.receive(sender, message)) {
-case null -> {}
+      case null -> {}
       case DataMessage.Rows rows -> {
         if (pipeline != null) {
           pipeline.receive(sender, rows);
@@ -166,7 +167,7 @@ case null -> {}
       return;
     }
     replicas.committed(notice);
-data.committed(notice.stamp().epoch());
+    data.committed(notice.stamp().epoch());
     if (pipeline != null) {
       pipeline.committed(notice.stamp().epoch());
     }

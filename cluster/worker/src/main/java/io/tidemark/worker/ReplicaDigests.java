@@ -3,7 +3,6 @@ package io.tidemark.worker;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.ReplicaDigest;
-import io.tidemark.protocol.Timings;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.ShardReader;
@@ -24,7 +23,9 @@ final class ReplicaDigests {
 
   private ReplicaDigests() {}
 
-  /** Returns each replica's digest at all its epochs, since any may be pinned or the last commit. */
+  /**
+   * Returns each replica's digest at all its epochs, since any may be pinned or the last commit.
+   */
   static List<ReplicaDigest> of(Store store) {
     List<ReplicaDigest> digests = new ArrayList<>();
     for (int shard : store.shards().stream().toArray()) {

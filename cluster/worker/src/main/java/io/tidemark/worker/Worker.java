@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.worker.exchange.Retransmitter;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -36,6 +35,7 @@ import io.tidemark.worker.context.Overruns;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.PipelineWarmUp;
 import io.tidemark.worker.exchange.DataMessage;
+import io.tidemark.worker.exchange.Retransmitter;
 import io.tidemark.worker.replicas.FeedMessage;
 import io.tidemark.worker.replicas.Feeds;
 import io.tidemark.worker.replicas.ReplicaManager;
@@ -352,8 +352,11 @@ public final class Worker {
       inGeneration(current -> current.place(next));
       return;
     }
-    Retransmitter data = new Retransmitter(network, platform.clock(), platform.memory().sentMessages());
-WorkerContext context = new WorkerContext(data,
+    Retransmitter data =
+        new Retransmitter(network, platform.clock(), platform.memory().sentMessages());
+    WorkerContext context =
+        new WorkerContext(
+            data,
             platform.clock(),
             platform.memory(),
             open,

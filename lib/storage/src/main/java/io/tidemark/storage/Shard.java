@@ -1,7 +1,7 @@
 package io.tidemark.storage;
 
-import java.util.List;
 import io.tidemark.types.Stamp;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

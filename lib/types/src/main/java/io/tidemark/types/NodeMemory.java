@@ -15,7 +15,7 @@ public final class NodeMemory {
   private final MemoryPool dataflow;
   private final MemoryPool fetches;
   private final MemoryPool messages;
-private final MemoryPool sentMessages;
+  private final MemoryPool sentMessages;
   private final MemoryPool queuedWrites;
   private final MemoryPool queries;
   private final MemoryPool sessions;
@@ -33,7 +33,7 @@ private final MemoryPool sentMessages;
     fetches = dataflow.child(0, heapBytes / 4);
     messages = dataflow.child(0, heapBytes / 4);
     sentMessages = dataflow.child(0, heapBytes / 32);
-queuedWrites = dataflow.child(0, Math.min(MAX_QUEUED_WRITE_BYTES, heapBytes / 4));
+    queuedWrites = dataflow.child(0, Math.min(MAX_QUEUED_WRITE_BYTES, heapBytes / 4));
 
     queries = heap.child(0, heapBytes / 3);
     sessions = heap.child(heapBytes / 8, heapBytes / 4);

@@ -37,7 +37,8 @@ class LostMessagesTest {
             .simulation
             .network()
             .delay(sent ->
-                sent.message() instanceof DataMessage.Numbered && messages.incrementAndGet() % 7 == 0
+                sent.message() instanceof DataMessage.Numbered
+                        && messages.incrementAndGet() % 7 == 0
                     ? Duration.ofMillis(300 + 100 * (messages.get() % 3))
                     : Duration.ZERO));
   }
@@ -46,7 +47,8 @@ class LostMessagesTest {
     payments.outcome(
         payments
             .session(0)
-            .define("CREATE MATERIALIZED VIEW paid AS SELECT id, count(*) AS n FROM payments GROUP BY id"));
+            .define(
+                "CREATE MATERIALIZED VIEW paid AS SELECT id, count(*) AS n FROM payments GROUP BY id"));
     List<String> before = payments.query(GENERATION);
     trouble.run();
 

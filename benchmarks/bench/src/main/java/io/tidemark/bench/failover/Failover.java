@@ -1,21 +1,21 @@
 package io.tidemark.bench.failover;
 
 import static java.util.Objects.requireNonNull;
-import java.util.stream.Stream;
-import java.sql.SQLException;
-import java.util.concurrent.CopyOnWriteArrayList;
+
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.LocalCluster;
 import java.io.PrintWriter;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a timeline of what clients see, and fails a local cluster's nodes in turn. */
@@ -96,8 +96,8 @@ final class Failover implements Scenario {
   @Override
   public void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {
     this.schedule = schedule;
- this.sightings = sightings;
- Second seen = meter.take(System.currentTimeMillis(), schedule, sightings);
+    this.sightings = sightings;
+    Second seen = meter.take(System.currentTimeMillis(), schedule, sightings);
     if (second > 0) {
       timeline.add(seen);
       csv.println(seen.csv());

@@ -1,12 +1,12 @@
 package io.tidemark.bench.failover;
 
-import java.util.ArrayList;
 import io.tidemark.bench.marrowgate.MainJob;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,9 @@ public final class FailoverCommand implements Callable<Integer> {
       names = "--fault",
       split = ",",
       description = {
-          "Faults for the local nodes, which are repeated in this order. KILL, TERM, PAUSE or WIPE hits each node in turn, or with @leader, @follower or @worker one of that kind. KILL_ALL kills them all.",
-          "A+B injects B once A has lasted --away, and heals both together. Default: the faults are left to you."})
+        "Faults for the local nodes, which are repeated in this order. KILL, TERM, PAUSE or WIPE hits each node in turn, or with @leader, @follower or @worker one of that kind. KILL_ALL kills them all.",
+        "A+B injects B once A has lasted --away, and heals both together. Default: the faults are left to you."
+      })
   private List<String> faults = new ArrayList<>();
 
   @Option(
@@ -73,13 +74,13 @@ public final class FailoverCommand implements Callable<Integer> {
   }
 
   private Failover.Plan plan() {
-List<List<Injection>> chosen = faults.stream().map(Injection::parseAll).toList();
+    List<List<Injection>> chosen = faults.stream().map(Injection::parseAll).toList();
     job.require(job.isLocal(), "--fault cannot reach the nodes of a cluster named by --gateways");
     job.require(
         0 <= awaySeconds && awaySeconds < periodSeconds,
         "--away must be less than --every, and not negative");
     job.lastAtLeast(chosen.size() * periodSeconds + CALM_END_SECONDS);
     int tries = (job.seconds() - CALM_END_SECONDS) / periodSeconds;
-return new Failover.Plan(chosen, periodSeconds, Duration.ofSeconds(awaySeconds), tries);
+    return new Failover.Plan(chosen, periodSeconds, Duration.ofSeconds(awaySeconds), tries);
   }
 }

@@ -37,9 +37,12 @@ public enum Fault {
         Folders.delete(cluster.members().get(node).dataDir(), _ -> true);
       }
     }
-    }
+  }
 
   void heal(LocalCluster cluster, int node) {
-switch (this) { case KILL, TERM, WIPE, KILL_ALL -> cluster.restart(); case PAUSE -> cluster.resume(node); }
+    switch (this) {
+      case KILL, TERM, WIPE, KILL_ALL -> cluster.restart();
+      case PAUSE -> cluster.resume(node);
+    }
   }
 }

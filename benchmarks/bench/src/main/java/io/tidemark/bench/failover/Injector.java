@@ -1,6 +1,5 @@
 package io.tidemark.bench.failover;
 
-import java.util.Comparator;
 import io.tidemark.testkit.LocalCluster;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -8,6 +7,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,11 @@ final class Injector {
 
   private Recovery hit(Injection injection, int node, Set<Integer> victims)
       throws InterruptedException {
-    Recovery recovery = begin(injection + " " + cluster.members().get(node).name(), victims, System.currentTimeMillis());
+    Recovery recovery =
+        begin(
+            injection + " " + cluster.members().get(node).name(),
+            victims,
+            System.currentTimeMillis());
     injection.fault().begin(cluster, node);
     Thread.sleep(Math.max(0, away.toMillis() - recovery.ageMillis()));
     return recovery;
@@ -58,8 +62,7 @@ final class Injector {
   /** No node can do anything while all are down, so the times count from their start. */
   private Recovery killAll() throws InterruptedException {
     long startMillis = System.currentTimeMillis() + away.toMillis();
-    Recovery recovery =
-        begin("KILL_ALL", nodes().boxed().collect(Collectors.toSet()), startMillis);
+    Recovery recovery = begin("KILL_ALL", nodes().boxed().collect(Collectors.toSet()), startMillis);
     cluster.killAll();
     Thread.sleep(Math.max(0, -recovery.ageMillis()));
     return recovery;
@@ -68,7 +71,8 @@ final class Injector {
   private Recovery begin(String name, Set<Integer> victims, long millis) {
     System.out.println(Instant.now() + "  " + name);
     Recovery recovery =
-        new Recovery(name, victims.stream().map(cluster::sqlPort).collect(Collectors.toSet()), millis);
+        new Recovery(
+            name, victims.stream().map(cluster::sqlPort).collect(Collectors.toSet()), millis);
     onFault.accept(recovery);
     return recovery;
   }
@@ -86,10 +90,12 @@ final class Injector {
   }
 
   private String leaderAmong(List<Integer> running) throws SQLException {
-    int gateway = running.stream().filter(node -> cluster.sqlPort(node) > 0).findFirst().orElseThrow();
+    int gateway =
+        running.stream().filter(node -> cluster.sqlPort(node) > 0).findFirst().orElseThrow();
     try (Connection connection = cluster.connect(gateway);
         Statement statement = connection.createStatement();
-        ResultSet rows = statement.executeQuery("SELECT name FROM tidemark.nodes WHERE is_leader")) {
+        ResultSet rows =
+            statement.executeQuery("SELECT name FROM tidemark.nodes WHERE is_leader")) {
       return rows.next() ? rows.getString(1) : "";
     }
   }

@@ -36,10 +36,10 @@ final class Recovery {
   }
 
   long ageMillis() {
- return System.currentTimeMillis() - faultMillis;
-}
+    return System.currentTimeMillis() - faultMillis;
+  }
 
-synchronized void healed(long millis) {
+  synchronized void healed(long millis) {
     healedMillis = millis;
   }
 
@@ -71,7 +71,8 @@ synchronized void healed(long millis) {
           && sightings.get(at).offsets().events() == shown.offsets().events()) {
         at++;
       }
-      long until = at < sightings.size() ? Math.min(sightings.get(at).seenMillis(), endMillis) : endMillis;
+      long until =
+          at < sightings.size() ? Math.min(sightings.get(at).seenMillis(), endMillis) : endMillis;
       if (until <= faultMillis) {
         continue;
       }

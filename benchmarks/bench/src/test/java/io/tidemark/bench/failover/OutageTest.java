@@ -1,6 +1,5 @@
 package io.tidemark.bench.failover;
 
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.entry;
 
@@ -10,6 +9,7 @@ import io.tidemark.bench.wire.Gateway;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 

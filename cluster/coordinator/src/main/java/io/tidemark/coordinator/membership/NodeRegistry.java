@@ -1,12 +1,11 @@
 package io.tidemark.coordinator.membership;
 
-import io.tidemark.protocol.ToCoordinator.Ping;
-import java.util.function.Predicate;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.log.Era;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.NodeRelease;
 import io.tidemark.protocol.ToCoordinator.CoordinatorStatus;
+import io.tidemark.protocol.ToCoordinator.Ping;
 import io.tidemark.protocol.ToCoordinator.Presence;
 import io.tidemark.protocol.ToNode;
 import io.tidemark.runtime.Channel;
@@ -27,6 +26,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +69,7 @@ public final class NodeRegistry {
     this.clock = platform.clock();
     this.network = platform.network();
     this.log = log;
-roundTrips = new RoundTrips(clock, network.self());
+    roundTrips = new RoundTrips(clock, network.self());
     this.firstAddresses = firstAddresses;
     soughtNanos = clock.nanos();
     soughtVotersNanos = soughtNanos;

@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Times the way to each other coordinator and back, by heartbeats that echo each other. A reading of
- * a clock is only ever compared with that same clock.
+ * Times the way to each other coordinator and back, by heartbeats that echo each other. A reading
+ * of a clock is only ever compared with that same clock.
  */
 final class RoundTrips {
   private final Clock clock;
@@ -42,8 +42,8 @@ final class RoundTrips {
   }
 
   /**
-   * Returns how soon so many of these answer, or null if too few do. The trip to this node itself is
-   * taken off, since that is time spent in its own queue.
+   * Returns how soon so many of these answer, or null if too few do. The trip to this node itself
+   * is taken off, since that is time spent in its own queue.
    */
   @Nullable Long nanosToReach(int count, Collection<NodeId> nodes) {
     return nodes.stream()

@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * Notices that the leader is far from the workers, or cut off from them in either direction, while it still has its
- * majority of the coordinators and so would never be deposed.
+ * Notices that the leader is far from the workers, or cut off from them in either direction, while
+ * it still has its majority of the coordinators and so would never be deposed.
  */
 public final class WorkerReach {
   /** Coordinators do not all notice a worker's failure, or its return, at the same moment. */
@@ -20,7 +20,7 @@ public final class WorkerReach {
   private final NodeRegistry register;
   private long hearingNanos;
   private long heardNanos;
-private long nearNanos;
+  private long nearNanos;
 
   /** A version of the placement that was sent at {@link #heardNanos}. */
   private long sentVersion;
@@ -31,7 +31,7 @@ private long nearNanos;
     this.register = register;
     hearingNanos = clock.nanos();
     heardNanos = hearingNanos;
-nearNanos = hearingNanos;
+    nearNanos = hearingNanos;
   }
 
   /**
@@ -40,7 +40,8 @@ nearNanos = hearingNanos;
    * @param lacksWorkers whether commits wait for workers that this one does not hear
    * @param areWorkersFar whether most are slow to answer, which may also be because they are busy
    */
-  public List<NodeId> betterPlaced(Placement placement, boolean lacksWorkers, boolean areWorkersFar) {
+  public List<NodeId> betterPlaced(
+      Placement placement, boolean lacksWorkers, boolean areWorkersFar) {
     long now = clock.nanos();
     List<NodeId> up = workers.up();
     List<NodeId> hearingMore =

@@ -27,7 +27,7 @@ final class HighLatencyWorkers {
   private final NavigableMap<Long, Long> committedNanos = new TreeMap<>();
   private final Map<NodeId, Echo> echoes = new HashMap<>();
   private final Map<NodeId, Late> late = new HashMap<>();
-private boolean areMostFar;
+  private boolean areMostFar;
 
   /** The newest commit that a worker has reported, and how long after it. */
   private record Echo(long epoch, double nanos) {}
@@ -56,7 +56,7 @@ private boolean areMostFar;
     }
     double usual = Weights.median(echoes.values().stream().map(Echo::nanos).toList());
     double limit = (double) timings.farNanos();
-areMostFar = usual > limit;
+    areMostFar = usual > limit;
     for (NodeId node : measured) {
       double excess = echoes.getOrDefault(node, new Echo(0, 0)).nanos() - usual;
       if (excess > (isFar(node) ? NEAR_SHARE_OF_LIMIT * limit : limit)) {
@@ -68,11 +68,11 @@ areMostFar = usual > limit;
   }
 
   /** Returns whether the median worker is far, as it seems to a leader that is far itself. */
-boolean areMostFar() {
-return areMostFar;
-}
+  boolean areMostFar() {
+    return areMostFar;
+  }
 
-boolean isFar(NodeId node) {
+  boolean isFar(NodeId node) {
     return hasBeenLateFor(node, PlacementLimits.FAR_AFTER);
   }
 

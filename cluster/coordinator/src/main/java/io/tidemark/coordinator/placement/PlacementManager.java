@@ -112,10 +112,10 @@ public final class PlacementManager {
   }
 
   public boolean areMostWorkersFar() {
-return far.areMostFar();
-}
+    return far.areMostFar();
+  }
 
-public boolean isFar(NodeId node) {
+  public boolean isFar(NodeId node) {
     return far.isFar(node);
   }
 

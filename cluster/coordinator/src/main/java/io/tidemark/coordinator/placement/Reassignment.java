@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.stream.Stream;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Decides when replicas move to other workers, and which workers may take them. */
 final class Reassignment {
@@ -29,7 +29,7 @@ final class Reassignment {
   private SortedMap<NodeId, ReplicaPlacer.Site> sites = new TreeMap<>();
   private final Set<NodeId> known = new HashSet<>();
   private final Map<NodeId, Outdated> outdated = new HashMap<>();
-  
+
   /** The absent workers that said they would stop, and so are likely to be back soon. */
   private final Set<NodeId> stopped = new HashSet<>();
 
@@ -141,7 +141,8 @@ final class Reassignment {
                   .isMetBy(shard.holders().stream().filter(isExpected).toList());
             })
             .toArray();
-    if (blocked.length == 0) { return withStandIns(placement, replicas, usable);
+    if (blocked.length == 0) {
+      return withStandIns(placement, replicas, usable);
     }
     List<List<NodeId>> spread = spread(replicas.assigned(), usable);
     List<List<NodeId>> assigned = new ArrayList<>(replicas.assigned());

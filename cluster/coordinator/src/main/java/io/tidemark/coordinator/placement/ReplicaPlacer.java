@@ -86,7 +86,13 @@ final class ReplicaPlacer {
     fairLoad = (double) replicas * current.size() / hosts.size();
     longestRun = Math.ceilDiv(replicas * current.size(), hosts.size() * SETS_PER_WORKER);
     for (int shard = 0; shard < current.size(); shard++) {
-      add(shard, current.get(shard).stream().filter(byNode::containsKey).limit(replicas).map(byNode::get).toList());
+      add(
+          shard,
+          current.get(shard).stream()
+              .filter(byNode::containsKey)
+              .limit(replicas)
+              .map(byNode::get)
+              .toList());
     }
   }
 

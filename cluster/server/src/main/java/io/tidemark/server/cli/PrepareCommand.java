@@ -1,6 +1,5 @@
 package io.tidemark.server.cli;
 
-import picocli.CommandLine.Option;
 import io.tidemark.server.warmup.SampleQueries;
 import io.tidemark.server.warmup.ScratchCluster;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /**
  * Runs a tiny cluster in this process for a moment. The launcher has the JVM save the classes that
@@ -28,7 +28,11 @@ final class PrepareCommand implements Callable<Integer> {
   private static final int EVENTS_PER_SECOND = 2_000;
 
   @SuppressWarnings("UnusedVariable") // The launcher reads it.
-  @Option(names = "--memory", paramLabel = "SIZE", converter = MemorySize.class, description = "The nodes' budget. From 4g on they need a cache of their own. Default: less.")
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = MemorySize.class,
+      description = "The nodes' budget. From 4g on they need a cache of their own. Default: less.")
   private long memoryBytes;
 
   @Override

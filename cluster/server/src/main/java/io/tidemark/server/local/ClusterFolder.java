@@ -1,8 +1,5 @@
 package io.tidemark.server.local;
 
-import io.tidemark.server.warmup.WarmUp;
-import java.util.ArrayList;
-import java.util.Optional;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -10,6 +7,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.node.Node;
+import io.tidemark.server.warmup.WarmUp;
 import io.tidemark.types.NodeId;
 import java.io.Closeable;
 import java.io.IOException;
@@ -17,7 +15,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;

@@ -95,10 +95,10 @@ public final class WarmUp {
   }
 
   public static boolean suits(NodeConfig node) {
-return node.memoryBytes() >= LEAST_MEMORY_BYTES && node.lanes() >= 2;
-}
+    return node.memoryBytes() >= LEAST_MEMORY_BYTES && node.lanes() >= 2;
+  }
 
-private static Path folderOf(NodeConfig node) {
+  private static Path folderOf(NodeConfig node) {
     return node.dataDir().resolve(FOLDER);
   }
 

@@ -4,9 +4,9 @@ import io.tidemark.protocol.Timings;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
+import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import io.tidemark.types.MemoryPool;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,14 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One generation's network, on which lost rows and deltas are sent again, so that a broken
- * connection need not roll the epoch back. It numbers them, and keeps them until their commit as far
- * as there is room. If that commit is late, it tells each receiver how many there were. None is
+ * connection need not roll the epoch back. It numbers them, and keeps them until their commit as
+ * far as there is room. If that commit is late, it tells each receiver how many there were. None is
  * delivered twice. The data channel belongs to the control loop, and the others pass through.
  */
 public final class Retransmitter implements Network {
@@ -60,12 +60,13 @@ public final class Retransmitter implements Network {
 
   @Override
   public void send(NodeId to, Channel channel, Object message) {
-    if (!(message instanceof DataMessage.Payload payload) ) {
+    if (!(message instanceof DataMessage.Payload payload)) {
       network.send(to, channel, message);
       return;
     }
     Traffic traffic = traffic(payload.stamp());
-    if (traffic == null) { return;
+    if (traffic == null) {
+      return;
     }
     List<@Nullable DataMessage> sent = traffic.sent.computeIfAbsent(to, _ -> new ArrayList<>());
     DataMessage numbered = new DataMessage.Numbered(sent.size(), payload);
@@ -79,7 +80,7 @@ public final class Retransmitter implements Network {
 
   /** Takes a message of this generation, and returns what it brings that is new. */
   public DataMessage.@Nullable Payload receive(NodeId from, DataMessage message) {
-    
+
     Traffic traffic = traffic(message.stamp());
     if (message instanceof DataMessage.Numbered(int number, DataMessage.Payload payload)) {
       if (traffic == null) {
@@ -100,7 +101,8 @@ public final class Retransmitter implements Network {
     } else if (traffic != null && message instanceof DataMessage.Missing(_, BitSet numbers)) {
       List<@Nullable DataMessage> sent = traffic.sent.computeIfAbsent(from, _ -> new ArrayList<>());
       for (int number : numbers.get(0, sent.size()).stream().toArray()) {
-        if (sent.get(number) instanceof DataMessage kept) {
+        DataMessage kept = sent.get(number);
+        if (kept != null) {
           network.send(from, Channel.DATA, kept);
         }
       }

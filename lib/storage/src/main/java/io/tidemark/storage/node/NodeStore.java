@@ -238,9 +238,9 @@ final class NodeStore implements Store {
   void restart(StoreOpener opener) {
     int stored = files.manifest.bases().stream().mapToInt(base -> base.segments().size()).sum();
     long wanted = Math.max(files.log.bytes() / BYTES_PER_LOADER, stored / SEGMENTS_PER_LOADER);
-    List<Loop> loaders = new ArrayList<>(List.of(logLoop));
+    List<Loop> loaders = new ArrayList<>();
     while (loaders.size() < Math.min(MAX_LOADERS, wanted)) {
-      loaders.add(opener.loop("store-loader-" + loaders.size()));
+      loaders.add(opener.bulkLoop("store-loader-" + loaders.size()));
     }
     try {
       new Restart(this, new ParallelJobs(loaders)).load();
