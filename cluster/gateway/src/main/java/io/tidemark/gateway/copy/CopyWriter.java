@@ -21,7 +21,7 @@ public final class CopyWriter {
 
   static final String CONTROL_LETTERS = "bfnrtv";
 
-  private static final int SHORT_LINE_BYTES = 1024;
+  private static final String NUMBER_CHARACTERS = "0123456789-.NaInfity";
 
   private final CopyOptions options;
   private final List<Column> columns;
@@ -31,8 +31,8 @@ public final class CopyWriter {
   /** The bytes that keep a field from being written as it is, if it has one. */
   private final boolean[] special = new boolean[1 << Byte.SIZE];
 
-  /** Each call of a {@link ByteBuf} checks much, so a usual line is put together here first. */
-  private final byte[] shortLine = new byte[SHORT_LINE_BYTES];
+  /** The columns whose texts can have no such byte. */
+  private final boolean[] plain;
 
   public CopyWriter(CopyOptions options, List<Column> columns, Zone zone) {
     this.options = options;
@@ -42,6 +42,14 @@ public final class CopyWriter {
     IntStream.of('\\', options.delimiter(), CopyReader.BYTE_ORDER_MARK[0])
         .forEach(each -> special[each & 0xff] = true);
     special[options.quote() & 0xff] |= options.csv();
+    plain = new boolean[columns.size()];
+    for (int i = 0; i < plain.length; i++) {
+      plain[i] =
+          switch (columns.get(i).type().kind()) {
+            case SMALLINT, INTEGER, BIGINT, NUMERIC -> NUMBER_CHARACTERS.chars().noneMatch(each -> special[each]);
+            default -> false;
+          };
+    }
   }
 
   /** Returns a vector for the text of a result's row, which may take as much as one query. */
@@ -68,12 +76,35 @@ public final class CopyWriter {
   public void writeRow(Batch batch, int row, ByteBuf out) {
     fields.clear();
     long nullBytes = 0;
-    for (int i = 0; i < columns.size(); i++) {
+    // While no field needs care, the texts with the delimiters between them are the line.
+    boolean isLine = options.isUtf8() && plain.length > 0;
+    for (int i = 0; i < plain.length; i++) {
+      int start = fields.used;
       TextFormat.format(columns.get(i).type(), batch.column(i), row, zone, fields);
       nullBytes += fields.isNull(i) ? options.nullText().length : 0;
+      isLine = isLine && (fields.isNull(i) ? nullBytes == 0 : standsAsItIs(i, start));
+      if (isLine) {
+        fields.reserveBytes(1);
+        fields.data[fields.used++] = i == plain.length - 1 ? (byte) '\n' : options.delimiter();
+      }
+    }
+    if (isLine) {
+      out.writeBytes(fields.data, 0, fields.used);
+      fields.clearAndShrink();
+      return;
     }
     QueryMemory.DETACHED.checkFits(nullBytes);
     writeLine(out);
+  }
+
+  private boolean standsAsItIs(int field, int start) {
+    int end = fields.used;
+    for (int at = plain[field] ? end : start; at < end; at++) {
+      if (special[fields.data[at] & 0xff]) {
+        return false;
+      }
+    }
+    return fields.lengths[field] == end - start && !options.meansNull(fields.data, start, end);
   }
 
   private void writeLine(ByteBuf out) {
@@ -96,38 +127,10 @@ public final class CopyWriter {
     out.writerIndex(start).writeBytes(encoded);
   }
 
-  /** Returns the length of the line in {@link #shortLine}, or -1 if it is long or needs care. */
-  private int fillShortLine() {
-    byte[] data = fields.data;
-    int end = 0;
-    boolean needsCare = fields.size == 0;
-    for (int i = 0; i < fields.size; i++) {
-      int from = fields.starts[i];
-      int length = fields.isNull(i) ? options.nullText().length : fields.lengths[i];
-      if (length >= shortLine.length - end) {
-        return -1;
-      }
-      if (fields.isNull(i)) {
-        System.arraycopy(options.nullText(), 0, shortLine, end, length);
-      } else {
-        needsCare |= options.meansNull(data, from, from + length);
-        for (int at = 0; at < length; at++) {
-          shortLine[end + at] = data[from + at];
-          needsCare |= special[data[from + at] & 0xff];
-        }
-      }
-      end += length;
-      shortLine[end++] = i == fields.size - 1 ? (byte) '\n' : options.delimiter();
-    }
-    return needsCare ? -1 : end;
-  }
+  
 
   private void writeUtf8Line(ByteBuf out) {
-    int length = fillShortLine();
-    if (length >= 0) {
-      out.writeBytes(shortLine, 0, length);
-      return;
-    }
+    
     for (int i = 0; i < fields.size; i++) {
       if (i > 0) {
         out.writeByte(options.delimiter());

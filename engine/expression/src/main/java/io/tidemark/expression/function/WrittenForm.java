@@ -4,6 +4,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
@@ -31,7 +32,7 @@ public final class WrittenForm {
   private static Overload overload(List<SqlType> types) {
     return switch (types.getFirst().kind()) {
       case NUMERIC ->
-          Overload.byRow(types, SqlType.BIGINT, a -> scaleOf((DecimalVector) a.vector(0), a.row()));
+          new Overload(types, SqlType.BIGINT, true, () -> WrittenForm::scales);
       case REAL, DOUBLE ->
           Overload.byRow(
               types,
@@ -48,6 +49,12 @@ public final class WrittenForm {
                 return HexFormat.of().formatHex(bytes.bytes(0));
               });
     };
+  }
+
+  private static void scales(Vector[] arguments, int[] rows, int count, Vector result) {
+    for (int i = 0; i < count; i++) {
+      ((LongVector) result).values[rows[i]] = scaleOf((DecimalVector) arguments[0], rows[i]);
+    }
   }
 
   private static long scaleOf(DecimalVector numbers, int row) {

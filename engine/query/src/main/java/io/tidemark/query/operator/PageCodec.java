@@ -132,13 +132,21 @@ public final class PageCodec {
 
   private void writeStrings(BytesVector strings, int size) {
     long[] lengths = numbers;
+    int first = size == 0 ? 0 : strings.starts[0];
+    long gaps = 0;
     long total = 0;
-    for (int row = 0; row < size; row++) {
-      lengths[row] = strings.nulls[row] ? 0 : strings.lengths[row];
+ for (int row = 0; row < size; row++) {
+ lengths[row] = strings.nulls[row] ? 0 : strings.lengths[row];
+      gaps |= (strings.starts[row] - first) ^ total;
       total += lengths[row];
     }
     pack(lengths, size);
     makeRoom(total);
+    if (gaps == 0 && total > 0) {
+      System.arraycopy(strings.data, first, data, at, (int) total);
+      at += (int) total;
+      return;
+    }
     byte[] from = strings.data;
     byte[] to = data;
     int[] starts = strings.starts;

@@ -22,6 +22,7 @@ final class RangePartitioning implements Partitioning {
   private static final int SAMPLED_PAGES_PER_PART = 2;
 
   private final KeyCodec codec;
+  private final KeyCodec leading;
   private final byte[][] bounds;
 
   /**
@@ -32,6 +33,7 @@ final class RangePartitioning implements Partitioning {
   /** Chooses the bounds between about so many parts, from a sample of at most so many bytes. */
   RangePartitioning(Spool rows, List<Field> order, int parts, long sampleBytes) {
     codec = new KeyCodec(order);
+    leading = new KeyCodec(order.subList(0, 1));
     long fitting = sampleBytes / Math.ceilDiv(rows.bytes(), rows.rows());
     List<byte[]> sample = sample(rows, parts, Math.clamp(fitting, 1, SAMPLES_PER_PART * parts));
     sample.sort(Arrays::compareUnsigned);
@@ -76,18 +78,40 @@ final class RangePartitioning implements Partitioning {
   @Override
   public void assign(Batch rows, BytesVector keys, int[] parts) {
     keys.clear();
-    codec.encode(rows, keys);
+    // Only a row whose first value is that of a bound needs its whole key.
+    leading.encode(rows, keys);
+    int[] undecided = new int[rows.size()];
+    int count = 0;
     for (int row = 0; row < rows.size(); row++) {
-      parts[row] = partOf(keys.data, keys.starts[row], keys.lengths[row]);
+      int length = Math.min(Long.BYTES, keys.lengths[row]);
+      long word = Words.sortable(keys.data, keys.starts[row], length);
+      int below = countBelow(word);
+      parts[row] = 2 * below;
+      undecided[count] = row;
+      count += ((words[below] ^ word) >>> (Long.SIZE - Byte.SIZE * length)) == 0 ? 1 : 0;
     }
+    keys.clear();
+    codec.encode(rows.columns(), undecided, count, keys);
+    for (int i = 0; i < count; i++) {
+      parts[undecided[i]] = partOf(keys.data, keys.starts[i], keys.lengths[i]);
+    }
+  }
+
+  /** Returns how many bounds start with a smaller word. */
+  private int countBelow(long word) {
+    int low = 0;
+    for (int step = words.length / 2; step > 0; step /= 2) {
+      long bound = words[low + step - 1];
+      long difference = bound - word;
+      // The sign of the difference, also if that overflows. A branch would be mispredicted.
+      low += step & (int) ((difference ^ ((bound ^ word) & (difference ^ bound))) >> (Long.SIZE - 1));
+    }
+    return low;
   }
 
   private int partOf(byte[] data, int start, int length) {
     long word = Words.sortable(data, start, length);
-    int low = 0;
-    for (int step = words.length / 2; step > 0; step /= 2) {
-      low += words[low + step - 1] < word ? step : 0;
-    }
+    int low = countBelow(word);
     for (int high = words[low] == word ? bounds.length : low; low < high; ) {
       // Mostly only one bound starts with this word.
       int middle = words[low + 1] == word ? (low + high) >>> 1 : low;

@@ -139,7 +139,12 @@ public final class Sorter implements RowSource {
     @Override
     public RowSource over(Parts.Part part, OperatorContext job) {
       RowSource rows = part.held().read(job);
-      return part.hasOneKey() ? rows : ofAll(job, rows, order, part.held().shape());
+      if (part.hasOneKey()) {
+        return rows;
+      }
+      Sorter sorter = ofAll(job, rows, order, part.held().shape());
+      sorter.held.reserve((int) part.held().rows());
+      return sorter;
     }
   }
 

@@ -2,17 +2,19 @@ package io.tidemark.query.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.expression.function.WrittenForm;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
-import io.tidemark.plan.WindowCall;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
+import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -21,7 +23,6 @@ import io.tidemark.query.read.JointRun;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlType;
 import io.tidemark.types.WorkLimit;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.Comparator;
@@ -122,12 +123,26 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   private static boolean seesArrival(Rel.Window window) {
-    List<SqlType> types = window.input().types();
+    return !hasTotalOrder(window)
+        && window.calls().stream()
+            .anyMatch(call ->
+                switch (call.function()) {
+                  case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> !KeyCodec.isLossless(call.arguments().getFirst().type());
+                  default -> call.seesTies();
+                });
+  }
+
+  /** Rows that tie in all columns may still differ, as 1.0 and 1.00 do, unless a column tells their form. */
+  private static boolean hasTotalOrder(Rel.Window window) {
+    List<Expr> columns =
+        window.input() instanceof Rel.Project project
+            ? project.expressions()
+            : Expressions.references(0, window.input().types());
     Set<Integer> sorted = new HashSet<>(window.partition());
     window.order().forEach(key -> sorted.add(key.column()));
-    // Rows that tie in all columns may still differ, as 1.0 and 1.00 do.
-    return !types.stream().allMatch(KeyCodec::isLossless)
-        || (sorted.size() < types.size() && window.calls().stream().anyMatch(WindowCall::seesTies));
+    return sorted.size() == columns.size()
+        && columns.stream()
+            .allMatch(each -> KeyCodec.isLossless(each.type()) || columns.contains(WrittenForm.of(each)));
   }
 
   /** Describes how a query would run, each operator above its inputs. */

@@ -40,7 +40,8 @@ final class NumericKeys {
       return writeWide(vector.get(row), data, at);
     }
     long unit = Decimals.powerOfTen(digits);
-    long floor = Math.floorDiv(vector.unscaled[row], unit);
+    // Dividing by a constant is several times quicker, and most numerics are money.
+    long floor = digits == 2 ? Math.floorDiv(vector.unscaled[row], 100L) : Math.floorDiv(vector.unscaled[row], unit);
     long fraction = vector.unscaled[row] - floor * unit;
     at = Varints.write(data, at, floor);
     while (digits > 2) {

@@ -11,9 +11,12 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.nio.ByteOrder;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
@@ -27,6 +30,8 @@ final class NumberText {
   private static final Pattern ZERO = Pattern.compile("[-+0.]*([eE].*)?");
   private static final int MAX_COMPACT_DIGITS = 18;
   private static final int MAX_COMPACT_TEXT_BYTES = 22;
+
+  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private NumberText() {}
 
@@ -175,46 +180,44 @@ final class NumberText {
 
   static void format(long unscaled, int scale, BytesVector into) {
     into.reserveBytes(MAX_COMPACT_TEXT_BYTES);
+    if (unscaled >= 0 && unscaled < 100_000_000 && scale < Long.BYTES) {
+      formatShort(unscaled, scale, into);
+      return;
+    }
     byte[] data = into.data;
-    // The least long has no positive counterpart.
-    long rest = unscaled < 0 ? unscaled : -unscaled;
-    int wholeDigits = Math.max(1, digitCount(rest) - scale);
-    int start = into.used + (unscaled < 0 ? 1 : 0);
-    int end = start + wholeDigits;
-    data[into.used] = '-';
-    if (scale > 0) {
-      data[end] = '.';
-      end += 1 + scale;
-      rest = writeLastDigits(rest, data, end - scale, end);
-    }
-    long _ = writeLastDigits(rest, data, start, start + wholeDigits);
-    into.addWritten(end - into.used);
-  }
-
-  /** Counts the digits of a number that is not positive. 1233 / 4096 is the logarithm of two. */
-  private static int digitCount(long negated) {
-    int fewest =
-        Math.min(
-            MAX_COMPACT_DIGITS, ((Long.SIZE - Long.numberOfLeadingZeros(-negated)) * 1233) >>> 12);
-    return negated <= -Decimals.powerOfTen(fewest) ? fewest + 1 : fewest;
-  }
-
-  /** Fills a range with the last digits of such a number, and returns it without them. */
-  private static long writeLastDigits(long negated, byte[] data, int from, int to) {
-    long rest = negated;
-    int at = to;
-    for (; at - from >= 2; at -= 2) {
-      long higher = rest / 100;
-      int pair = (int) (100 * higher - rest);
-      data[at - 2] = (byte) ('0' + pair / 10);
-      data[at - 1] = (byte) ('0' + pair % 10);
-      rest = higher;
-    }
-    if (at > from) {
-      data[from] = (byte) ('0' - rest % 10);
+    int end = into.used + MAX_COMPACT_TEXT_BYTES;
+    int at = end;
+    long rest = unscaled;
+    for (int digits = 0; rest != 0 || digits <= scale; digits++) {
+      if (digits == scale && scale > 0) {
+        data[--at] = '.';
+      }
+      data[--at] = (byte) ('0' + Math.abs(rest % 10));
       rest /= 10;
     }
-    return rest;
+    if (unscaled < 0) {
+      data[--at] = '-';
+    }
+    System.arraycopy(data, at, data, into.used, end - at);
+    into.addWritten(end - at);
+  }
+
+  /** Works out all eight digits in one word, since a loop's end is mispredicted for most numbers. */
+  private static void formatShort(long unscaled, int scale, BytesVector into) {
+    // Each step halves the lanes. The multiplications and shifts divide them by 100 and by 10.
+    long fours = (unscaled / 10_000) | ((unscaled % 10_000) << 32);
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000_007f_0000_007fL;
+    long pairs = hundreds | ((fours - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000f_000f_000f_000fL;
+    long digits = tens | ((pairs - 10 * tens) << 8);
+    int count = Math.max(scale + 1, Long.BYTES - Long.numberOfTrailingZeros(digits) / Byte.SIZE);
+    long text = digits | 0x3030_3030_3030_3030L;
+    WORDS.set(into.data, into.used, text >>> (Long.SIZE - Byte.SIZE * count));
+    if (scale > 0) {
+      long fraction = text >>> (Long.SIZE - Byte.SIZE * scale);
+      WORDS.set(into.data, into.used + count - scale, (fraction << Byte.SIZE) | '.');
+    }
+    into.addWritten(scale > 0 ? count + 1 : count);
   }
 
   /** Returns the shortest text that reads back as the same value. */
