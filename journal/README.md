@@ -145,6 +145,8 @@ The [bugs](bugs.md) have a short page each.
 | --- | --- |
 | [How a gateway runs sessions](gateway-sessions.md) | A connection is a state machine on one event loop. |
 | [How queries reach their rows](query-paths.md) | One kind of operator tree looks rows up by key, or sends a plan to the shards. |
+| [Queries beyond memory](large-queries.md) | Large operators spool their rows, and work on parts of them side by side. |
+| [The key that a view is stored by](view-keys.md) | Keys are followed through `coalesce`, casts, joins and unions, and the rows are exchanged by them. |
 | [The cost of a point query](short-path.md) | Short queries bypass the general protocol code, and run in batches. |
 | [What a dashboard's read costs](small-reads.md) | Rows that are read together lie in a few shards, and queries share small results. |
 | [Constants as parameters](lifting-constants.md) | A constant in plain text becomes a parameter if it is compared with or has varied. |

@@ -5,7 +5,7 @@ microseconds. The audit must sum 40 million rows within 2 s, and must not delay 
 nothing may block it or keep it for long.
 
 **Today.** One kind of operator tree, which never blocks, serves every query. It looks rows up by key where it can, and otherwise sends a
-plan to the shards and reads pages of results. Later pages add [cheap reads of small tables and key prefixes](small-reads.md), and [batches
+plan to the shards and reads pages of results. Later pages add [cheap reads of small tables and key prefixes](small-reads.md), [queries beyond memory](large-queries.md), and [batches
 of point queries](short-path.md).
 
 ## The design

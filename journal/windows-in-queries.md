@@ -3,7 +3,7 @@
 **Problem.** Charts ask for running totals, moving averages, medians and deviations. Queries must compute them as PostgreSQL does, and
 within their limit on memory.
 
-**Today.** One operator on the gateway holds and sorts a query's rows, and computes all window functions of one `OVER` in a pass.
+**Today.** One operator on the gateway sorts a query's rows, which may [spill](large-queries.md), and computes all window functions of one `OVER` in a pass.
 Percentiles are window functions over each group, whose result an ordinary aggregate picks up. Variances are written as counts and exact
 sums.
 

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -22,6 +23,13 @@ class RepeatableRowsTest {
   @BeforeAll
   static void fill() {
     new Client(DATABASE).write("INSERT INTO t SELECT i, i % 10 FROM generate_series(1, 12000) i");
+  }
+
+  @Test
+  void freeMemoryDoesNotChooseThem() {
+    String sql = "SELECT id, repeat('x', 2000 + id % 2) FROM scores LIMIT 3 OFFSET 6000";
+    Client client = new Client(DATABASE);
+    assertThat(client.spilling(16 << 20).query(sql)).isEqualTo(client.query(sql));
   }
 
   @ParameterizedTest

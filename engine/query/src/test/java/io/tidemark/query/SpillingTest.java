@@ -121,6 +121,13 @@ class SpillingTest {
   }
 
   @Test
+  void whatWorkersHaveLearntFromEarlierPagesDoesNotChooseTheRows() {
+    String sql = "SELECT min(id) FROM sales GROUP BY repeat(md5((id / 2)::text), 20) LIMIT 20000";
+    Client repeating = new Client(DATABASE);
+    assertThat(repeating.query(sql)).isEqualTo(repeating.query(sql));
+  }
+
+  @Test
   void aQueryPastTheQuotaIsRefused() {
     disk.setCapacity(4 << 20);
     assertThatThrownBy(() -> client.query("SELECT md5(note) || id, * FROM sales ORDER BY 1"))

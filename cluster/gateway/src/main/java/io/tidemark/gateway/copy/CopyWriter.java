@@ -46,7 +46,8 @@ public final class CopyWriter {
     for (int i = 0; i < plain.length; i++) {
       plain[i] =
           switch (columns.get(i).type().kind()) {
-            case SMALLINT, INTEGER, BIGINT, NUMERIC -> NUMBER_CHARACTERS.chars().noneMatch(each -> special[each]);
+            case SMALLINT, INTEGER, BIGINT, NUMERIC ->
+                NUMBER_CHARACTERS.chars().noneMatch(each -> special[each]);
             default -> false;
           };
     }
@@ -127,10 +128,8 @@ public final class CopyWriter {
     out.writerIndex(start).writeBytes(encoded);
   }
 
-  
-
   private void writeUtf8Line(ByteBuf out) {
-    
+
     for (int i = 0; i < fields.size; i++) {
       if (i > 0) {
         out.writeByte(options.delimiter());

@@ -31,8 +31,7 @@ public final class WrittenForm {
 
   private static Overload overload(List<SqlType> types) {
     return switch (types.getFirst().kind()) {
-      case NUMERIC ->
-          new Overload(types, SqlType.BIGINT, true, () -> WrittenForm::scales);
+      case NUMERIC -> new Overload(types, SqlType.BIGINT, true, () -> WrittenForm::scales);
       case REAL, DOUBLE ->
           Overload.byRow(
               types,

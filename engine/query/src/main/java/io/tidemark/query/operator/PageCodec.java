@@ -14,6 +14,7 @@ import io.tidemark.types.codec.RowCodec;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Encodes batches of one shape column by column, for the pages of scans and spools. Numbers are
@@ -89,7 +90,7 @@ public final class PageCodec {
 
   private void write(Vector column, SqlType type, int size) {
     if (column instanceof ObjectVector
-        || (column instanceof DecimalVector decimals && !decimals.isCompact(0, size))) {
+        || (column instanceof DecimalVector decimals && hasWideValues(decimals, size))) {
       byte[] values =
           RowCodec.of(List.of(type)).encodeBatch(new Batch(new Vector[] {column}, size));
       writeNumber(VALUE_BY_VALUE);
@@ -113,12 +114,18 @@ public final class PageCodec {
       for (int row = 0; row < size; row++) {
         values[row] = Double.doubleToRawLongBits(doubles.values[row]);
       }
-      pack(values, size);
+      pack(withoutNulls(values, column, size), size);
     } else if (column instanceof DecimalVector decimals) {
       writeDecimals(decimals, size);
     } else {
       writeStrings((BytesVector) column, size);
     }
+  }
+
+  private static boolean hasWideValues(DecimalVector decimals, int size) {
+    return !decimals.isCompact(0, size)
+        && IntStream.range(0, size)
+            .anyMatch(row -> !decimals.nulls[row] && decimals.scales[row] == DecimalVector.WIDE);
   }
 
   private void writeDecimals(DecimalVector decimals, int size) {
@@ -127,7 +134,7 @@ public final class PageCodec {
     for (int row = 0; row < size; row++) {
       scales[row] = decimals.scales[row];
     }
-    pack(scales, size);
+    pack(withoutNulls(scales, decimals, size), size);
   }
 
   private void writeStrings(BytesVector strings, int size) {
@@ -135,8 +142,8 @@ public final class PageCodec {
     int first = size == 0 ? 0 : strings.starts[0];
     long gaps = 0;
     long total = 0;
- for (int row = 0; row < size; row++) {
- lengths[row] = strings.nulls[row] ? 0 : strings.lengths[row];
+    for (int row = 0; row < size; row++) {
+      lengths[row] = strings.nulls[row] ? 0 : strings.lengths[row];
       gaps |= (strings.starts[row] - first) ^ total;
       total += lengths[row];
     }
@@ -160,7 +167,7 @@ public final class PageCodec {
     at = end;
   }
 
-  /** A NULL's value is arbitrary, and would widen all others. */
+  /** A NULL's value is arbitrary, and equal rows must give pages of equal length. */
   private long[] withoutNulls(long[] values, Vector column, int size) {
     for (int row = 0; column.hasNulls && row < size; row++) {
       numbers[row] = column.nulls[row] ? 0 : values[row];

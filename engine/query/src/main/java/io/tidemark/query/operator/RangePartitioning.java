@@ -104,7 +104,8 @@ final class RangePartitioning implements Partitioning {
       long bound = words[low + step - 1];
       long difference = bound - word;
       // The sign of the difference, also if that overflows. A branch would be mispredicted.
-      low += step & (int) ((difference ^ ((bound ^ word) & (difference ^ bound))) >> (Long.SIZE - 1));
+      low +=
+          step & (int) ((difference ^ ((bound ^ word) & (difference ^ bound))) >> (Long.SIZE - 1));
     }
     return low;
   }

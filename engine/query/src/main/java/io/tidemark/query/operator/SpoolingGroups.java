@@ -52,6 +52,7 @@ final class SpoolingGroups {
     if (isUsed) {
       renew();
     }
+    groups.setCombining(uncombinedLeft == 0 || execution.context().fixedOrder());
     isUsed = true;
     result = null;
     emitted = 0;
@@ -66,12 +67,13 @@ final class SpoolingGroups {
 
   /**
    * Takes the partial result of a worker's page out. If hardly two of its rows had one key, the
-   * next few pages do not look for their groups.
+   * next few pages do not look for their groups. That moves their ends, which a fixed order
+   * forbids.
    */
   Batch takePartial(long rows, boolean isLast) {
     isUsed = !isLast || groups.sizeBytes() > 2L * RowSource.BATCH_BYTES;
     Batch partial = groups.takePartial();
-    if (rows >= RowSource.BATCH_ROWS) {
+    if (rows >= RowSource.BATCH_ROWS && !execution.context().fixedOrder()) {
       uncombinedLeft =
           uncombinedLeft > 0
               ? uncombinedLeft - 1

@@ -127,12 +127,16 @@ public final class PlannedQuery implements PreparedQuery {
         && window.calls().stream()
             .anyMatch(call ->
                 switch (call.function()) {
-                  case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> !KeyCodec.isLossless(call.arguments().getFirst().type());
+                  case PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
+                      !KeyCodec.isLossless(call.arguments().getFirst().type());
                   default -> call.seesTies();
                 });
   }
 
-  /** Rows that tie in all columns may still differ, as 1.0 and 1.00 do, unless a column tells their form. */
+  /**
+   * Rows that tie in all columns may still differ, as 1.0 and 1.00 do, unless a column tells their
+   * form.
+   */
   private static boolean hasTotalOrder(Rel.Window window) {
     List<Expr> columns =
         window.input() instanceof Rel.Project project
@@ -142,7 +146,8 @@ public final class PlannedQuery implements PreparedQuery {
     window.order().forEach(key -> sorted.add(key.column()));
     return sorted.size() == columns.size()
         && columns.stream()
-            .allMatch(each -> KeyCodec.isLossless(each.type()) || columns.contains(WrittenForm.of(each)));
+            .allMatch(
+                each -> KeyCodec.isLossless(each.type()) || columns.contains(WrittenForm.of(each)));
   }
 
   /** Describes how a query would run, each operator above its inputs. */

@@ -152,8 +152,10 @@ public final class ShardScan implements RowSource {
   private Batch take(Page page) {
     byte[] answer = page.answer().take();
     execution.spend(WORK_PER_PAGE + answer.length / BYTES_PER_WORK_UNIT);
-    // While memory is plentiful, all of the workers' threads should have a page to read.
-    long room = Math.max(BYTES_IN_FLIGHT, execution.memory().readAheadBytes());
+    // While memory is plentiful, all of the workers' threads should have a page to read. But the
+    // window decides how the shards' pages alternate, so a fixed order must not go by memory.
+    long spare = execution.context().fixedOrder() ? 0 : execution.memory().readAheadBytes();
+    long room = Math.max(BYTES_IN_FLIGHT, spare);
     window = Math.min(window + 1, Math.clamp(room / answer.length, 1, MAX_IN_FLIGHT));
     // The page is there twice until it has been decoded.
     hold(2L * answer.length);

@@ -1,5 +1,6 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Bindings;
@@ -49,9 +50,9 @@ final class PageRunner {
       IntFunction<@Nullable ShardReader> others,
       @Nullable WorkLimit time,
       Spares<PageRunner> spares) {
-    execution.begin(
-        Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(reader)),
-        memory);
+    QueryContext context =
+        Bindings.decode(fragment.parameters(), request.bindings()).contextOn(new OneShard(reader));
+    execution.begin(request.fixedSize() ? context.inFixedOrder() : context, memory);
     byte[] answer;
     try {
       reader.seek(request, shard, others, time);

@@ -41,7 +41,10 @@ final class NumericKeys {
     }
     long unit = Decimals.powerOfTen(digits);
     // Dividing by a constant is several times quicker, and most numerics are money.
-    long floor = digits == 2 ? Math.floorDiv(vector.unscaled[row], 100L) : Math.floorDiv(vector.unscaled[row], unit);
+    long floor =
+        digits == 2
+            ? Math.floorDiv(vector.unscaled[row], 100L)
+            : Math.floorDiv(vector.unscaled[row], unit);
     long fraction = vector.unscaled[row] - floor * unit;
     at = Varints.write(data, at, floor);
     while (digits > 2) {

@@ -31,7 +31,8 @@ final class NumberText {
   private static final int MAX_COMPACT_DIGITS = 18;
   private static final int MAX_COMPACT_TEXT_BYTES = 22;
 
-  private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private NumberText() {}
 
@@ -202,7 +203,9 @@ final class NumberText {
     into.addWritten(end - at);
   }
 
-  /** Works out all eight digits in one word, since a loop's end is mispredicted for most numbers. */
+  /**
+   * Works out all eight digits in one word, since a loop's end is mispredicted for most numbers.
+   */
   private static void formatShort(long unscaled, int scale, BytesVector into) {
     // Each step halves the lanes. The multiplications and shifts divide them by 100 and by 10.
     long fours = (unscaled / 10_000) | ((unscaled % 10_000) << 32);
