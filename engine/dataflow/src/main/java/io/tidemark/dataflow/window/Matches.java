@@ -64,17 +64,23 @@ final class Matches {
     return position - marksIn(0, position).trailing();
   }
 
-  /** Like a running total, this needs only the summary of the rows before the watermark. */
-  private final class Previous implements Call {
+  private abstract class Column implements Call {
     private final int column;
 
-    Previous(int column) {
+    Column(int column) {
       this.column = column;
     }
 
     @Override
     public void append(long position, Vector out) {
       Matches.this.append(position, column, out);
+    }
+  }
+
+  /** Like a running total, this needs only the summary of the rows before the watermark. */
+  private final class Previous extends Column {
+    Previous(int column) {
+      super(column);
     }
 
     @Override
@@ -91,16 +97,9 @@ final class Matches {
   }
 
   /** A row stays open until the watermark has passed its match. */
-  private final class Next implements Call {
-    private final int column;
-
+  private final class Next extends Column {
     Next(int column) {
-      this.column = column;
-    }
-
-    @Override
-    public void append(long position, Vector out) {
-      Matches.this.append(position, column, out);
+      super(column);
     }
 
     @Override
