@@ -261,6 +261,27 @@
         <artifactId>lz4-java</artifactId>
         <version>1.14.1</version>
       </dependency>
+      <!-- The SDK's own HTTP clients would bring a second Netty, and Apache's. -->
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>s3</artifactId>
+        <version>2.59.7</version>
+        <exclusions>
+          <exclusion>
+            <groupId>software.amazon.awssdk</groupId>
+            <artifactId>netty-nio-client</artifactId>
+          </exclusion>
+          <exclusion>
+            <groupId>software.amazon.awssdk</groupId>
+            <artifactId>apache5-client</artifactId>
+          </exclusion>
+        </exclusions>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>url-connection-client</artifactId>
+        <version>2.59.7</version>
+      </dependency>
       <dependency>
         <groupId>io.microraft</groupId>
         <artifactId>microraft</artifactId>

@@ -25,5 +25,9 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
   </dependencies>
 </project>

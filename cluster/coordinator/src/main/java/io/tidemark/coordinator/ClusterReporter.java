@@ -105,7 +105,8 @@ final class ClusterReporter {
         storage(state.history().newestCatalog()),
         pins(state.history()),
         leader.meter().report(announcer.servedCatalog()),
-        leader.sinks().report());
+        leader.sinks().report(),
+        leader.backups().report());
   }
 
   private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {

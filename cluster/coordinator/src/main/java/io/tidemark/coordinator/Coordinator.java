@@ -6,6 +6,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.consensus.restart.Loss;
+import io.tidemark.coordinator.backup.BackupSupervisor;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -24,6 +25,7 @@ import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.LoopPool;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
@@ -58,6 +60,7 @@ public final class Coordinator {
   private final PlacementManager.Formation formation;
   private final Migration migration;
   private final Loop loop;
+  private final LoopPool backupPool;
   private final Ticker ticker;
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
@@ -98,6 +101,7 @@ public final class Coordinator {
     this.formation = formation;
     this.migration = migration;
     loop = platform.newLoop("coordinator", Channel.COORDINATOR);
+    backupPool = new LoopPool(platform, "backup-leader");
     ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new WorkerHeartbeats(platform.clock(), network);
     gateways = new GatewayLeases(platform.clock());
@@ -165,6 +169,7 @@ public final class Coordinator {
     if (leader != null) {
       leader.step();
       leader.sinks().ship(announcer.served(), announcer.servedCatalog());
+      leader.backups().step(announcer.served(), announcer.servedCatalog());
     }
     ticker.within(pause());
   }
@@ -248,7 +253,8 @@ public final class Coordinator {
               connectors,
               formation,
               isFormed() ? Optional.empty() : origins.any(),
-              migration);
+              migration,
+              new BackupSupervisor(platform, state, workers, loop, backupPool));
       ticker.within(TICK);
     }
   }
@@ -297,6 +303,11 @@ public final class Coordinator {
       case ToCoordinator.SliceStatus status -> {
         if (leader != null) {
           leader.sinks().accept(from, status);
+        }
+      }
+      case ToCoordinator.BackedUp answer -> {
+        if (leader != null) {
+          leader.backups().accept(from, answer);
         }
       }
       case GatewayStatus status -> requests().renew(from, status, state, leader);

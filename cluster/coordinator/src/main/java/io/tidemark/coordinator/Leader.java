@@ -2,6 +2,7 @@ package io.tidemark.coordinator;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
+import io.tidemark.coordinator.backup.BackupSupervisor;
 import io.tidemark.coordinator.epochs.BackfillMeter;
 import io.tidemark.coordinator.epochs.Broadcast;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
@@ -94,6 +95,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final BackfillMeter meter;
   private final Resumptions resumptions;
   private final SinkSupervisor sinks;
+  private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
   private final EpochSizer pacing = new EpochSizer();
   private final PartitionAssigner readers;
@@ -121,7 +123,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       Connectors connectors,
       PlacementManager.Formation formation,
       Optional<RestorePoint> origin,
-      Migration migration) {
+      Migration migration,
+      BackupSupervisor backups) {
+    this.backups = backups;
     this.migration = migration;
     this.platform = platform;
     this.clock = platform.clock();
@@ -155,7 +159,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     resumptions = new Resumptions(clock, state, watch, this::append);
     author = platform.newRandom().nextLong();
     sinks = new SinkSupervisor(platform, state, workers, author);
-    sinkChecks = new SinkChecks(clock, state, connectors, this::submitChecked, this::append);
+    sinkChecks =
+        new SinkChecks(clock, state, connectors, backups, this::submitChecked, this::append);
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
     readers = new PartitionAssigner(clock);
@@ -186,6 +191,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   SinkSupervisor sinks() {
     return sinks;
+  }
+
+  BackupSupervisor backups() {
+    return backups;
   }
 
   SourceWatch watch() {

@@ -13,7 +13,22 @@ public record ClusterReport(
     List<Stored> storage,
     List<Held> pins,
     List<BuildReport> builds,
-    List<SinkReport> sinks) {
+    List<SinkReport> sinks,
+    List<BackupReport> backups) {
+  /**
+   * One continuous backup.
+   *
+   * @param ageMillis that of its newest point, or without one how long this leader has waited for
+   *     it
+   */
+  public record BackupReport(
+      String name,
+      String state,
+      BackupManifest.@Nullable Point oldest,
+      BackupManifest.@Nullable Point newest,
+      long ageMillis,
+      @Nullable String error) {}
+
   /** One sink. */
   public record SinkReport(
       String name, String state, long sentEpoch, long backlogBytes, @Nullable String error) {}

@@ -20,7 +20,7 @@ public record RestorePoint(
 
   /**
    * Returns this as a new cluster's state before its first generation. Unfinished builds are left
-   * out, as the clients that asked for them are. Sinks are paused.
+   * out, as the clients that asked for them are. Sinks and backups are paused.
    */
   public RestorePoint restored() {
     Catalog published =
@@ -29,7 +29,8 @@ public record RestorePoint(
             .rewriting(relation ->
                 relation instanceof Relation.View view && view.isSink()
                     ? view.withOptions(Sink.of(view).pausing().options())
-                    : relation);
+                    : relation)
+            .rewritingBackups(backup -> backup.withPaused(true));
     return new RestorePoint(
         shards,
         new CommittedEpoch(

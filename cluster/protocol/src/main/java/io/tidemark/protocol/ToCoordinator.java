@@ -110,6 +110,14 @@ public sealed interface ToCoordinator {
       long resumes)
       implements ToCoordinator {}
 
+  /**
+   * Answers a {@link ToWorker.BackUp}. It lacks the shards that the worker could not read.
+   *
+   * @param outrun the shards whose deltas the worker's log no longer has
+   */
+  record BackedUp(long id, List<BackupPiece> pieces, List<Integer> outrun, @Nullable String error)
+      implements ToCoordinator {}
+
   /** What holds each byte on a worker, sent every few seconds. */
   record StorageStatus(List<Bytes> bytes) implements ToCoordinator {}
 

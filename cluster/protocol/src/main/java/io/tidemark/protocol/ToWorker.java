@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.runtime.Packed;
@@ -89,6 +90,27 @@ public sealed interface ToWorker {
    */
   record Ship(Stamp served, long placementVersion, int shardCount, List<Shipment> sinks)
       implements ToWorker {}
+
+  /**
+   * Asks for pieces of a backup. The leader repeats it until it has the answer, and the worker
+   * gives up when the repeats stop.
+   *
+   * @param number that of the next manifest
+   * @param bases whether whole shards are wanted. The worker may then leave the later ones out.
+   * @param heads where each shard's piece is to start
+   * @param served where the pieces may end at the earliest
+   */
+  record BackUp(
+      long id,
+      BackupDefinition backup,
+      long number,
+      boolean bases,
+      List<ShardHead> heads,
+      Stamp served)
+      implements ToWorker {}
+
+  /** How far a backup has one shard. */
+  record ShardHead(int shard, Stamp head) {}
 
   /** A worker's slices of one sink. */
   record Shipment(Sink sink, SinkProgress progress, List<Integer> slices) {}

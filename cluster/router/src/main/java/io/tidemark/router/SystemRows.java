@@ -6,6 +6,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.Watermark;
+import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ToCoordinator;
@@ -33,6 +34,8 @@ final class SystemRows {
           SystemRows::nodes,
           SystemRelations.SINKS.id(),
           SystemRows::sinks,
+          SystemRelations.BACKUPS.id(),
+          SystemRows::backups,
           SystemRelations.PROGRESS.id(),
           SystemRows::progress,
           SystemRelations.DECISIONS.id(),
@@ -165,6 +168,25 @@ final class SystemRows {
                     sink.backlogBytes(),
                     sink.error())));
     return batch(SystemRelations.SINKS, rows);
+  }
+
+  private static Batch backups(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.BackupReport backup : report.backups()) {
+      BackupManifest.Point oldest = backup.oldest();
+      BackupManifest.Point newest = backup.newest();
+      rows.add(
+          row(
+              backup.name(),
+              backup.state(),
+              oldest == null ? null : oldest.epoch(),
+              newest == null ? null : newest.epoch(),
+              newest == null ? null : newest.timeMillis() * 1000,
+              backup.error(),
+              oldest == null ? null : oldest.timeMillis() * 1000,
+              new Interval(0, 0, backup.ageMillis() * 1000)));
+    }
+    return batch(SystemRelations.BACKUPS, rows);
   }
 
   private static Batch builds(ClusterReport report) {

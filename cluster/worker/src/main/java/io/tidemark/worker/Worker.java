@@ -29,6 +29,7 @@ import io.tidemark.storage.node.Stores;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import io.tidemark.worker.backup.BackupUploads;
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;
@@ -86,6 +87,7 @@ public final class Worker {
   private final CoordinatorLink uplink;
   private final StatusReports reports;
   private final Shippers shippers;
+  private final BackupUploads backups;
   private final Feeds feeds;
   private final ShardRequests requests;
   private final RandomGenerator random;
@@ -141,6 +143,7 @@ public final class Worker {
             control,
             settings.lanes(),
             LONGEST_SILENCE);
+    backups = new BackupUploads(platform, control, this::replica);
     random = platform.newRandom();
     copyRandom = platform.newRandom();
   }
@@ -174,9 +177,13 @@ public final class Worker {
   }
 
   @Nullable ShardReader snapshot(int shard, Stamp stamp) {
-    Store open = keeper.store();
-    Shard replica = open == null || !history.belongs() ? null : open.shard(shard);
+    Shard replica = replica(shard);
     return replica == null ? null : replica.snapshot(stamp);
+  }
+
+  private @Nullable Shard replica(int shard) {
+    Store open = keeper.store();
+    return open == null || !history.belongs() ? null : open.shard(shard);
   }
 
   boolean isCollected(long epoch) {
@@ -282,6 +289,7 @@ public final class Worker {
       }
       case ToWorker.Committed notice -> retain(notice);
       case ToWorker.Ship order -> shippers.receive(from, order);
+      case ToWorker.BackUp order -> backups.receive(from, order);
     }
   }
 

@@ -49,7 +49,8 @@ public record Catalog(
     SortedMap<RelationId, List<Integer>> failedOperators,
     SortedMap<RelationId, List<Integer>> heldOperators,
     SortedMap<RelationId, List<RelationId>> earlierVersions,
-    int clusterVersion) {
+    int clusterVersion,
+    List<BackupDefinition> backups) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
@@ -78,7 +79,8 @@ public record Catalog(
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
-        0);
+        0,
+        List.of());
   }
 
   /** Begins the next version. */
@@ -420,6 +422,15 @@ public record Catalog(
   public Catalog withUser(String name, @Nullable User user) {
     Stream<User> others = users.stream().filter(other -> !other.name().equals(name));
     return next().users(Stream.concat(others, Stream.ofNullable(user)).toList()).build();
+  }
+
+  public Optional<BackupDefinition> backup(String name) {
+    return backups.stream().filter(backup -> backup.name().equals(name)).findFirst();
+  }
+
+  /** Returns the same version of the catalog, with each backup changed. */
+  public Catalog rewritingBackups(UnaryOperator<BackupDefinition> change) {
+    return next().version(version).backups(backups.stream().map(change).toList()).build();
   }
 
   private RelationList indexed() {

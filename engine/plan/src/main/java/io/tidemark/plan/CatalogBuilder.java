@@ -16,6 +16,7 @@ public final class CatalogBuilder {
   private Suspensions suspensions;
   private VersionHistory history;
   private int clusterVersion;
+  private List<BackupDefinition> backups;
 
   CatalogBuilder(Catalog from) {
     version = from.version() + 1;
@@ -27,6 +28,7 @@ public final class CatalogBuilder {
     suspensions = from.suspensions();
     history = new VersionHistory(from.earlierVersions());
     clusterVersion = from.clusterVersion();
+    backups = from.backups();
   }
 
   public CatalogBuilder version(long other) {
@@ -69,6 +71,11 @@ public final class CatalogBuilder {
     return this;
   }
 
+  CatalogBuilder backups(List<BackupDefinition> other) {
+    backups = other;
+    return this;
+  }
+
   /** Forgets all that is known about some relations, or passes it on to their successors. */
   CatalogBuilder forgetting(Collection<RelationId> gone, Map<RelationId, RelationId> successors) {
     grants = grants.after(gone, successors);
@@ -89,6 +96,7 @@ public final class CatalogBuilder {
         suspensions.failed(),
         suspensions.held(),
         history.earlierVersions(),
-        clusterVersion);
+        clusterVersion,
+        backups);
   }
 }

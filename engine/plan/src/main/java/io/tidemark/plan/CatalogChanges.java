@@ -37,6 +37,7 @@ public final class CatalogChanges {
       case Statement.FinalizeUpgrade _ ->
           catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
       case Statement.PauseSource pause -> pause(catalog, pause);
+      case Statement.ChangeBackup change -> BackupChanges.apply(catalog, change);
       case Statement.AlterSink alter -> SinkChanges.alter(catalog, alter);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
       case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);

@@ -18,11 +18,17 @@ public record Footprint(SortedSet<String> changed, SortedSet<String> used) {
   public static final Footprint NONE =
       new Footprint(Collections.emptySortedSet(), Collections.emptySortedSet());
 
+  /** They count as one, since no two may have the same URL. */
+  private static final String BACKUPS = "backups";
+
   /** Returns the footprint of the change that leads from one catalog to another. */
   static Footprint between(Catalog before, Catalog after) {
     Footprint found = new Footprint(new TreeSet<>(), new TreeSet<>());
     found.noteOwnOf(before, after);
     found.noteOwnOf(after, before);
+    if (!before.backups().equals(after.backups())) {
+      found.changed.add(BACKUPS);
+    }
     for (Relation relation : after.userRelations()) {
       if (before.find(relation.id()).isEmpty()) {
         relation.dependencies().forEach(input -> found.used.add(ofRelation(input)));
@@ -46,6 +52,7 @@ public record Footprint(SortedSet<String> changed, SortedSet<String> used) {
       case Statement.ChangeRights change ->
           change.grantees().forEach(name -> found.used.add(ofUser(name)));
       case Statement.ChangeUser change -> found.changed.add(ofUser(change.name()));
+      case Statement.ChangeBackup _ -> found.changed.add(BACKUPS);
       default -> {}
     }
     return found;

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,7 +54,7 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
     var _ = slices(1);
     var _ = choice(ViewOptions.HISTORY, "all", "all", ViewOptions.AVAILABLE);
     if (key().isEmpty() && envelope() != Envelope.APPEND) {
-      throw invalid(KEY, "the columns that are unique in the relation");
+      throw OptionValues.invalid(options, KEY, "the columns that are unique in the relation");
     }
   }
 
@@ -96,7 +95,7 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
   public long maxBacklogBytes() {
     Matcher size = SIZE.matcher(options.getOrDefault(MAX_BACKLOG, "10GB").strip());
     if (!size.matches()) {
-      throw invalid(MAX_BACKLOG, "a size such as 500MB");
+      throw OptionValues.invalid(options, MAX_BACKLOG, "a size such as 500MB");
     }
     int power = List.of("", "K", "M", "G", "T").indexOf(size.group(2).toUpperCase(Locale.ROOT));
     return (long) Math.scalb(Double.parseDouble(size.group(1)), 10 * power);
@@ -108,7 +107,7 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
   public int slices(int shardCount) {
     String count = options.getOrDefault(PARALLELISM, "8");
     if (!count.matches("[1-9]\\d{0,2}") || Integer.parseInt(count) > MAX_SLICES) {
-      throw invalid(PARALLELISM, "an integer from 1 to " + MAX_SLICES);
+      throw OptionValues.invalid(options, PARALLELISM, "an integer from 1 to " + MAX_SLICES);
     }
     return Math.min(Integer.parseInt(count), shardCount);
   }
@@ -142,28 +141,15 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
 
   /** Returns the sink with some other options. An empty value removes one. */
   public Sink changed(Map<String, String> changes) {
-    Map<String, String> all = new TreeMap<>(options);
-    changes.forEach(
-        (option, value) -> all.compute(option, (_, _) -> value.isEmpty() ? null : value));
-    return new Sink(name, columns, all);
+    return new Sink(name, columns, OptionValues.changed(options, changes));
   }
 
   private String choice(String option, String fallback, String... words) {
     String given = options.getOrDefault(option, fallback);
     if (!List.of(words).contains(given)) {
-      throw invalid(option, "one of " + String.join(", ", words));
+      throw OptionValues.invalid(options, option, "one of " + String.join(", ", words));
     }
     return given;
-  }
-
-  private SqlException invalid(String option, String expected) {
-    return new SqlException(
-        SqlState.INVALID_PARAMETER_VALUE,
-        "option \"%s\" %s: expected %s"
-            .formatted(
-                option,
-                options.containsKey(option) ? "has an invalid value" : "is required",
-                expected));
   }
 
   /** Leaves out the options, some of which are secrets. */

@@ -50,7 +50,8 @@ public sealed interface Statement {
         case ReconnectSource change -> List.of(change.source().name());
         case ChangeRights change ->
             change.scope() == ChangeRights.Scope.RELATIONS ? change.names() : List.of();
-        case Create _, Replace _, ChangeUser _, FinalizeUpgrade _, Steps _ -> List.of();
+        case Create _, Replace _, ChangeUser _, ChangeBackup _, FinalizeUpgrade _, Steps _ ->
+            List.of();
       };
     }
 
@@ -282,6 +283,35 @@ public sealed interface Statement {
     @Override
     public String toString() {
       return "ALTER SINK %s %s".formatted(name, action);
+    }
+  }
+
+  /**
+   * CREATE, ALTER or DROP BACKUP.
+   *
+   * @param conditional whether it has IF EXISTS or IF NOT EXISTS
+   */
+  record ChangeBackup(
+      String name, Operation action, Map<String, String> options, boolean conditional)
+      implements Ddl {
+    /** What it does. */
+    public enum Operation {
+      CREATE,
+      PAUSE,
+      RESUME,
+      SET,
+      DROP
+    }
+
+    /** Returns the statement's first word. */
+    public String verb() {
+      return action == Operation.CREATE || action == Operation.DROP ? action.name() : "ALTER";
+    }
+
+    /** Leaves out the options, some of which are secrets. */
+    @Override
+    public String toString() {
+      return verb() + " BACKUP " + name;
     }
   }
 

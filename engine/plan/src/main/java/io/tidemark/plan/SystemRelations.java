@@ -76,6 +76,20 @@ public final class SystemRelations {
               new Column("backlog_bytes", SqlType.BIGINT),
               new Column("error", SqlType.TEXT)));
 
+  public static final Relation.Virtual BACKUPS =
+      new Relation.Virtual(
+          new RelationId(7),
+          "tidemark.backups",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("state", SqlType.TEXT),
+              new Column("oldest_epoch", SqlType.BIGINT),
+              new Column("newest_epoch", SqlType.BIGINT),
+              new Column("newest_time", SqlType.TIMESTAMPTZ),
+              new Column("error", SqlType.TEXT),
+              new Column("oldest_time", SqlType.TIMESTAMPTZ),
+              new Column("age", SqlType.INTERVAL)));
+
   public static final Relation.Virtual PROGRESS =
       new Relation.Virtual(
           new RelationId(20),
@@ -213,6 +227,7 @@ public final class SystemRelations {
           NODES,
           SOURCES,
           SINKS,
+          BACKUPS,
           PROGRESS,
           DECISIONS,
           STORAGE,

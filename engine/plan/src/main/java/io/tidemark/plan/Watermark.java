@@ -2,14 +2,8 @@ package io.tidemark.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.Interval;
-import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.SqlType;
-import io.tidemark.types.Timestamps;
-import io.tidemark.types.Vector;
-import io.tidemark.types.text.TextFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -50,8 +44,8 @@ public record Watermark(int column, long delayMicros, long maxAheadMicros, long 
     return new Watermark(
         Integer.parseInt(requireNonNull(options.get(COLUMN))),
         Long.parseLong(requireNonNull(options.get(DELAY))),
-        interval(MAX_AHEAD, options.getOrDefault(MAX_AHEAD, "5 minutes")),
-        interval(IDLE_AFTER, options.getOrDefault(IDLE_AFTER, "1 minute")));
+        OptionValues.intervalMicros(MAX_AHEAD, options.getOrDefault(MAX_AHEAD, "5 minutes")),
+        OptionValues.intervalMicros(IDLE_AFTER, options.getOrDefault(IDLE_AFTER, "1 minute")));
   }
 
   /** Refuses the stored form of the clause among the options that a user has written. */
@@ -65,18 +59,6 @@ public record Watermark(int column, long delayMicros, long maxAheadMicros, long 
   public static SortedMap<String, String> storedForm(int column, long delayMicros) {
     return new TreeMap<>(
         Map.of(COLUMN, Integer.toString(column), DELAY, Long.toString(delayMicros)));
-  }
-
-  private static long interval(String option, String text) {
-    Vector parsed;
-    try {
-      parsed = TextFormat.parse(SqlType.INTERVAL, text);
-    } catch (SqlException _) {
-      throw invalid(
-          "invalid value \"%s\" for option \"%s\": expected an interval such as '1 minute'"
-              .formatted(text, option));
-    }
-    return Timestamps.fixedMicros((Interval) ((ObjectVector) parsed).values[0], option);
   }
 
   private static SqlException invalid(String message) {

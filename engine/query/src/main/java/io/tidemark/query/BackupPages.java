@@ -10,6 +10,7 @@ import io.tidemark.storage.node.BulkLoader;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import java.util.Comparator;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +54,20 @@ public final class BackupPages {
     shard.add(table, keys, values);
   }
 
+  /** Hands over all pages of a shard that is at hand. */
+  public static void forEach(ShardReader shard, Consumer<byte[]> pages) {
+    for (byte[] position = position(FIRST, null); position != null; ) {
+      byte[] page = pageAt(new WireReader(position), shard);
+      pages.accept(page);
+      position = next(page);
+    }
+  }
+
   public static byte[] serve(WireReader request, ShardReader shard) {
-    WireReader position = new WireReader(request.readBytes());
+    return pageAt(new WireReader(request.readBytes()), shard);
+  }
+
+  private static byte[] pageAt(WireReader position, ShardReader shard) {
     TableId table = position.readTable();
     byte[] after = position.readOptionalBytes();
     BytesVector keys = new BytesVector();

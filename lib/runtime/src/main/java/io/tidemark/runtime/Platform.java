@@ -1,6 +1,7 @@
 package io.tidemark.runtime;
 
 import io.tidemark.types.NodeMemory;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -12,6 +13,9 @@ public interface Platform {
 
   /** Returns the node's data folder. */
   Disk disk();
+
+  /** Returns the object store that a backup's options name, without contacting it. */
+  ObjectStore objectStore(Map<String, String> options);
 
   /** Returns the pools from which the node's roles reserve their heap. */
   NodeMemory memory();

@@ -58,10 +58,24 @@ public interface Shard {
    */
   Import beginImport();
 
+  /**
+   * Does the same for exports that were stored, one after the other. They may overlap, and what
+   * they have after an epoch is left out. It needs no {@link Import#finish}.
+   */
+  Import beginReplay(long lastEpoch);
+
   /** The sending side of a transfer. Its calls may read the disk. */
   interface Export extends AutoCloseable {
     /** Returns the next megabyte or so, or null at the end. */
     byte @Nullable [] next();
+
+    /**
+     * Tells, after the first chunk, whether it replaces the other replica instead of adding to it.
+     */
+    boolean isWhole();
+
+    /** Returns, after the last chunk, where it has ended. */
+    Stamp end();
 
     @Override
     void close();

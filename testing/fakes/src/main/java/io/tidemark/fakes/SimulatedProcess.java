@@ -1,13 +1,17 @@
 package io.tidemark.fakes;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.ReservingDisk;
 import io.tidemark.types.NodeMemory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -68,6 +72,11 @@ final class SimulatedProcess implements Platform, Clock {
   @Override
   public Disk disk() {
     return disk;
+  }
+
+  @Override
+  public ObjectStore objectStore(Map<String, String> options) {
+    return simulation.objectStore(requireNonNull(options.get("url")));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -30,6 +31,7 @@ public final class Simulation {
   private final Scheduler scheduler = new Scheduler();
   private final SortedMap<NodeId, SimulatedNode> nodes = new TreeMap<>();
   private final SimulatedNetwork network;
+  private final Map<String, SimulatedObjectStore> objectStores = new TreeMap<>();
   private final List<Runnable> stepHooks = new ArrayList<>();
   private final List<Halt> halts = new ArrayList<>();
   private Predicate<Halt> tolerated = halt -> false;
@@ -65,6 +67,10 @@ public final class Simulation {
 
   public SimulatedNetwork network() {
     return network;
+  }
+
+  public SimulatedObjectStore objectStore(String url) {
+    return objectStores.computeIfAbsent(url, _ -> new SimulatedObjectStore(this));
   }
 
   /** Returns random numbers for the test's own choices. */

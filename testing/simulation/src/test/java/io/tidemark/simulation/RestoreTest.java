@@ -128,7 +128,7 @@ class RestoreTest {
     return originOf(await(session().latest()));
   }
 
-  private static RestorePoint originOf(Snapshot snapshot) {
+  static RestorePoint originOf(Snapshot snapshot) {
     return Codec.decode(snapshot.origin(), RestorePoint.class).restored();
   }
 
@@ -153,7 +153,7 @@ class RestoreTest {
     restore(simulation, origin, Map.of(), filled);
   }
 
-  private static void restore(
+  static void restore(
       Simulation simulation, RestorePoint origin, Map<Integer, List<byte[]>> pages, int... filled) {
     List<SimulatedNode> nodes = simulation.nodes();
     nodes.forEach(SimulatedNode::kill);

@@ -11,6 +11,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -29,6 +30,7 @@ final class Run {
   private final SimulatedCluster cluster;
   private final Clients clients;
   private final Nemesis nemesis;
+  private Optional<Backups> backups = Optional.empty();
 
   /** What a run did, which the seed alone decides. */
   record Summary(
@@ -92,6 +94,20 @@ final class Run {
     return play(run);
   }
 
+  /** Adds a continuous backup whose store fails too, and returns how many points were restored. */
+  static int withBackup(long seed) {
+    Run run = new Run(seed, SimulatedCluster.Shape.small(4 + (int) (seed % 2)));
+    if (seed % 3 == 1) {
+      run.nemesis.keepWorkMoving();
+    } else if (seed % 3 == 2) {
+      run.nemesis.loseDisksInTurn();
+    }
+    Backups backups = new Backups(run.simulation, run.cluster);
+    run.backups = Optional.of(backups);
+    var _ = play(run);
+    return backups.verify();
+  }
+
   private static Summary of(long seed, SimulatedCluster.Shape shape) {
     return play(new Run(seed, shape));
   }
@@ -114,10 +130,15 @@ final class Run {
     CompletableFuture<Snapshot> ready = session().latest();
     await("the first read", ready);
     clients.start(ready.join().epoch());
+    backups.ifPresent(own -> {
+      await("the backup", session().define(Backups.create("40 seconds")));
+      own.startTrouble();
+    });
     nemesis.start();
     simulation.runFor(FAULTS_FOR);
 
     nemesis.heal();
+    backups.ifPresent(Backups::heal);
     simulation.runFor(Duration.ofSeconds(7));
     clients.stop();
     Duration deadline = simulation.now().plus(RECOVERS_WITHIN);

@@ -14,6 +14,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SecretOptions;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
@@ -354,7 +355,9 @@ final class EpochPlanner {
   }
 
   private boolean isReadable(Catalog catalog, RelationId source) {
-    return !((Relation.Source) catalog.get(source)).paused()
+    Relation.Source relation = (Relation.Source) catalog.get(source);
+    return !relation.paused()
+        && SecretOptions.missingFrom(relation.options()).isEmpty()
         && state.whyStopped(source) == null
         && !backpressure.holds(source);
   }

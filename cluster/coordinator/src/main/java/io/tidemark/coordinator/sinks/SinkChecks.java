@@ -2,10 +2,12 @@ package io.tidemark.coordinator.sinks;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkFailure;
+import io.tidemark.coordinator.backup.BackupSupervisor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SecretOptions;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.Statement;
@@ -24,7 +26,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Holds CREATE SINK and RESUME until the sink's target has been asked, and refuses some. */
+/**
+ * Holds CREATE and RESUME of a sink or a backup until its target has been asked, and refuses some.
+ */
 public final class SinkChecks {
   /** Well within the time for which a gateway waits for an answer. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -32,6 +36,7 @@ public final class SinkChecks {
   private final Clock clock;
   private final ClusterState state;
   private final Connectors connectors;
+  private final BackupSupervisor backups;
   private final Consumer<CommitLogRecord.Submitted> accept;
   private final Consumer<CommitLogRecord> log;
   private final Map<List<Long>, Held> held = new LinkedHashMap<>();
@@ -49,11 +54,13 @@ public final class SinkChecks {
       Clock clock,
       ClusterState state,
       Connectors connectors,
+      BackupSupervisor backups,
       Consumer<CommitLogRecord.Submitted> accept,
       Consumer<CommitLogRecord> log) {
     this.clock = clock;
     this.state = state;
     this.connectors = connectors;
+    this.backups = backups;
     this.accept = accept;
     this.log = log;
   }
@@ -95,6 +102,9 @@ public final class SinkChecks {
   }
 
   private Check check(Statement.Ddl ddl) {
+    if (ddl instanceof Statement.ChangeBackup change) {
+      return new Check(backups.refusalOf(change), Optional.empty());
+    }
     Catalog catalog = state.history().newestCatalog();
     if (ddl instanceof Statement.Create(Relation.View view, _, _)
         && view.isSink()
@@ -119,6 +129,10 @@ public final class SinkChecks {
    */
   private Check checkResume(Sink sink, SinkProgress progress) {
     String lead = "sink %s cannot go on: ".formatted(sink.name());
+    Optional<String> missing = SecretOptions.missingFrom(sink.options());
+    if (missing.isPresent()) {
+      return Check.decided(missing.map(lead::concat));
+    }
     SinkProgress.Identity identity = progress.identity();
     if (progress.hasLostChanges() || identity.earlierHistories().isEmpty()) {
       return Check.decided(
@@ -152,7 +166,7 @@ public final class SinkChecks {
             .exceptionally(thrown -> {
               SinkFailure failure = SinkFailure.of(thrown);
               return failure.kind() == SinkFailure.Kind.PASSING
-                  ? ifSilent
+                  ? ifSilent.map(reason -> reason + ": " + failure.getMessage())
                   : Optional.ofNullable(failure.getMessage());
             }),
         ifSilent);

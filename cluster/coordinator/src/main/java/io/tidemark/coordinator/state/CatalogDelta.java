@@ -63,7 +63,8 @@ public record CatalogDelta(
             later.failedOperators(),
             later.heldOperators(),
             versions,
-            later.clusterVersion()),
+            later.clusterVersion(),
+            later.backups()),
         relationRuns,
         buildRuns,
         userRuns,
@@ -94,7 +95,8 @@ public record CatalogDelta(
         own.failedOperators(),
         own.heldOperators(),
         versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions,
-        own.clusterVersion());
+        own.clusterVersion(),
+        own.backups());
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

@@ -37,6 +37,7 @@ final class Definitions {
           "ALTER SOURCE";
       case Statement.SetPriority _ -> "ALTER MATERIALIZED VIEW";
       case Statement.AlterSink _ -> "ALTER SINK";
+      case Statement.ChangeBackup change -> change.verb() + " BACKUP";
       case Statement.AcceptState accept -> "ALTER " + accept.kind().keywords();
       case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
       case Statement.AddColumns change ->

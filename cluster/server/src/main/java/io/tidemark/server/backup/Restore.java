@@ -1,13 +1,20 @@
 package io.tidemark.server.backup;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.query.BackupPages;
+import io.tidemark.runtime.Platform;
+import io.tidemark.storage.Store;
 import io.tidemark.storage.node.BulkLoader;
+import io.tidemark.storage.node.Stores;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * Loads a backup into the empty folders of a new cluster. Each shard goes to one worker, and the
@@ -16,47 +23,55 @@ import java.util.stream.IntStream;
 public final class Restore {
   private static final int MAX_THREADS = 8;
 
-  private final BackupFolder folder;
-  private final BackupFolder.Manifest manifest;
-  private final RestorePoint origin;
-
-  public Restore(BackupFolder folder) {
-    this.folder = folder;
-    manifest = folder.manifest();
-    origin = manifest.origin().restored();
-  }
-
-  public RestorePoint origin() {
-    return origin;
-  }
-
-  /** Returns the random number that tells this backup from all others. */
-  public long backupId() {
-    return manifest.id();
-  }
+  private Restore() {}
 
   /** Loads one of several workers' equal shares of the shards. They count from 0. */
-  public void load(BulkLoader loader, int share, int shares) {
-    int count = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
-    try (ExecutorService threads = Executors.newFixedThreadPool(count)) {
-      CompletableFuture.allOf(
-              IntStream.iterate(share, shard -> shard < origin.shards(), shard -> shard + shares)
-                  .mapToObj(shard -> CompletableFuture.runAsync(() -> load(loader, shard), threads))
-                  .toArray(CompletableFuture<?>[]::new))
-          .join();
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      throw e;
-    }
+  public static void load(
+      RestoreSource source, Platform platform, long memoryBytes, int share, int shares) {
+    BulkLoader loader = new BulkLoader(platform.disk());
+    List<Integer> shards = source.share(share, shares);
+    int threads = Math.min(MAX_THREADS, Runtime.getRuntime().availableProcessors());
+    Stores.withScratch(
+        platform,
+        memoryBytes,
+        scratch ->
+            sideBySide(
+                Lists.partition(shards, Math.max(1, Math.ceilDiv(shards.size(), threads))),
+                some -> load(source, some, scratch, loader)));
     loader.finish();
   }
 
-  private void load(BulkLoader loader, int shard) {
-    loader.load(
-        shard,
-        origin.epoch().stamp(),
-        rows -> folder.readShard(manifest.id(), shard, page -> BackupPages.load(page, rows)));
+  /** Loads some shards on this thread. */
+  public static void load(
+      RestoreSource source, List<Integer> shards, Store scratch, BulkLoader loader) {
+    RestorePoint origin = source.origin();
+    IntFunction<RestoreSource.Pages> fetched = source.fetch(shards, scratch);
+    for (int shard : shards) {
+      loader.load(
+          shard,
+          origin.epoch().stamp(),
+          rows -> fetched.apply(shard).forEach(page -> BackupPages.load(page, rows)));
+    }
+  }
+
+  /** Gives each item a thread, waits for all, and then throws what one of them has thrown. */
+  public static <T> void sideBySide(List<T> items, Consumer<T> work) {
+    var _ =
+        await(
+            CompletableFuture.allOf(
+                items.stream()
+                    .map(item ->
+                        CompletableFuture.runAsync(
+                            () -> work.accept(item), Thread.ofPlatform()::start))
+                    .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw e;
+    }
   }
 }

@@ -1,8 +1,6 @@
 package io.tidemark.server.cli;
 
 import io.tidemark.server.CommandFailure;
-import io.tidemark.server.backup.BackupFolder;
-import io.tidemark.server.backup.Restore;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.ClusterLayout;
@@ -15,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -103,11 +100,7 @@ final class ClusterCommand {
         description = "What the command credentials made. Turns on TLS and passwords.")
     @Nullable Path credentials;
 
-    @Option(
-        names = "--restore",
-        paramLabel = "DIR",
-        description = "Starts a new cluster from this backup.")
-    @Nullable Path restore;
+    @Mixin RestoreOptions restore = new RestoreOptions();
 
     @Option(
         names = "--timeout",
@@ -137,7 +130,7 @@ final class ClusterCommand {
         ClusterDescription cluster;
         boolean isNew = !folder.holdsCluster() && (hosts.create || !hosts.areGiven());
         if (folder.holdsCluster()) {
-          if (restore != null || hosts.create) {
+          if ((restore.areGiven() && !folder.isStartingFrom(restore.toString())) || hosts.create) {
             throw new CommandFailure(
                 where.dir + " holds a cluster; --create and --restore need a new folder");
           }
@@ -152,20 +145,24 @@ final class ClusterCommand {
             folder.describe(cluster);
           }
         } else if (hosts.areGiven() && !hosts.create) {
-          if (restore != null) {
+          if (restore.areGiven()) {
             throw new CommandFailure("--restore needs --create");
           }
           cluster = fresh(shards);
           folder.join(cluster);
+        } else if (restore.areGiven()) {
+          restore.run(source -> {
+            checkUnchanged("--shards", shards, source.origin().shards());
+            folder.noteStartingFrom(restore.toString());
+            folder.restore(fresh(source.origin().shards()), source);
+          });
+          cluster = folder.description();
         } else {
-          Optional<Restore> backup =
-              Optional.ofNullable(restore).map(BackupFolder::new).map(Restore::new);
-          backup.ifPresent(found -> checkUnchanged("--shards", shards, found.origin().shards()));
-          cluster = fresh(backup.map(found -> found.origin().shards()).orElse(shards));
-          folder.create(
-              cluster, () -> backup.ifPresent(found -> cluster.restore(found, where.dir)));
+          cluster = fresh(shards);
+          folder.create(cluster);
         }
         folder.startMissingNodes(Duration.ofSeconds(timeoutSeconds), isNew && !noWarmUp);
+        folder.noteStarted();
         RollingChanges changes = new RollingChanges(folder, Duration.ofSeconds(timeoutSeconds));
         changes.resize(Objects.requireNonNullElse(nodes, cluster.nodes()));
         changes.resizeServing(

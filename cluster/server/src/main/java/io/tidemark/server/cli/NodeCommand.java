@@ -4,8 +4,8 @@ import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.server.CommandFailure;
-import io.tidemark.server.backup.BackupFolder;
-import io.tidemark.server.backup.Restore;
+import io.tidemark.server.backup.RestoreSource;
+import io.tidemark.server.backup.UnfinishedRestore;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
@@ -28,6 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Runs one node until the process is told to end. */
@@ -160,12 +161,7 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--protocol", hidden = true)
   @Nullable String protocol;
 
-  @Option(
-      names = "--restore",
-      paramLabel = "DIR",
-      description =
-          "Loads a backup. Give it to each node of a new cluster, on its first start only.")
-  @Nullable Path restore;
+  @Mixin RestoreOptions restore = new RestoreOptions();
 
   @Option(
       names = "--share",
@@ -227,7 +223,7 @@ final class NodeCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Node start() throws IOException {
+  private Node start() throws IOException, InterruptedException {
     if (protocol != null && !protocol.equals(ProtocolVersion.CURRENT)) {
       throw new CommandFailure(
           "Tidemark was replaced while a command started this node; run that command again");
@@ -236,18 +232,29 @@ final class NodeCommand implements Callable<Integer> {
     if (credentials == null) {
       Stream.of(listen, sql, http).filter(Objects::nonNull).forEach(NodeCommand::checkIsLoopback);
     }
-    if (createCluster || restore != null) {
+    if (restore.areGiven()) {
+      restore.run(source -> fill(config, source));
+    } else if (UnfinishedRestore.isIn(config.dataDir())) {
+      throw new CommandFailure(
+          config.dataDir() + " holds an unfinished restore; give --restore again");
+    } else if (createCluster) {
       checkIsNew(config);
-    }
-    if (restore != null) {
-      Node.restore(config, new Restore(new BackupFolder(restore)), share.number() - 1, share.of());
-    }
-    if (createCluster) {
       Node.format(config);
     }
     WarmUp.cleanUp(config);
     boolean warmedUp = Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
     return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve), warmedUp);
+  }
+
+  private void fill(NodeConfig config, RestoreSource source) throws IOException {
+    UnfinishedRestore.discard(config.dataDir());
+    checkIsNew(config);
+    UnfinishedRestore unfinished = new UnfinishedRestore(config.dataDir());
+    Node.restore(config, source, share.number() - 1, share.of());
+    if (createCluster) {
+      Node.format(config);
+    }
+    unfinished.finish();
   }
 
   private NodeConfig config() {

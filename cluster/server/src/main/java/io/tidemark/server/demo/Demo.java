@@ -34,7 +34,7 @@ public final class Demo {
   public void run(Duration duration) throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::cleanUp, "clean-up"));
     System.out.printf("Starting %d nodes in %s%n", cluster.nodes(), dir);
-    folder.create(cluster, () -> {});
+    folder.create(cluster);
     folder.startMissingNodes(START_TIMEOUT);
     System.out.println("Creating Marrowgate's sources and views");
     try (Connection connection = LocalSql.connect(cluster.basePort(), START_TIMEOUT)) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.http;
 
+import static io.tidemark.plan.SystemRelations.BACKUPS;
 import static io.tidemark.plan.SystemRelations.BUILDS;
 import static io.tidemark.plan.SystemRelations.DECISIONS;
 import static io.tidemark.plan.SystemRelations.NODES;
@@ -99,6 +100,13 @@ final class ClusterMetrics {
               "Changes that a sink has yet to send.",
               SINKS,
               "backlog_bytes",
+              "name"),
+          new Sum("backup_state", "1 for each backup's state.", BACKUPS, null, "name", "state"),
+          new Sum(
+              "backup_age_seconds",
+              "How much a restore from a backup would lose.",
+              BACKUPS,
+              "age",
               "name"),
           new Sum("node_state", "1 for each node's state.", NODES, null, "name", "state"),
           new Sum("shards_led", "Shards that a node leads.", NODES, "shards_led", "name"),

@@ -5,6 +5,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.Restore;
+import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
@@ -12,10 +13,12 @@ import io.tidemark.types.NodeId;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,13 +122,16 @@ public record ClusterDescription(
   }
 
   /** Fills the new nodes' folders from a backup. */
-  public void restore(Restore backup, Path folder) {
-    int share = layout.workersBefore();
-    for (int index = 0; index < nodes; index++) {
-      NodeConfig node = nodeConfig(index, folder);
-      Node.restore(node, backup, share, node.workers());
-      share += node.roles().contains(Role.WORKER) ? 1 : 0;
-    }
+  public void restore(RestoreSource backup, Path folder) {
+    List<NodeConfig> all =
+        IntStream.range(0, nodes).mapToObj(index -> nodeConfig(index, folder)).toList();
+    List<NodeConfig> workers =
+        all.stream().filter(node -> node.roles().contains(Role.WORKER)).toList();
+    Restore.sideBySide(
+        all,
+        node ->
+            Node.restore(
+                node, backup, layout.workersBefore() + workers.indexOf(node), node.workers()));
   }
 
   int peerPort(int index) {

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.CommandFailure;
+import io.tidemark.server.backup.RestoreSource;
+import io.tidemark.server.backup.UnfinishedRestore;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.warmup.WarmUp;
 import io.tidemark.types.NodeId;
@@ -33,6 +35,7 @@ public final class ClusterFolder {
 
   private static final int FORMAT = 1;
   private static final String DESCRIPTION = "cluster.json";
+  private static final String STARTING_FROM = "starting-from";
 
   private final Path root;
   private final Path descriptionFile;
@@ -85,20 +88,59 @@ public final class ClusterFolder {
     new SystemDisk(root).replace(DESCRIPTION, json);
   }
 
+  /** Prepares a new cluster. */
+  public void create(ClusterDescription cluster) throws IOException, InterruptedException {
+    checkIsNew(cluster);
+    format(cluster);
+    describe(cluster);
+  }
+
   /**
-   * Prepares a new cluster. It exists only once {@code fill} has put its data into the nodes'
+   * Prepares a new cluster from a backup. It exists only once all its data is in the nodes'
    * folders.
    */
-  public void create(ClusterDescription cluster, Runnable fill)
+  public void restore(ClusterDescription cluster, RestoreSource source)
       throws IOException, InterruptedException {
+    List<Path> folders = nodes(cluster).stream().map(node -> node.config().dataDir()).toList();
+    for (Path folder : folders) {
+      UnfinishedRestore.discard(folder);
+    }
     checkIsNew(cluster);
+    List<UnfinishedRestore> unfinished = new ArrayList<>();
+    for (Path folder : folders) {
+      unfinished.add(new UnfinishedRestore(folder));
+    }
+    format(cluster);
+    cluster.restore(source, root);
+    for (UnfinishedRestore each : unfinished) {
+      each.finish();
+    }
+    describe(cluster);
+  }
+
+  /**
+   * Notes a restore's options, so that the same command can go on if it is killed while the nodes
+   * start.
+   */
+  public void noteStartingFrom(String backup) throws IOException {
+    Files.writeString(root.resolve(STARTING_FROM), backup);
+  }
+
+  public boolean isStartingFrom(String backup) throws IOException {
+    Path note = root.resolve(STARTING_FROM);
+    return Files.exists(note) && Files.readString(note).equals(backup);
+  }
+
+  public void noteStarted() throws IOException {
+    Files.deleteIfExists(root.resolve(STARTING_FROM));
+  }
+
+  private void format(ClusterDescription cluster) {
     for (NodeProcess node : nodes(cluster)) {
       if (node.config().roles().contains(Role.COORDINATOR)) {
         Node.format(node.config());
       }
     }
-    fill.run();
-    describe(cluster);
   }
 
   /** Sets the folder up for nodes that join a cluster on other hosts. */

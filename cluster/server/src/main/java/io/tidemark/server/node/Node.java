@@ -14,8 +14,9 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.net.Creation;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.backup.Restore;
+import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.server.http.HttpPort;
-import io.tidemark.storage.node.BulkLoader;
+import io.tidemark.server.objects.ObjectStores;
 import io.tidemark.types.NodeMemory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -66,14 +67,14 @@ public final class Node implements AutoCloseable {
    * Fills a new node's folder from a backup: as a worker, with one of several shares, counted from
    * 0.
    */
-  public static void restore(NodeConfig config, Restore backup, int share, int shares) {
+  public static void restore(NodeConfig config, RestoreSource backup, int share, int shares) {
     try (SystemPlatform platform = platform(config)) {
-      platform.recordCreation(_ -> Creation.restoredFrom(backup.backupId()));
+      platform.recordCreation(_ -> Creation.restoredFrom(backup.id()));
       if (config.roles().contains(Role.COORDINATOR)) {
         RestorePointFile.write(platform.disk(), backup.origin());
       }
       if (config.roles().contains(Role.WORKER)) {
-        backup.load(new BulkLoader(platform.disk()), share, shares);
+        Restore.load(backup, platform, config.memoryBytes() / 2, share, shares);
       }
     }
   }
@@ -92,6 +93,7 @@ public final class Node implements AutoCloseable {
     try {
       platform.keepDiskReserve(
           Math.min(config.memoryBytes() / MEMORY_PER_RESERVED_BYTE, MAX_DISK_RESERVE_BYTES));
+      platform.useObjectStores(ObjectStores::of);
       NodeLifecycle lifecycle = new NodeLifecycle(platform, config);
       StandardConnectors connectors = new StandardConnectors(platform);
       Optional<Cluster> client = Roles.start(config, platform, connectors, lifecycle, warmedUp);

@@ -22,6 +22,7 @@ const OVERVIEW = `
     FROM tidemark.nodes LEFT JOIN tidemark.progress ON node = name ORDER BY state = 'up', name;
   SELECT name, state, lag_events, error FROM tidemark.sources;
   SELECT name, state, sent_epoch, backlog_bytes, error FROM tidemark.sinks;
+  SELECT name, state, age, oldest_time, newest_time, error FROM tidemark.backups;
   SELECT name, round(100 * progress) AS percent, events_left, time_left FROM tidemark.builds;
   SELECT epoch, holder FROM tidemark.pins;
   SELECT name, failing_rows FROM tidemark.failures WHERE failing_rows > 0;
@@ -29,7 +30,7 @@ const OVERVIEW = `
 
 const byId = id => document.getElementById(id);
 const FIGURES = ['epoch', 'staleness', 'rate', 'lag', 'holder'];
-const TABLES = ['nodes', 'sources', 'sinks', 'builds', 'pins'];
+const TABLES = ['nodes', 'sources', 'sinks', 'backups', 'builds', 'pins'];
 
 /** The current login, and all that is remembered for it. It is null while nobody is logged in. */
 let session = null;
@@ -87,13 +88,14 @@ function stalest(views) {
   return seconds(Math.max(...ages)) + (unknown ? `, ${unknown} unknown` : '');
 }
 
-function troublesOf(nodes, sources, sinks, relations, failures) {
+function troublesOf(nodes, sources, sinks, backups, relations, failures) {
   const stale = relations.filter(({kind, staleness}) => kind === 'materialized view' && staleness > STALE_SECONDS)
     .map(view => view.name);
   return [
     ...nodes.filter(({state}) => state !== 'up').map(({name, state, detail}) => `Node ${name} is ${state}. ${detail ?? ''}`),
     ...sources.filter(({error}) => error !== null).map(({name, state, error}) => `Source ${name} is ${state}: ${error}`),
     ...sinks.filter(({error}) => error !== null).map(({name, state, error}) => `Sink ${name} is ${state}: ${error}`),
+    ...backups.filter(({error}) => error !== null).map(({name, state, error}) => `Backup ${name} is ${state}: ${error}`),
     ...relations.filter(({suspended}) => suspended !== null).map(({name, suspended}) => `${name} is suspended: ${suspended}`),
     ...relations.filter(({state}) => state === 'behind').map(({name}) => `${name} is behind, and cannot be read until it has caught up`),
     ...failures.map(({name, failing_rows}) => `${name} fails for ${failing_rows} of its rows`),
@@ -101,7 +103,7 @@ function troublesOf(nodes, sources, sinks, relations, failures) {
   ];
 }
 
-function showOverview([now, relations, dependencies, holders, nodes, sources, sinks, builds, pins, failures]) {
+function showOverview([now, relations, dependencies, holders, nodes, sources, sinks, backups, builds, pins, failures]) {
   const views = objects(relations).filter(({kind}) => kind === 'materialized view');
   const figures = {
     epoch: objects(now)[0].epoch,
@@ -112,10 +114,10 @@ function showOverview([now, relations, dependencies, holders, nodes, sources, si
   };
   Object.entries(figures).forEach(([id, text]) => byId(id).textContent = text);
   drawGraph(byId('graph'), objects(relations), objects(dependencies));
-  for (const [id, result] of Object.entries({nodes, sources, sinks, builds, pins})) {
+  for (const [id, result] of Object.entries({nodes, sources, sinks, backups, builds, pins})) {
     byId(id).replaceChildren(result.rows.length ? table(result, '') : element('p', 'None', 'note'));
   }
-  session.troubles = troublesOf(objects(nodes), objects(sources), objects(sinks), objects(relations), objects(failures));
+  session.troubles = troublesOf(objects(nodes), objects(sources), objects(sinks), objects(backups), objects(relations), objects(failures));
   session.shownAt = Date.now();
 }
 

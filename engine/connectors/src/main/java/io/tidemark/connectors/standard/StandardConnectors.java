@@ -10,6 +10,7 @@ import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.connectors.sink.KafkaSink;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SecretOptions;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.WantedColumns;
@@ -68,7 +69,9 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
 
   @Override
   public SourceMonitor monitor(Relation.Source source) {
-    return noted(typeOf(source).monitor(surroundings));
+    return SecretOptions.missingFrom(source.options())
+        .<SourceMonitor>map(reason -> new Waiting(new SourceMonitor.Unreachable(reason)))
+        .orElseGet(() -> noted(typeOf(source).monitor(surroundings)));
   }
 
   @Override
@@ -130,6 +133,12 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
         };
     options.refuseUnknown();
     return type;
+  }
+
+  /** Stands for a source that cannot be looked at until its options change. */
+  private record Waiting(SourceMonitor.Finding latest) implements SourceMonitor {
+    @Override
+    public void close() {}
   }
 
   /**

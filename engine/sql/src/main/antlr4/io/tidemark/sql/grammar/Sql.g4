@@ -45,6 +45,10 @@ definition
   | 'create' 'sink' ifNotExists? sink=qualifiedName 'from' input=qualifiedName withOptions? # createSink
   | 'alter' 'sink' qualifiedName
       (verb='pause' | verb='resume' | verb='set' '(' option (',' option)* ')') # alterSink
+  | 'create' 'backup' ifNotExists? name withOptions?                          # createBackup
+  | 'alter' 'backup' name
+      (verb='pause' | verb='resume' | verb='set' '(' option (',' option)* ')') # alterBackup
+  | 'drop' 'backup' ('if' exists='exists')? name                              # dropBackup
   | 'alter' 'cluster' 'finalize' 'upgrade'                                    # finalizeUpgrade
   | 'alter' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index'
       | kind='sink')
@@ -337,7 +341,7 @@ name: bareLabel | intervalUnit | 'char' | 'character' | 'filter' | 'over' | 'pre
 label: name | reserved;
 
 bareLabel
-  : NAME | QUOTED_NAME | 'cluster' | 'finalize' | 'upgrade'
+  : NAME | QUOTED_NAME | 'backup' | 'cluster' | 'finalize' | 'upgrade'
   | 'abort' | 'accept' | 'state' | 'alter' | 'at' | 'begin' | 'between' | 'by' | 'cascade'
   | 'characteristics' | 'commit' | 'committed' | 'copy' | 'csv' | 'data' | 'deallocate' | 'decimal'
   | 'delete' | 'delimiter' | 'discard' | 'double' | 'drop' | 'encoding' | 'escape' | 'exists'

@@ -8,7 +8,7 @@ public final class Secrets {
   private static final Pattern SIGNS =
       Pattern.compile(
           "passw|pwd|secret|sasl|ssl[_.]|jaas|private key|registry|identified|://"
-              + "|\\b(create|alter)\\s+(user|role|source|sink)\\b",
+              + "|\\b(create|alter)\\s+(user|role|source|sink|backup)\\b",
           Pattern.CASE_INSENSITIVE);
 
   private Secrets() {}

@@ -5,6 +5,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.ReservingDisk;
 import io.tidemark.runtime.net.Address;
@@ -17,11 +18,13 @@ import io.tidemark.types.NodeMemory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -104,6 +107,10 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final NettyNetwork network;
   private final long diskBytes;
   private Disk disk;
+  private Function<Map<String, String>, ObjectStore> objectStores =
+      _ -> {
+        throw new IllegalStateException("this node has no object stores");
+      };
 
   /**
    * Locks the data folder and starts listening. A halt ends the process.
@@ -191,6 +198,16 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   @Override
   public Disk disk() {
     return disk;
+  }
+
+  @Override
+  public ObjectStore objectStore(Map<String, String> options) {
+    return objectStores.apply(options);
+  }
+
+  /** Supplies the clients of object stores. Call it before any role starts. */
+  public void useObjectStores(Function<Map<String, String>, ObjectStore> stores) {
+    objectStores = stores;
   }
 
   /** Sets some of the disk aside for when it is full. Call it before any role starts. */

@@ -60,6 +60,7 @@ final class Exporter implements Shard.Export {
   private @Nullable TransferPart part;
   private Runnable releaseLog = () -> {};
   private boolean started;
+  private boolean isWhole;
   private int rounds;
   private long roundBytes;
 
@@ -77,6 +78,7 @@ final class Exporter implements Shard.Export {
       if (!started) {
         started = true;
         part = plan();
+        isWhole = part != TransferPart.DELTAS;
       }
       return part == null ? null : chunk(part);
     } catch (StorageFailure | UncheckedIOException e) {
@@ -84,6 +86,16 @@ final class Exporter implements Shard.Export {
       throw new StorageFailure(
           "shard %d cannot be exported: %s".formatted(replica.shard, e.getMessage()), e);
     }
+  }
+
+  @Override
+  public boolean isWhole() {
+    return isWhole;
+  }
+
+  @Override
+  public Stamp end() {
+    return end.stamp();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.tidemark.types.Stamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class Importer implements Shard.Import {
   private final NodeStore store;
   private final NodeFiles files;
   private final NodeShard target;
+  private final LongPredicate wantsEpoch;
 
   /** The segments that no replica has taken over yet, oldest first. */
   private final List<Long> segments = new ArrayList<>();
@@ -36,7 +38,8 @@ final class Importer implements Shard.Import {
   private long syncedBytes;
   private @Nullable Stamp end;
 
-  Importer(NodeStore store, NodeShard target) {
+  Importer(NodeStore store, NodeShard target, LongPredicate wantsEpoch) {
+    this.wantsEpoch = wantsEpoch;
     this.store = store;
     this.files = store.files;
     this.target = target;
@@ -130,11 +133,15 @@ final class Importer implements Shard.Import {
 
   private void acceptDeltas(Input in) {
     while (in.hasMore()) {
-      if (!(LogRecord.read(in.bytes()) instanceof LogRecord.Append record)
-          || !record.predecessor().equals(target.head())) {
+      if (!(LogRecord.read(in.bytes()) instanceof LogRecord.Append record)) {
         throw incomplete();
       }
-      target.copy(record);
+      if (wantsEpoch.test(record.stamp().epoch())) {
+        if (!record.predecessor().equals(target.head())) {
+          throw incomplete();
+        }
+        target.copy(record);
+      }
     }
     // Writing here holds a fast sender to the pace of this disk.
     files.write(files.log::write);

@@ -137,6 +137,11 @@ final class NodeShard implements Shard {
 
   @Override
   public Import beginImport() {
-    return new Importer(store, this);
+    return new Importer(store, this, _ -> true);
+  }
+
+  @Override
+  public Import beginReplay(long lastEpoch) {
+    return new Importer(store, this, epoch -> epoch > head().epoch() && epoch <= lastEpoch);
   }
 }

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 /** Opens a node's store again and again, on the same loops, since a loop never ends. */
 public final class StoreOpener implements Supplier<Store> {
   public static final String FOLDER = "shards";
-  private static final String SERVING_FOLDER = "serving";
 
   final Platform platform;
   final StoreLimits limits;
@@ -24,13 +23,16 @@ public final class StoreOpener implements Supplier<Store> {
   /** The tables of a serving node's store, or null for a worker's. */
   final @Nullable Predicate<TableId> isServed;
 
+  private final String folder;
   private final Map<String, Loop> loops = new ConcurrentHashMap<>();
 
   public StoreOpener(Platform platform, StoreLimits limits) {
-    this(platform, limits, null);
+    this(platform, limits, FOLDER, null);
   }
 
-  StoreOpener(Platform platform, StoreLimits limits, @Nullable Predicate<TableId> isServed) {
+  StoreOpener(
+      Platform platform, StoreLimits limits, String folder, @Nullable Predicate<TableId> isServed) {
+    this.folder = folder;
     this.isServed = isServed;
     this.platform = platform;
     this.limits = limits;
@@ -48,7 +50,7 @@ public final class StoreOpener implements Supplier<Store> {
   }
 
   String folder() {
-    return isServed == null ? FOLDER : SERVING_FOLDER;
+    return folder;
   }
 
   Loop loop(String name) {

@@ -1,8 +1,10 @@
 package io.tidemark.storage.node;
 
+import io.tidemark.runtime.Disk;
 import io.tidemark.runtime.Platform;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.TableId;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -32,6 +34,17 @@ public final class Stores {
    */
   public static Supplier<Store> servingOpener(
       Platform platform, long memoryBudgetBytes, Predicate<TableId> isServed) {
-    return new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes), isServed);
+    return new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes), "serving", isServed);
+  }
+
+  /** Lends a task an empty store beside the node's own, and deletes its files afterwards. */
+  public static void withScratch(Platform platform, long memoryBudgetBytes, Consumer<Store> task) {
+    StoreOpener opener =
+        new StoreOpener(platform, StoreLimits.of(memoryBudgetBytes), "scratch", null);
+    try (Store store = opener.get()) {
+      task.accept(store);
+    }
+    Disk folder = platform.disk().folder(opener.folder());
+    folder.list().forEach(folder::delete);
   }
 }

@@ -12,10 +12,12 @@ import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.grammar.SqlParser.AcceptStateContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
+import io.tidemark.sql.grammar.SqlParser.AlterBackupContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSinkContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
 import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
+import io.tidemark.sql.grammar.SqlParser.CreateBackupContext;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
@@ -25,6 +27,7 @@ import io.tidemark.sql.grammar.SqlParser.CreateTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.sql.grammar.SqlParser.DropBackupContext;
 import io.tidemark.sql.grammar.SqlParser.DropContext;
 import io.tidemark.sql.grammar.SqlParser.DropFunctionsContext;
 import io.tidemark.sql.grammar.SqlParser.DropUserContext;
@@ -120,6 +123,9 @@ final class DefinitionBinder {
               ViewBinder.bind(create, script, binding), create.ifNotExists() != null, false);
       case CreateSinkContext create -> SinkBinder.bind(create, binding);
       case AlterSinkContext alter -> SinkBinder.bind(alter, binding.catalog());
+      case CreateBackupContext create -> BackupBinder.bind(create);
+      case AlterBackupContext alter -> BackupBinder.bind(alter);
+      case DropBackupContext drop -> BackupBinder.bind(drop);
       case DropContext drop -> drop(drop, binding.catalog());
       case RenameContext rename ->
           new Statement.Rename(

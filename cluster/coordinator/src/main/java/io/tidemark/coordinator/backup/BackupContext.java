@@ -1,0 +1,67 @@
+package io.tidemark.coordinator.backup;
+
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.SecretOptions;
+import io.tidemark.protocol.BackupManifest;
+import io.tidemark.protocol.BackupPrefix;
+import io.tidemark.protocol.Placement;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.runtime.Platform;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * What all parts of a leader's backups use. They belong to the coordinator's loop.
+ *
+ * @param pool runs the calls of object stores
+ */
+record BackupContext(
+    Platform platform, ClusterState state, WorkerHeartbeats workers, Executor pool) {
+  long nanos() {
+    return platform.clock().nanos();
+  }
+
+  BackupPrefix prefixOf(BackupDefinition backup) {
+    return new BackupPrefix(platform.objectStore(backup.options()));
+  }
+
+  CompletableFuture<Optional<BackupPrefix.Tip>> tipOf(BackupDefinition backup) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          SecretOptions.missingFrom(backup.options())
+              .ifPresent(reason -> {
+                throw new ObjectStoreFailure(reason, false);
+              });
+          return prefixOf(backup).tip(_ -> {});
+        },
+        pool);
+  }
+
+  boolean hasWritten(BackupManifest manifest) {
+    return state.placement().lineage().idOf(manifest.author().generation())
+        == manifest.author().generationId();
+  }
+
+  /** Says why this cluster may not write the manifest after this one, unless it may. */
+  Optional<String> refusal(BackupDefinition backup, BackupManifest newest) {
+    if (hasWritten(newest) || newest.standing().equals(backup.restoredFrom())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%s holds another cluster's backup%s; create a backup with a new url"
+            .formatted(
+                backup.url(),
+                backup.restoredFrom() == null
+                    ? ""
+                    : ", which has gone on since the epoch that this cluster was restored from"));
+  }
+
+  BackupManifest.Author author(int takeovers) {
+    Placement placement = state.placement();
+    return new BackupManifest.Author(
+        placement.generation(), placement.lineage().idOf(placement.generation()), takeovers);
+  }
+}

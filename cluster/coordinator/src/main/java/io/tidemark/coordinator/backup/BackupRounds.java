@@ -1,0 +1,188 @@
+package io.tidemark.coordinator.backup;
+
+import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.Catalog;
+import io.tidemark.protocol.BackupExtent;
+import io.tidemark.protocol.BackupManifest;
+import io.tidemark.protocol.BackupManifest.Contents;
+import io.tidemark.protocol.BackupManifest.Point;
+import io.tidemark.protocol.BackupPiece;
+import io.tidemark.protocol.BackupPrefix;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Extends a backup from one of this cluster's manifests on. A round takes the epoch that is served,
+ * has the workers upload the deltas up to it, and writes a manifest. Bases are uploaded beside the
+ * rounds, so a large one delays none. After any failure this is given up, since only the store
+ * knows what took effect.
+ */
+final class BackupRounds {
+  private static final long PERIOD_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** After a round that has made no epoch restorable. */
+  private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final BackupContext context;
+  private final BackupPrefix prefix;
+  private final BackupChains chains;
+  private final BackupOrders deltas;
+  private final BackupOrders bases;
+  private final RandomGenerator random;
+
+  /** When the backup would have started, had it run without a break. */
+  private final long originNanos;
+
+  private BackupManifest last;
+  private @Nullable Round round;
+  private @Nullable CompletableFuture<BackupManifest> writing;
+  private @Nullable StoredCatalog storedCatalog;
+  private long begunNanos;
+  private boolean basesAreDue;
+
+  private record Round(CommittedEpoch epoch, Catalog catalog) {}
+
+  private record StoredCatalog(long version, long number, CompletableFuture<BackupExtent> extent) {}
+
+  BackupRounds(BackupContext context, BackupDefinition backup, BackupManifest last) {
+    this.context = context;
+    this.last = last;
+    prefix = context.prefixOf(backup);
+    chains = new BackupChains(last.chains());
+    deltas = new BackupOrders(context, backup, false);
+    bases = new BackupOrders(context, backup, true);
+    random = context.platform().newRandom();
+    originNanos = context.nanos() - last.runMillis() * 1_000_000;
+    begunNanos = context.nanos() - PERIOD_NANOS;
+  }
+
+  BackupManifest last() {
+    return last;
+  }
+
+  /** Returns for how long the present round has run, or 0 between two. */
+  long busyNanos() {
+    return round == null && writing == null ? 0 : context.nanos() - begunNanos;
+  }
+
+  /** Takes a worker's answer, or throws the {@link ObjectStoreFailure} that it tells of. */
+  void accept(NodeId worker, ToCoordinator.BackedUp answer) {
+    deltas
+        .close(worker, answer)
+        .or(() -> bases.close(worker, answer))
+        .ifPresent(order -> {
+          if (answer.error() != null) {
+            throw new ObjectStoreFailure("on node %s, %s".formatted(worker, answer.error()), true);
+          }
+          chains.add(answer, order.number());
+          basesAreDue |= order.bases() ? !answer.pieces().isEmpty() : !answer.outrun().isEmpty();
+        });
+  }
+
+  /**
+   * Does what is due, or throws an {@link ObjectStoreFailure}.
+   *
+   * @param oldest the point that the next manifest is to call its oldest, if that has changed
+   */
+  void step(CommittedEpoch served, Catalog catalog, @Nullable Point oldest) {
+    deltas.step();
+    bases.step();
+    if (writing != null && writing.isDone()) {
+      last = ObjectStoreFailure.resultOf(writing);
+      writing = null;
+    }
+    if (round == null && writing == null && isDue(served)) {
+      round = new Round(served, catalog);
+      begunNanos = context.nanos();
+      deltas.give(chains.advanceTo(served.epoch()), next(), served.stamp());
+      basesAreDue = true;
+    }
+    if (basesAreDue) {
+      basesAreDue = false;
+      bases.give(chains.needingBases(served.epoch(), next()), next(), served.stamp());
+    }
+    if (round != null && deltas.isEmpty()) {
+      writing = finish(round, oldest == null ? last.oldest() : oldest);
+      round = null;
+    }
+  }
+
+  private boolean isDue(CommittedEpoch served) {
+    Point newest = last.newest();
+    return (newest == null || served.epoch() > newest.epoch())
+        && context.nanos() - begunNanos >= (last.contents() == null ? RETRY_NANOS : PERIOD_NANOS);
+  }
+
+  private long next() {
+    return last.number() + 1;
+  }
+
+  private @Nullable CompletableFuture<BackupManifest> finish(Round ended, @Nullable Point oldest) {
+    List<BackupPiece> pieces = chains.takeUnlisted();
+    boolean isPoint = chains.reach(ended.epoch.epoch());
+    if (!isPoint && pieces.isEmpty()) {
+      return null;
+    }
+    long number = next();
+    BackupManifest.Author author = context.author(last.author().takeovers());
+    long runMillis = (begunNanos - originNanos) / 1_000_000;
+    List<BackupManifest.Chain> reached = chains.chains();
+    Point newest = isPoint ? pointOf(ended.epoch) : last.newest();
+    CompletableFuture<Optional<Contents>> contents =
+        isPoint
+            ? store(ended.catalog)
+                .thenApply(extent -> Optional.of(new Contents(ended.epoch, extent)))
+            : CompletableFuture.completedFuture(Optional.empty());
+    return contents.thenApplyAsync(
+        found -> {
+          var manifest =
+              new BackupManifest(
+                  BackupManifest.FORMAT,
+                  number,
+                  author,
+                  runMillis,
+                  oldest == null ? newest : oldest,
+                  newest,
+                  reached,
+                  pieces,
+                  found.orElse(null));
+          prefix.append(manifest);
+          return manifest;
+        },
+        context.pool());
+  }
+
+  private Point pointOf(CommittedEpoch epoch) {
+    Point before = last.newest();
+    // Rounded up, so that nothing in the epoch is later than its time.
+    long timeMillis = Math.max(epoch.wallMillis(), before == null ? 0 : before.timeMillis()) + 1;
+    return new Point(next(), epoch.epoch(), timeMillis, chains.firstNeeded());
+  }
+
+  /**
+   * Writes a catalog if it is new, or if its object is older than all bases and so will be
+   * collected.
+   */
+  private CompletableFuture<BackupExtent> store(Catalog catalog) {
+    if (storedCatalog == null
+        || storedCatalog.version != catalog.version()
+        || storedCatalog.number < chains.firstNeeded()) {
+      String name = BackupPrefix.dataName(next(), random.nextLong(), 0);
+      storedCatalog =
+          new StoredCatalog(
+              catalog.version(),
+              next(),
+              CompletableFuture.supplyAsync(
+                  () -> prefix.putCatalog(name, catalog), context.pool()));
+    }
+    return storedCatalog.extent;
+  }
+}

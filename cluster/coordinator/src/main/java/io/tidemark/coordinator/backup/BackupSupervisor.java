@@ -1,0 +1,122 @@
+package io.tidemark.coordinator.backup;
+
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Statement;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Lineage;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Runs the backups that the catalog names, for as long as this coordinator leads. */
+public final class BackupSupervisor {
+  private final BackupContext context;
+  private final Loop loop;
+  private SortedMap<String, BackupWriter> writers = new TreeMap<>();
+  private long catalogVersion = -1;
+
+  public BackupSupervisor(
+      Platform platform, ClusterState state, WorkerHeartbeats workers, Loop loop, Executor pool) {
+    this.loop = loop;
+    context = new BackupContext(platform, state, workers, pool);
+  }
+
+  /**
+   * Does what is due. Only an epoch that is served may be restored, since others can hold half a
+   * transaction.
+   */
+  public void step(CommittedEpoch served, Catalog catalog) {
+    followCatalog();
+    if (!writers.isEmpty()
+        && served.epoch() > 0
+        && context.author(0).generationId() != Lineage.NO_ID) {
+      writers.values().forEach(writer -> writer.step(served, catalog));
+    }
+  }
+
+  public void accept(NodeId worker, ToCoordinator.BackedUp answer) {
+    writers.values().forEach(writer -> writer.accept(worker, answer));
+  }
+
+  public List<ClusterReport.BackupReport> report() {
+    followCatalog();
+    return writers.values().stream().map(BackupWriter::report).toList();
+  }
+
+  /**
+   * Asks the store whether a statement must be refused. One that is away refuses nothing, since no
+   * manifest is written without the same check.
+   */
+  public CompletableFuture<Optional<String>> refusalOf(Statement.ChangeBackup change) {
+    return startedBy(change)
+        .map(backup ->
+            context
+                .tipOf(backup)
+                .thenApplyAsync(
+                    tip -> tip.flatMap(found -> context.refusal(backup, found.manifest())), loop)
+                .thenApplyAsync(
+                    refusal -> {
+                      if (refusal.isEmpty()) {
+                        context
+                            .prefixOf(backup)
+                            .requireFencing(context.platform().newRandom().nextLong());
+                      }
+                      return refusal;
+                    },
+                    context.pool())
+                .exceptionally(thrown ->
+                    Optional.of(ObjectStoreFailure.of(thrown))
+                        .filter(failure -> !failure.isPassing())
+                        .map(ObjectStoreFailure::getMessage))
+                .thenApply(reason -> reason.map((backup + " cannot run: ")::concat)))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  private Optional<BackupDefinition> startedBy(Statement.ChangeBackup change) {
+    Catalog catalog = context.state().history().newestCatalog();
+    if (change.action() == Statement.ChangeBackup.Operation.CREATE
+        && catalog.backup(change.name()).isEmpty()) {
+      try {
+        return CatalogChanges.apply(catalog, change, List.of()).backup(change.name());
+      } catch (SqlException _) {
+        // The statement will get this error when it runs.
+        return Optional.empty();
+      }
+    }
+    return catalog
+        .backup(change.name())
+        .filter(_ -> change.action() == Statement.ChangeBackup.Operation.RESUME);
+  }
+
+  private void followCatalog() {
+    Catalog catalog = context.state().history().newestCatalog();
+    if (catalog.version() != catalogVersion) {
+      catalogVersion = catalog.version();
+      Map<String, BackupWriter> earlier = writers;
+      writers = new TreeMap<>();
+      for (BackupDefinition backup : catalog.backups()) {
+        BackupWriter old = earlier.get(backup.name());
+        writers.put(
+            backup.name(),
+            old != null && old.backup().equals(backup)
+                ? old
+                : new BackupWriter(context, backup, old));
+      }
+    }
+  }
+}

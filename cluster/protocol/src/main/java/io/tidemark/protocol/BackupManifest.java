@@ -1,0 +1,66 @@
+package io.tidemark.protocol;
+
+import io.tidemark.runtime.codec.Stored;
+import io.tidemark.types.Stamp;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one round of uploads has added to a backup, and where the backup then stands. Manifests are
+ * numbered without gaps, and never change.
+ *
+ * @param runMillis for how long the backup has run. Unlike the time of day it cannot jump, so
+ *     {@code keep} goes by it.
+ * @param oldest what only earlier points need may be deleted
+ * @param newest this manifest's own point if it has {@code contents}, or else the last one before
+ * @param chains one for each shard
+ * @param contents null if some shard's pieces do not reach the round's epoch
+ */
+@Stored("continuous-backup-manifest")
+public record BackupManifest(
+    int format,
+    long number,
+    Author author,
+    long runMillis,
+    @Nullable Point oldest,
+    @Nullable Point newest,
+    List<Chain> chains,
+    List<BackupPiece> pieces,
+    @Nullable Contents contents) {
+  public static final int FORMAT = 1;
+
+  /**
+   * The cluster that wrote it, by a generation and its random id, which no other history has.
+   *
+   * @param takeovers how often the prefix has passed to a restored cluster
+   */
+  public record Author(long generation, long generationId, int takeovers) {}
+
+  /**
+   * An epoch that can be restored.
+   *
+   * @param number that of its manifest
+   * @param timeMillis when it committed. It never falls from one point to the next.
+   * @param firstNeeded it needs no manifest or other object with a lower number
+   */
+  public record Point(long number, long epoch, long timeMillis, long firstNeeded) {}
+
+  /**
+   * A shard's latest base, and the unbroken deltas after it.
+   *
+   * @param since the number of the manifest that was next when the base's upload began
+   */
+  public record Chain(long baseEpoch, Stamp head, long since, long baseBytes, long deltaBytes) {
+    public static final Chain NONE = new Chain(0, Stamp.ORIGIN, 0, 0, 0);
+  }
+
+  /**
+   * What the coordinators need of an epoch. Its catalog is stored apart, since it seldom changes.
+   */
+  public record Contents(CommittedEpoch epoch, BackupExtent catalog) {}
+
+  /** Returns a text that changes when the prefix gets a new point or a new owner. */
+  public String standing() {
+    return newest == null ? "" : author.takeovers + "/" + newest.number + "/" + newest.timeMillis;
+  }
+}

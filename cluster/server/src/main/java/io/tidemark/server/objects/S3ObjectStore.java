@@ -1,0 +1,174 @@
+package io.tidemark.server.objects;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import io.tidemark.plan.BackupDefinition;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.io.ByteArrayInputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/**
+ * The objects under a prefix of an S3 bucket. It uses the options' keys, and looks for no others.
+ */
+final class S3ObjectStore implements ObjectStore {
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+  private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
+  private static final int EXISTS = 412;
+  private static final Set<Integer> BUSY = Set.of(408, 409, 429);
+
+  private final String bucket;
+  private final String prefix;
+
+  /** Making it takes most of a second, so that waits for the first call, which may block. */
+  private final Supplier<S3Client> client;
+
+  S3ObjectStore(String bucketAndPrefix, BackupDefinition backup) {
+    String[] parts = (bucketAndPrefix + "/").split("/", 2);
+    bucket = parts[0];
+    prefix = parts[1];
+    client = Suppliers.memoize(() -> clientFor(backup));
+  }
+
+  private static S3Client clientFor(BackupDefinition backup) {
+    Map<String, String> options = backup.options();
+    String id = requireNonNull(options.get(BackupDefinition.ACCESS_KEY_ID));
+    String secret = requireNonNull(options.get(BackupDefinition.SECRET_ACCESS_KEY));
+    String token = options.get(BackupDefinition.SESSION_TOKEN);
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .region(Region.of(backup.region()))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    token == null
+                        ? AwsBasicCredentials.create(id, secret)
+                        : AwsSessionCredentials.create(id, secret, token)))
+            .defaultsMode(DefaultsMode.STANDARD)
+            // A backup has checksums of its own, and many servers lack the newer ones of S3.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+            .httpClientBuilder(
+                UrlConnectionHttpClient.builder().connectionTimeout(SILENCE).socketTimeout(SILENCE))
+            .overrideConfiguration(settings ->
+                settings
+                    .apiCallTimeout(LONGEST_CALL)
+                    .defaultProfileFile(ProfileFile.aggregator().build()));
+    String endpoint = options.get(BackupDefinition.ENDPOINT);
+    return (endpoint == null
+            ? builder
+            : builder.endpointOverride(URI.create(endpoint)).forcePathStyle(true))
+        .build();
+  }
+
+  @Override
+  public boolean create(String name, byte[] contents) {
+    return call(
+        "write",
+        name,
+        s3 -> {
+          try {
+            s3.putObject(
+                put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                RequestBody.fromContentProvider(
+                    () -> new ByteArrayInputStream(contents),
+                    contents.length,
+                    "application/octet-stream"));
+            return true;
+          } catch (S3Exception e) {
+            if (e.statusCode() != EXISTS) {
+              throw e;
+            }
+            return false;
+          }
+        });
+  }
+
+  @Override
+  public byte[] read(String name) {
+    return get(name, null);
+  }
+
+  @Override
+  public byte[] read(String name, int offset, int length) {
+    return get(name, "bytes=" + offset + "-" + (offset + length - 1));
+  }
+
+  private byte[] get(String name, @Nullable String range) {
+    return call(
+        "read",
+        name,
+        s3 ->
+            s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range))
+                .asByteArrayUnsafe());
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) {
+    String start = prefix + folder + "/";
+    return call(
+        "list",
+        folder,
+        s3 ->
+            s3
+                .listObjectsV2Paginator(list ->
+                    list.bucket(bucket)
+                        .prefix(start)
+                        .delimiter("/")
+                        .startAfter(after.isEmpty() ? null : start + after)
+                        .maxKeys(limit))
+                .contents()
+                .stream()
+                .limit(limit)
+                .map(S3Object::key)
+                .map(key -> key.substring(start.length()))
+                .toList());
+  }
+
+  @Override
+  public void delete(String name) {
+    var _ =
+        call(
+            "delete",
+            name,
+            s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+  }
+
+  private <T> T call(String verb, String name, Function<S3Client, T> request) {
+    try {
+      return request.apply(client.get());
+    } catch (SdkException | UncheckedIOException e) {
+      boolean isRefusal =
+          e instanceof S3Exception answer
+              && answer.statusCode() < 500
+              && !BUSY.contains(answer.statusCode());
+      throw new ObjectStoreFailure(
+          "cannot %s s3://%s/%s%s: %s".formatted(verb, bucket, prefix, name, e.getMessage()),
+          !isRefusal);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.runtime;
+
+import java.util.List;
+
+/**
+ * Objects that all nodes can reach, such as those under one prefix of an S3 bucket. A name has the
+ * form {@code folder/file}. Calls block, are safe from any thread, and throw {@link
+ * ObjectStoreFailure}.
+ */
+public interface ObjectStore {
+  /**
+   * Writes a whole object durably, or returns false if there is one of that name. A call that fails
+   * may still take effect, even later.
+   */
+  boolean create(String name, byte[] contents);
+
+  byte[] read(String name);
+
+  /** Returns a part of an object, which is shorter if the object ends first. */
+  byte[] read(String name, int offset, int length);
+
+  /** Returns the first names in a folder that sort after the given one, all without the folder. */
+  List<String> list(String folder, String after, int limit);
+
+  /** Deletes an object if it exists. */
+  void delete(String name);
+}

@@ -1,0 +1,81 @@
+package io.tidemark.fakes;
+
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** An object store in memory, whose calls can fail before or after they have taken effect. */
+public final class SimulatedObjectStore implements ObjectStore {
+  private static final int LATEST_EFFECT_MILLIS = 10_000;
+
+  private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Simulation simulation;
+  private double failingShare;
+
+  SimulatedObjectStore(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  /** Has this share of all calls fail. With 1 the store is away, and none takes effect. */
+  public void setFailingShare(double share) {
+    failingShare = share;
+  }
+
+  /** Returns the objects themselves, for a test to look at or damage. */
+  public NavigableMap<String, byte[]> objects() {
+    return objects;
+  }
+
+  @Override
+  public boolean create(String name, byte[] contents) {
+    mayFail(() -> objects.putIfAbsent(name, contents));
+    return objects.putIfAbsent(name, contents) == null;
+  }
+
+  @Override
+  public byte[] read(String name) {
+    mayFail(() -> {});
+    byte[] contents = objects.get(name);
+    if (contents == null) {
+      throw new ObjectStoreFailure(name + " is missing", false);
+    }
+    return contents.clone();
+  }
+
+  @Override
+  public byte[] read(String name, int offset, int length) {
+    byte[] all = read(name);
+    return Arrays.copyOfRange(
+        all, Math.min(offset, all.length), Math.min(offset + length, all.length));
+  }
+
+  @Override
+  public List<String> list(String folder, String after, int limit) {
+    mayFail(() -> {});
+    return objects.tailMap(folder + "/" + after, false).keySet().stream()
+        .takeWhile(name -> name.startsWith(folder + "/"))
+        .limit(limit)
+        .map(name -> name.substring(folder.length() + 1))
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) {
+    mayFail(() -> objects.remove(name));
+    objects.remove(name);
+  }
+
+  private void mayFail(Runnable effect) {
+    if (failingShare > 0 && simulation.random().nextDouble() < failingShare) {
+      if (failingShare < 1 && simulation.random().nextBoolean()) {
+        simulation.schedule(
+            Duration.ofMillis(simulation.random().nextInt(LATEST_EFFECT_MILLIS)), effect);
+      }
+      throw new ObjectStoreFailure("the store does not answer", true);
+    }
+  }
+}

@@ -1,0 +1,208 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.BackupPrefix;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.server.backup.RestoreSource;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class BackupSimulationTest {
+  private static final long NEWEST = Long.MAX_VALUE;
+  private static final String STATE = "SELECT state, age < '10 s' FROM tidemark.backups";
+
+  private final Payments payments = new Payments(SimulatedCluster.Shape.small(3));
+  private final Backups backups = new Backups(payments.simulation, payments.cluster);
+
+  @Test
+  @Tag("slow")
+  void everyPointHasTheBytesOfItsEpochWhileNodesAndTheStoreFail() {
+    long first = Long.getLong("firstSeed", 0);
+    int seeds = Math.ceilDiv(Integer.getInteger("seeds", 200), 70);
+
+    assertThat(LongStream.range(first, first + seeds).mapToInt(Run::withBackup).sum())
+        .isGreaterThanOrEqualTo(2 * seeds);
+  }
+
+  @Test
+  void aDroppedTableComesBackWithNothingFromAfterTheTime() {
+    define(Backups.create("1 day"));
+    pay(3, 10);
+    long time = now();
+    pay(2, 0);
+    define("DROP TABLE payments");
+    pay(0, 10);
+
+    backups.restore(time);
+
+    assertThat(payments.count(0)).contains(3);
+    assertThat(payments.query("SELECT state FROM tidemark.backups")).containsExactly("paused");
+    assertRefused("ALTER BACKUP b RESUME", "has gone on");
+    define("DROP BACKUP b");
+    assertRefused(Backups.create("1 day"), "another cluster's");
+  }
+
+  @Test
+  void aRestoredClusterTakesThePrefixOverAndASecondOneCannot() {
+    define(Backups.create("1 day"));
+    pay(3, 10);
+    long time = now();
+    backups.restore(NEWEST);
+    define("ALTER BACKUP b RESUME");
+    pay(2, 10);
+
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(5);
+
+    backups.restore(time + 1);
+    assertThat(payments.count(0)).contains(3);
+    assertRefused("ALTER BACKUP b RESUME", "has gone on");
+  }
+
+  @Test
+  void commitsGoOnWhileTheStoreIsAwayForTenMinutes() {
+    define(Backups.create("1 minute"));
+    pay(1, 5);
+    backups.store.setFailingShare(1);
+    for (int minute = 0; minute < 10; minute++) {
+      pay(2, 60);
+    }
+    assertThat(payments.query(STATE)).containsExactly("unreachable f");
+
+    backups.store.setFailingShare(0);
+    pay(0, 10);
+
+    assertThat(payments.query(STATE)).containsExactly("running t");
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(21);
+  }
+
+  @Test
+  void oldObjectsGoUnlessARestoreNeedsThem() {
+    define(Backups.create("30 seconds"));
+    pay(1, 10);
+    long time = now();
+    List<String> early = List.copyOf(backups.store.objects().keySet());
+    try (RestoreSource running = backups.open(time)) {
+      outgrowAllBases();
+
+      assertThatThrownBy(() -> backups.open(time)).hasMessageContaining("reaches back only to");
+      assertThat(Backups.pagesOf(running)).hasSize(6);
+
+      // It is not renewed, as that of a restore that was killed.
+      pay(0, (int) BackupPrefix.LEASE.toSeconds());
+      assertThat(backups.store.objects().keySet()).doesNotContainAnyElementsOf(early);
+    }
+    backups.restore(now() - 30_000);
+    assertThat(payments.count(0)).contains(1);
+  }
+
+  @Test
+  void damageGivesAnOlderEpochOrNamesTheObject() {
+    define(Backups.create("1 day"));
+    Map<Long, List<String>> exact = new HashMap<>();
+    pay(1, 4);
+    for (int second = 0; second < 10; second++) {
+      pay(1, 1);
+      try (RestoreSource source = backups.open(NEWEST)) {
+        exact.put(source.origin().epoch().epoch(), textOf(source));
+      }
+    }
+    Map<String, byte[]> objects = backups.store.objects();
+    List<String> named = new ArrayList<>();
+    new TreeMap<>(objects)
+        .forEach((name, intact) -> {
+          byte[] flipped = intact.clone();
+          flipped[flipped.length / 2] ^= 1;
+          for (byte[] damaged :
+              Arrays.asList(flipped, Arrays.copyOf(intact, intact.length / 2), new byte[0], null)) {
+            objects.compute(name, (_, _) -> damaged);
+            try (RestoreSource source = backups.open(NEWEST)) {
+              assertThat(textOf(source)).isEqualTo(exact.get(source.origin().epoch().epoch()));
+            } catch (ObjectStoreFailure e) {
+              assertThat(e).hasMessageContaining(name);
+              named.add(name);
+            }
+          }
+          objects.put(name, intact);
+        });
+    assertThat(named).hasSizeGreaterThan(2 * objects.size());
+  }
+
+  @Test
+  void pausingAndDroppingStopTheUploadsAndDeleteNothing() {
+    define(Backups.create("1 day"));
+    pay(1, 5);
+    for (List<String> pair :
+        List.of(
+            List.of("ALTER BACKUP b PAUSE", "ALTER BACKUP b RESUME"),
+            List.of("DROP BACKUP b", Backups.create("1 day")))) {
+      define(pair.getFirst());
+      pay(0, 1);
+      Set<String> before = Set.copyOf(backups.store.objects().keySet());
+      pay(1, 20);
+      assertThat(backups.store.objects().keySet()).isEqualTo(before);
+      define(pair.getLast());
+      pay(1, 10);
+    }
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(5);
+  }
+
+  private void outgrowAllBases() {
+    define("CREATE TABLE noise (n bigint PRIMARY KEY, salt bigint)");
+    define(
+        "CREATE MATERIALIZED VIEW spread AS SELECT md5(n || '/' || salt) || md5(salt || '/' || n) AS hash, count(*) FROM noise GROUP BY 1");
+    assertThat(
+            payments.outcome(
+                payments
+                    .session(0)
+                    .write("INSERT INTO noise SELECT n, $1 FROM generate_series(1, 4000) n", 0)))
+        .contains(4000L);
+    for (int salt = 1; salt < 40; salt++) {
+      assertThat(payments.outcome(payments.session(0).write("UPDATE noise SET salt = $1", salt)))
+          .contains(4000L);
+    }
+    pay(0, 90);
+  }
+
+  private static List<String> textOf(RestoreSource source) {
+    return Backups.pagesOf(source).values().stream()
+        .flatMap(List::stream)
+        .map(HexFormat.of()::formatHex)
+        .toList();
+  }
+
+  private long now() {
+    return payments.node(0).platform().clock().wallMillis();
+  }
+
+  private void pay(int times, int thenWaitSeconds) {
+    assertThat(payments.pay(0, times)).isTrue();
+    payments.simulation.runFor(Duration.ofSeconds(thenWaitSeconds));
+  }
+
+  private void define(String sql) {
+    var _ = payments.cluster.eventually(session -> session.define(sql));
+  }
+
+  private void assertRefused(String sql, String reason) {
+    assertThatThrownBy(() -> define(sql))
+        .rootCause()
+        .hasMessageContaining(reason)
+        .hasFieldOrPropertyWithValue("state", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+  }
+}
