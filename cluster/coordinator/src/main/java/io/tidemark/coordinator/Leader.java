@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -446,8 +447,13 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Stops relying on whoever holds the next commit back, and says why to roll back, if at all. */
   private Optional<String> judgeStall(EpochDriver driver) {
-    StallDetector.Verdict verdict =
-        stalls
+    if (driver.overdueNanos() < PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos()
+        && workers.isAnyBusy()) {
+      // It may be a relay, so the reports of all others would mislead.
+      stalls.excuse();
+      return Optional.empty();
+    }
+    StallDetector.Verdict verdict = stalls
             .judge(
                 driver.holdup().believing(workers::isPrompt),
                 timings(),

@@ -27,5 +27,7 @@ public enum Channel {
   /** The coordinators' answers to them. */
   CONFIRMED,
   /** Deltas from workers to serving nodes, and the requests for them. */
-  FEED
+  FEED,
+  /** Whether the reader of another channel is busy. Only the network itself uses it. */
+  PING
 }

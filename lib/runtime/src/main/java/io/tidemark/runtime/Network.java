@@ -36,6 +36,15 @@ public interface Network {
   boolean isUnreachable(NodeId node, Channel channel);
 
   /**
+   * Returns whether a silent node has just said that the thread which reads a channel is computing,
+   * and so will come to its messages later. The call also asks the node, so begin to call it half a
+   * second before the answer matters.
+   */
+  default boolean isBusy(NodeId node, Channel channel) {
+    return false;
+  }
+
+  /**
    * Hands the channel's messages to the receiver, on the executor. Each channel has one receiver.
    */
   <M> void listen(

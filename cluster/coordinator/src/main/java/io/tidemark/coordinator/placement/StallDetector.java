@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Timings;
@@ -23,6 +24,11 @@ import java.util.function.Predicate;
 public final class StallDetector {
 
   private final Clock clock;
+  
+  /** For how long the next commit has waited for each node's own work. */
+  private final Map<NodeId, Long> workedNanos = new HashMap<>();
+
+  private long judgedOverdueNanos;
   private long usualNanos;
   private long quietSinceNanos;
   private long rolledBackNanos;
@@ -78,8 +84,8 @@ public final class StallDetector {
 
   /** Learns from an epoch that has committed this long after its barrier. */
   public void committed(long tookNanos, Timings timings) {
-    deafChecks = 0;
-    // One long wait, as for a second replica, says little about the epochs to come.
+    forgetHoldup();
+ // One long wait, as for a second replica, says little about the epochs to come.
     long counted = Math.min(tookNanos, 2 * timings.silence().toNanos());
     usualNanos += (counted - usualNanos) / PlacementLimits.OUTLIER;
     // If it helped to leave a node out, the patience was not too short.
@@ -89,6 +95,12 @@ public final class StallDetector {
       rollbacks--;
       rolledBackNanos = clock.nanos();
     }
+  }
+
+  /** Notes that missing messages may merely wait in a busy worker. */
+  public void excuse() {
+    deafChecks = 0;
+    quietSinceNanos = clock.nanos();
   }
 
   /** Returns how long a commit may wait for a message or a replica. */
@@ -115,6 +127,9 @@ public final class StallDetector {
     if (late.isEmpty() || !atWork.isEmpty()) {
       quietSinceNanos = clock.nanos();
     }
+    long passedNanos = Math.max(0, holdup.overdueNanos - judgedOverdueNanos);
+    judgedOverdueNanos = holdup.overdueNanos;
+    atWork.forEach(node -> workedNanos.merge(node, passedNanos, Long::sum));
     // A node that wakes from a pause seems deaf for a moment too, so it must go on reporting so.
     deafChecks += holdup.isMinority(holdup.deaf) ? 1 : 0;
     if (holdup.isMinority(holdup.deaf)
@@ -138,16 +153,24 @@ public final class StallDetector {
     long limitNanos = Math.max(patienceNanos, PlacementLimits.WORK_PATIENCE.toNanos() << rollbacks);
     if (holdup.isMinority(atWork)) {
       boolean knownSick = holdup.sealedNanos == 0 && atWork.stream().noneMatch(isTrusted);
-      return holdup.overdueNanos > (knownSick ? patienceNanos : limitNanos)
+      // When all are short of CPU time, they take turns at being the last.
+      boolean standsOut = atWork.stream().anyMatch(node -> 4 * workedNanos.getOrDefault(node, 0L) > 3 * limitNanos);
+      return holdup.overdueNanos > (knownSick ? patienceNanos : standsOut ? limitNanos : 2 * limitNanos)
           ? rollBack(atWork)
           : Optional.empty();
     }
     return holdup.overdueNanos > 2 * limitNanos ? rollBack(List.of()) : Optional.empty();
   }
 
-  private Optional<Verdict> rollBack(List<NodeId> culprits) {
+  private void forgetHoldup() {
     deafChecks = 0;
-    blamed = !culprits.isEmpty();
+    judgedOverdueNanos = 0;
+    workedNanos.clear();
+  }
+
+  private Optional<Verdict> rollBack(List<NodeId> culprits) {
+    forgetHoldup();
+ blamed = !culprits.isEmpty();
     rollbacks = Math.min(PlacementLimits.MOST_DOUBLINGS, rollbacks + 1);
     rolledBackNanos = clock.nanos();
     return Optional.of(new Verdict(culprits, true));

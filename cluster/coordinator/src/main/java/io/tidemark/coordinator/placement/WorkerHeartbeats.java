@@ -162,7 +162,22 @@ public final class WorkerHeartbeats {
     // One that has missed a few heartbeats and takes no connections has died, and is not waited
     // for.
     return silentNanos < timings.late().toNanos() + timings.check().toNanos() * 3 / 2
+        || isBusy(node)
         || (silentNanos < limitNanos && !network.isUnreachable(node, Channel.WORKER));
+  }
+
+  /** Returns whether some worker's reports are late only because it is short of CPU time. */
+  public boolean isAnyBusy() {
+    return known.stream().anyMatch(this::isBusy);
+  }
+
+  /** Giving up on such a worker would make more work for all. */
+  private boolean isBusy(NodeId node) {
+    long silentNanos = clock.nanos() - requireNonNull(heard.get(node)).atNanos;
+    return silentNanos > timings.silence().toNanos() / 3
+        && silentNanos < PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos()
+        && !isPrompt(node)
+        && network.isBusy(node, Channel.WORKER);
   }
 
   /** Returns whether the node's heartbeat is on time. */

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.net;
 
+import java.util.function.BooleanSupplier;
 import io.netty.channel.EventLoop;
 import io.tidemark.types.MemoryPool;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ final class Link {
 
   private final Sockets sockets;
   private final Supplier<Hello> greeting;
+  private final BooleanSupplier isPeerBusy;
   private final EventLoop loop;
   private final SendQueue outbox;
   private final AtomicBoolean flushDue = new AtomicBoolean();
@@ -35,7 +37,8 @@ final class Link {
   private volatile boolean lastAttemptFailed;
   private boolean resting;
 
-  Link(Sockets sockets, MemoryPool unsent, Supplier<Hello> greeting, List<Address> addresses) {
+  Link(Sockets sockets, MemoryPool unsent, Supplier<Hello> greeting, BooleanSupplier isPeerBusy, List<Address> addresses) {
+ this.isPeerBusy = isPeerBusy;
     hello = greeting.get();
     Traffic traffic = Traffic.of(hello.channel());
     this.sockets = sockets;
@@ -105,7 +108,7 @@ final class Link {
   private void connect() {
     Address target = address;
     hello = greeting.get();
-    var attempt = new PeerConnection(hello, outbox, (end, reason) -> ended(target, end, reason));
+    var attempt = new PeerConnection(hello, outbox, isPeerBusy, (end, reason) -> ended(target, end, reason));
     connection = attempt;
     // A slow name server must not hold up the loop's other connections.
     Thread.startVirtualThread(() -> {

@@ -39,6 +39,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final long run = new SecureRandom().nextLong();
   private final Address advertised;
   private final Sockets sockets;
+  private final BusyPeers busyPeers;
   private final MemoryPool unsent;
   private final Receivers receivers = new Receivers();
   private final Map<NodeId, Peer> peers = new ConcurrentHashMap<>();
@@ -67,6 +68,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.clusterId = clusterId;
     this.guard = guard;
     this.self = self;
+    busyPeers = new BusyPeers(this, sockets);
     var bound =
         sockets
             .server()
@@ -149,6 +151,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   public boolean isUnreachable(NodeId node, Channel channel) {
     Peer peer = peers.get(node);
     return peer != null && !node.equals(self) && peer.link(channel).isUnreachable();
+  }
+
+  @Override
+  public boolean isBusy(NodeId node, Channel channel) {
+    return busyPeers.isBusy(node, channel);
   }
 
   @Override
@@ -246,7 +253,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
                           advertised,
                           id,
                           channel),
-                  addresses));
+ () -> isBusy(id, channel),
+ addresses));
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.net;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -34,6 +35,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Hello hello;
   private final SendQueue outbox;
   private final DirectWriter shortcut;
+  private final BooleanSupplier isPeerBusy;
   private final BiConsumer<End, String> onEnd;
   private @Nullable ChannelHandlerContext context;
   private @Nullable PeerTls tls;
@@ -43,7 +45,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean writing;
   private int silentTicks;
 
-  PeerConnection(Hello hello, SendQueue outbox, BiConsumer<End, String> onEnd) {
+  PeerConnection(Hello hello, SendQueue outbox, BooleanSupplier isPeerBusy, BiConsumer<End, String> onEnd) {
+ this.isPeerBusy = isPeerBusy;
     this.hello = hello;
     this.outbox = outbox;
     shortcut = new DirectWriter(outbox);
@@ -184,7 +187,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private void tick(ChannelHandlerContext context) {
     boolean expectsReceipt = awaitingReceipt || writing;
     Duration patience = Traffic.of(hello.channel()).patience;
-    if (expectsReceipt && ++silentTicks * TICK.toMillis() > patience.toMillis()) {
+    long silentMillis = expectsReceipt ? ++silentTicks * TICK.toMillis() : 0;
+    boolean isInDoubt = 2 * silentMillis >= patience.toMillis() && !isPeerBusy.getAsBoolean();
+    if (isInDoubt && silentMillis > patience.toMillis()) {
       close("the peer has read nothing for " + patience.toMillis() + " ms");
     }
     if (!ended) {

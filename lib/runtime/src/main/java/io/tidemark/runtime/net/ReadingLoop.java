@@ -19,6 +19,8 @@ import java.util.function.Consumer;
  * which the node would count as silent. So tasks wait here, and run in rounds.
  */
 final class ReadingLoop implements Loop {
+  private static final long ROUND_NANOS = Duration.ofMillis(20).toNanos();
+
   private final EventLoop thread;
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -63,23 +65,28 @@ final class ReadingLoop implements Loop {
     }
   }
 
-  /** Runs the tasks that wait now. Sockets and timers get their turn before any later one. */
+  /**
+   * Runs the tasks that wait now, as far as the time allows. Sockets and timers get their turn before
+   * any others.
+   */
   private void runRound() {
     int count = unfinished.get();
-    try {
-      for (int i = 0; i < count; i++) {
+    int done = 0;
+ long startNanos = System.nanoTime();
+ try {
+ do {
         if (thread.isShuttingDown()) {
           ended = true;
           return;
         }
         requireNonNull(tasks.poll()).run();
-      }
+ } while (++done < count && System.nanoTime() - startNanos < ROUND_NANOS);
     } catch (Throwable failure) {
       ended = true;
       onFailure.accept(failure);
       return;
     }
-    if (unfinished.addAndGet(-count) > 0) {
+    if (unfinished.addAndGet(-done) > 0) {
       after(Duration.ZERO, this::runRound);
     }
   }

@@ -33,7 +33,7 @@ enum Traffic {
 
   static Traffic of(Channel channel) {
     return switch (channel) {
-      case RAFT, COORDINATOR, WORKER, GATEWAY, MEMBERSHIP -> CONTROL;
+      case RAFT, COORDINATOR, WORKER, GATEWAY, MEMBERSHIP, PING -> CONTROL;
       case REQUEST, RESPONSE, ANSWERS, CONFIRM, CONFIRMED -> QUERY;
       case DATA, COPY, FEED -> BULK;
     };

@@ -86,6 +86,81 @@ class ReadingLoopTest {
     assertThat(events.take()).isEqualTo("halted: broken");
   }
 
+  @Test
+  void aLongQueueShutsOutNoSocket() throws InterruptedException {
+    receiver.network().listen(Channel.RAFT, String.class, Runnable::run, (_, text) -> events.add(text));
+    Loop reader = receiver.newLoop("coordinator", Channel.RAFT);
+    Runnable message = () -> sender.network().send(receiver.network().self(), Channel.RAFT, "read");
+    message.run();
+    assertThat(events.take()).isEqualTo("read");
+
+    reader.execute(() -> {
+      reader.execute(message);
+      for (int i = 0; i < 1000; i++) {
+        reader.execute(() -> LockSupport.parkNanos(Duration.ofMillis(1).toNanos()));
+      }
+      reader.execute(() -> events.add("done"));
+    });
+
+    assertThat(events.take()).isEqualTo("read");
+  }
+
+  @Test
+  void aLoopThatComputesForLongLosesNoMessage(@TempDir Path folder) throws InterruptedException {
+    try (SystemPlatform newcomer = open(folder, "cyd")) {
+      NodeId bob = receiver.network().self();
+      newcomer.network().introduce(bob, receiver.address());
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      occupy(() -> {
+        while (!released.isDone()) {
+          Thread.onSpinWait();
+        }
+      });
+
+      newcomer.network().send(bob, Channel.WORKER, "patient");
+      Thread.sleep(2500);
+      boolean wasBusy = newcomer.network().isBusy(bob, Channel.WORKER);
+      released.complete(null);
+
+      assertThat(wasBusy).isTrue();
+      assertThat(events.take()).isEqualTo("patient");
+    }
+  }
+
+  @Test
+  void aLoopThatIsIdleOrHangsIsNotBusy() throws InterruptedException {
+    assertThat(seemsBusy()).isFalse();
+
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    CompletableFuture<Thread> thread = CompletableFuture.supplyAsync(Thread::currentThread, loop);
+    occupy(released::join);
+    while (thread.join().getState() != Thread.State.WAITING) {
+      Thread.sleep(10);
+    }
+    boolean wasBusy = seemsBusy();
+    released.complete(null);
+
+    assertThat(wasBusy).isFalse();
+  }
+
+  /** Asks for longer than an answer holds, and returns the last result. */
+  private boolean seemsBusy() throws InterruptedException {
+    boolean busy = false;
+    for (int i = 0; i < 20; i++) {
+      Thread.sleep(100);
+      busy = sender.network().isBusy(receiver.network().self(), Channel.WORKER);
+    }
+    return busy;
+  }
+
+  private void occupy(Runnable task) throws InterruptedException {
+    loop.execute(() -> {
+      events.add("busy");
+      task.run();
+    });
+    assertThat(events.take()).isEqualTo("busy");
+  }
+
   private void work(int steps) {
     LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
     loop.execute(steps == 0 ? () -> events.add("done") : () -> work(steps - 1));
