@@ -38,6 +38,9 @@ public final class WarmUp {
   /** Smaller nodes are for trials and tests, which gain more from starting at once. */
   private static final long LEAST_MEMORY_BYTES = 2L << 30;
 
+  /** A cluster of so many is no trial, even if each has one lane. */
+  private static final int MANY_WORKERS = 8;
+
   private final ScratchCluster cluster;
   private volatile boolean isOver;
 
@@ -58,7 +61,9 @@ public final class WarmUp {
     if (!suits(node)) {
       return false;
     }
-    LOG.info("Warming up for at most {} s", LONGEST.toSeconds());
+    // The compiler has as much to do on one CPU as on several.
+ Duration longest = LONGEST.multipliedBy(node.lanes() < 2 ? 2 : 1);
+ LOG.info("Warming up for at most {} s", longest.toSeconds());
     // What the scratch nodes log would pass for this node's.
     List<Logger> loggers =
         List.of(
@@ -71,7 +76,7 @@ public final class WarmUp {
             3, 3, SHARDS, WorkerGroups.GROUPED_FROM, node.credentials() != null);
     Exception failure = null;
     long startNanos = System.nanoTime();
-    try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shape, LONGEST)) {
+    try (ScratchCluster cluster = new ScratchCluster(folderOf(node), shape, longest)) {
       new WarmUp(cluster).exercise();
     } catch (IOException
         | GeneralSecurityException
@@ -95,7 +100,7 @@ public final class WarmUp {
   }
 
   public static boolean suits(NodeConfig node) {
-    return node.memoryBytes() >= LEAST_MEMORY_BYTES && node.lanes() >= 2;
+    return node.memoryBytes() >= LEAST_MEMORY_BYTES && (node.lanes() >= 2 || node.workers() >= MANY_WORKERS);
   }
 
   private static Path folderOf(NodeConfig node) {
