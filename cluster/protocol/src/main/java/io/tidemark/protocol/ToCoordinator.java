@@ -135,6 +135,19 @@ public sealed interface ToCoordinator {
   record Holding(Stamp head, BitSet shards) {}
 
   /**
+   * A result that many reports repeat. It is encoded once, and only the leader decodes it, once.
+   */
+  record Sealed(long epoch, Packed packed) {
+    public static Sealed of(EpochResult result) {
+      return new Sealed(result.epoch(), Packed.of(result));
+    }
+
+    public EpochResult unpack() {
+      return packed.unpack(EpochResult.class);
+    }
+  }
+
+  /**
    * A worker's progress within one generation.
    *
    * @param opened the newest epoch whose plan it has
@@ -148,7 +161,7 @@ public sealed interface ToCoordinator {
   record Work(
       long generation,
       long opened,
-      List<EpochResult> results,
+      List<Sealed> results,
       Wait waitingFor,
       SortedMap<RelationId, Long> oldestUnreadMillis,
       boolean writesWaiting,

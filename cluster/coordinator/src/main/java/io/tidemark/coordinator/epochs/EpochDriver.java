@@ -18,6 +18,7 @@ import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.ToCoordinator.Sealed;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToWorker;
@@ -379,7 +380,8 @@ public final class EpochDriver {
     resentNanos = clock.nanos();
     for (UncommittedEpoch epoch : epochs) {
       if (resentNanos - epoch.openedNanos > timings().resend().toNanos()) {
-        broadcast.repeat(unopened(epoch), epoch.opener);
+        // A worker whose reports are late may be busy with this very barrier.
+        broadcast.repeat(unopened(epoch).stream().filter(workers::isPrompt).toList(), epoch.opener);
       }
     }
   }
@@ -405,7 +407,7 @@ public final class EpochDriver {
         return false;
       }
       epoch.results =
-          members.stream().map(member -> requireNonNull(result(member, epoch))).toList();
+          members.stream().map(member -> requireNonNull(result(member, epoch)).unpack()).toList();
       epoch.sealedNanos = clock.nanos();
       epoch.workNanos =
           pacing.observe(
@@ -459,7 +461,7 @@ public final class EpochDriver {
     watch.noteAccess(cutOffs.include(self), cutOffs.advancing());
   }
 
-  private @Nullable EpochResult result(Placement.Member member, UncommittedEpoch epoch) {
+  private @Nullable Sealed result(Placement.Member member, UncommittedEpoch epoch) {
     Work work = workers.work(member.node(), generation);
     return work == null
         ? null

@@ -5,6 +5,7 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -36,6 +37,7 @@ public final class ProtocolVersion {
           Channel.class,
           Envelope.class,
           ToCoordinator.class,
+          EpochResult.class,
           ToWorker.class,
           ToGateway.class,
           ToNode.class,

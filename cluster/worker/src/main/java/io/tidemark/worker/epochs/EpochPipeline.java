@@ -56,7 +56,7 @@ public final class EpochPipeline {
   /** Those that are not sealed yet, oldest first. */
   private final Deque<WorkerEpoch> epochs = new ArrayDeque<>();
 
-  private final Deque<EpochResult> uncommitted = new ArrayDeque<>();
+  private final Deque<ToCoordinator.Sealed> uncommitted = new ArrayDeque<>();
 
   /** The epoch that no barrier has closed yet. Null while this worker is no member. */
   private @Nullable WorkerEpoch open;
@@ -380,7 +380,7 @@ public final class EpochPipeline {
     }
     epoch.program.plan().scheduler().endEpoch(epoch.changedBytes);
     epochs.removeFirst();
-    uncommitted.add(epoch.result());
+    uncommitted.add(ToCoordinator.Sealed.of(epoch.result()));
     context.statusChanged().run();
     advance();
   }

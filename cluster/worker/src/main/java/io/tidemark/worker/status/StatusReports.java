@@ -1,6 +1,5 @@
 package io.tidemark.worker.status;
 
-import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
@@ -132,7 +131,7 @@ public final class StatusReports {
   }
 
   private void noteProgress(Standing now) {
-    List<EpochResult> results = now.work().results();
+    List<ToCoordinator.Sealed> results = now.work().results();
     long storedEpoch = 0;
     for (ToCoordinator.Holding holding : now.durable()) {
       storedEpoch = Math.max(storedEpoch, holding.head().epoch());
