@@ -65,9 +65,7 @@ add_node_options() {
 # One of many on a machine: few threads, and memory only as it is needed.
 add_small_worker_options() {
   options+=(-XX:+UseSerialGC -Xms24m -Xmn12m -XX:TieredStopAtLevel=1 -XX:CICompilerCount=1)
-  options+=(-XX:ActiveProcessorCount=1)
-  # Code of its own for each field of each message would seldom run, and so stay interpreted.
-  options+=(-Djava.lang.invoke.MethodHandle.CUSTOMIZE_THRESHOLD=-1)
+  options+=(-XX:ActiveProcessorCount=1 -Dtidemark.smallWorker=true)
   export MALLOC_ARENA_MAX=1
 }
 
@@ -85,6 +83,7 @@ add_full_options() {
   options+=(-XX:CompileCommand=inline,io.tidemark.storage.format.{NativeWords::{read,{load,put,copy}Short},Patch::{apply{Word,Words},write{Word,Words,Short}}})
   options+=(-XX:CompileCommand=inline,io.tidemark.storage.{shard.ShortRows::save,memory.Native::copyQuad})
   options+=(-XX:CompileCommand=inline,io.tidemark.dataflow.accumulator.Packed{Sum,Extreme}::tryAdd)
+  options+=('-XX:CompileCommand=inline,io.tidemark.storage.format.Bytewise::*')
   # More passes over loops do not pay, nor do guesses about them that the next view proves wrong.
   options+=(-XX:LoopOptsCount=8 -XX:-UseProfiledLoopPredicate -XX:TypeProfileLevel=0)
   # The C library would keep the tens of megabytes that the compiler needed for a moment.

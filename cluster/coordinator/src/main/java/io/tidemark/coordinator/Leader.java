@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -15,6 +14,7 @@ import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
+import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
@@ -453,7 +453,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       stalls.excuse();
       return Optional.empty();
     }
-    StallDetector.Verdict verdict = stalls
+    StallDetector.Verdict verdict =
+        stalls
             .judge(
                 driver.holdup().believing(workers::isPrompt),
                 timings(),

@@ -50,6 +50,7 @@ import io.tidemark.worker.status.Utilisation;
 import io.tidemark.worker.status.WorkerSettings;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -416,7 +417,8 @@ public final class Worker {
 
   private Duration tick() {
     inGeneration(Generation::tick);
-    return resting ? RESTING_TICK : TICK;
+    Duration heartbeat = placement.grid().timings().heartbeat();
+    return resting ? RESTING_TICK : Collections.max(List.of(TICK, heartbeat));
   }
 
   private StatusReports.Standing standing() {

@@ -10,10 +10,12 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** System calls that Java lacks. Elsewhere than on Linux they do nothing. */
@@ -43,11 +45,14 @@ public final class Linux {
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
   private static final int PRIO_PROCESS = 0;
   private static final int SCHED_OTHER = 0;
+  private static final int SCHED_BATCH = 3;
   private static final int SCHED_IDLE = 5;
   private static final long PROMPT_SLICE_NANOS = 100_000;
 
   /** Longer, since only a shorter slice takes the CPU from another. */
   private static final long YIELDING_SLICE_NANOS = 300_000;
+
+  private static final long BATCH_SLICE_NANOS = 20_000_000;
 
   private Linux() {}
 
@@ -61,6 +66,35 @@ public final class Linux {
       setTimeSlice(PROMPT_SLICE_NANOS);
       body.run();
     };
+  }
+
+  /**
+   * Does the same for a thread that answers queries, even {@linkplain #batchAllThreads in a batch}.
+   */
+  public static Runnable urgent(Runnable body) {
+    return () -> {
+      MemorySegment attributes = schedulingOf(THIS_THREAD, SCHED_BATCH);
+      if (attributes != null) {
+        attributes.set(JAVA_INT, SCHED_POLICY_OFFSET, SCHED_OTHER);
+        var _ = schedule(THIS_THREAD, attributes);
+      }
+      prompt(body).run();
+    };
+  }
+
+  /**
+   * Has this process's threads, and those that they start, wait for a CPU and then keep it for
+   * long. Where many processes share each CPU, a thread that loses it also loses its caches.
+   */
+  public static void batchAllThreads() {
+    for (int thread : threadsNamed("")) {
+      MemorySegment attributes = schedulingOf(thread, SCHED_OTHER);
+      if (attributes != null) {
+        attributes.set(JAVA_INT, SCHED_POLICY_OFFSET, SCHED_BATCH);
+        attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, BATCH_SLICE_NANOS);
+        var _ = schedule(thread, attributes);
+      }
+    }
   }
 
   /**
@@ -85,17 +119,26 @@ public final class Linux {
     if (SET_PRIORITY == null) {
       return;
     }
-    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
-      for (Path thread : threads) {
-        if (nameOf(thread).contains(" CompilerThre")) {
-          int id = Integer.parseInt(thread.getFileName().toString());
-          int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, id, niceness);
-        }
+    try {
+      for (int thread : threadsNamed(" CompilerThre")) {
+        int _ = (int) SET_PRIORITY.invokeExact(PRIO_PROCESS, thread, niceness);
       }
-    } catch (IOException _) {
-      // Without the list, queries are only a little slower.
     } catch (Throwable e) {
       throw new IllegalStateException("a system call failed", e);
+    }
+  }
+
+  /**
+   * Returns the ids of the threads whose names have a part. Without Linux's list, there are none.
+   */
+  private static List<Integer> threadsNamed(String part) {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+      return threads
+          .filter(thread -> nameOf(thread).contains(part))
+          .map(thread -> Integer.valueOf(thread.getFileName().toString()))
+          .toList();
+    } catch (IOException _) {
+      return List.of();
     }
   }
 
@@ -118,7 +161,7 @@ public final class Linux {
    * whether it could. The way back needs the right to raise a priority to the thread's own.
    */
   public static boolean setIdleClass(int thread, boolean idle) {
-    MemorySegment attributes = schedulingOf(thread);
+    MemorySegment attributes = schedulingOf(thread, SCHED_OTHER, SCHED_IDLE);
     if (attributes == null) {
       return false;
     }
@@ -127,7 +170,7 @@ public final class Linux {
   }
 
   private static void setTimeSlice(long nanos) {
-    MemorySegment attributes = schedulingOf(THIS_THREAD);
+    MemorySegment attributes = schedulingOf(THIS_THREAD, SCHED_OTHER, SCHED_IDLE);
     if (attributes != null) {
       attributes.set(JAVA_LONG, SCHED_FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
       attributes.set(JAVA_LONG, SCHED_RUNTIME_OFFSET, nanos);
@@ -135,15 +178,15 @@ public final class Linux {
     }
   }
 
-  /** Returns null also for a class that an operator has chosen. */
-  private static @Nullable MemorySegment schedulingOf(int thread) {
+  /** Returns null for any other policy than these, since an operator may have chosen it. */
+  private static @Nullable MemorySegment schedulingOf(int thread, int... policies) {
     MemorySegment attributes = Arena.ofAuto().allocate(SCHED_ATTR_BYTES, Long.BYTES);
     if (SCHED_SETATTR == null
         || !syscall(SCHED_SETATTR + 1, thread, attributes, SCHED_ATTR_BYTES)) {
       return null;
     }
     int policy = attributes.get(JAVA_INT, SCHED_POLICY_OFFSET);
-    return policy == SCHED_OTHER || policy == SCHED_IDLE ? attributes : null;
+    return IntStream.of(policies).anyMatch(known -> known == policy) ? attributes : null;
   }
 
   private static boolean schedule(int thread, MemorySegment attributes) {

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Timings;
@@ -10,6 +9,7 @@ import io.tidemark.types.NodeId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 public final class StallDetector {
 
   private final Clock clock;
-  
+
   /** For how long the next commit has waited for each node's own work. */
   private final Map<NodeId, Long> workedNanos = new HashMap<>();
 
@@ -85,7 +85,7 @@ public final class StallDetector {
   /** Learns from an epoch that has committed this long after its barrier. */
   public void committed(long tookNanos, Timings timings) {
     forgetHoldup();
- // One long wait, as for a second replica, says little about the epochs to come.
+    // One long wait, as for a second replica, says little about the epochs to come.
     long counted = Math.min(tookNanos, 2 * timings.silence().toNanos());
     usualNanos += (counted - usualNanos) / PlacementLimits.OUTLIER;
     // If it helped to leave a node out, the patience was not too short.
@@ -154,8 +154,10 @@ public final class StallDetector {
     if (holdup.isMinority(atWork)) {
       boolean knownSick = holdup.sealedNanos == 0 && atWork.stream().noneMatch(isTrusted);
       // When all are short of CPU time, they take turns at being the last.
-      boolean standsOut = atWork.stream().anyMatch(node -> 4 * workedNanos.getOrDefault(node, 0L) > 3 * limitNanos);
-      return holdup.overdueNanos > (knownSick ? patienceNanos : standsOut ? limitNanos : 2 * limitNanos)
+      boolean standsOut =
+          atWork.stream().anyMatch(node -> 4 * workedNanos.getOrDefault(node, 0L) > 3 * limitNanos);
+      return holdup.overdueNanos
+              > (knownSick ? patienceNanos : standsOut ? limitNanos : 2 * limitNanos)
           ? rollBack(atWork)
           : Optional.empty();
     }
@@ -170,7 +172,7 @@ public final class StallDetector {
 
   private Optional<Verdict> rollBack(List<NodeId> culprits) {
     forgetHoldup();
- blamed = !culprits.isEmpty();
+    blamed = !culprits.isEmpty();
     rollbacks = Math.min(PlacementLimits.MOST_DOUBLINGS, rollbacks + 1);
     rolledBackNanos = clock.nanos();
     return Optional.of(new Verdict(culprits, true));

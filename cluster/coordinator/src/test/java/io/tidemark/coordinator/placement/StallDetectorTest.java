@@ -75,10 +75,22 @@ class StallDetectorTest {
 
   @Test
   void aWorkerIsNotBlamedForTheTimeThatOthersTookBeforeIt() {
-    var holdup = new StallDetector.Holdup(5_000_000_000L, 0, 3, new TreeMap<>(Map.of(ANN, Wait.NONE, CY, waitsFor(ANN))), List.of());
+    var holdup =
+        new StallDetector.Holdup(
+            5_000_000_000L,
+            0,
+            3,
+            new TreeMap<>(Map.of(ANN, Wait.NONE, CY, waitsFor(ANN))),
+            List.of());
     assertThat(stalls.judge(holdup, Timings.DIRECT, _ -> true)).isEmpty();
 
-    holdup = new StallDetector.Holdup(7_000_000_000L, 0, 3, new TreeMap<>(Map.of(ANN, waitsFor(CY), CY, Wait.NONE)), List.of());
+    holdup =
+        new StallDetector.Holdup(
+            7_000_000_000L,
+            0,
+            3,
+            new TreeMap<>(Map.of(ANN, waitsFor(CY), CY, Wait.NONE)),
+            List.of());
     assertThat(stalls.judge(holdup, Timings.DIRECT, _ -> true)).isEmpty();
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.server.cli;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.runtime.Linux;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.server.backup.UnfinishedRestore;
@@ -240,6 +241,9 @@ final class NodeCommand implements Callable<Integer> {
     } else if (createCluster) {
       checkIsNew(config);
       Node.format(config);
+    }
+    if (Boolean.getBoolean("tidemark.smallWorker")) {
+      Linux.batchAllThreads();
     }
     WarmUp.cleanUp(config);
     boolean warmedUp = Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);

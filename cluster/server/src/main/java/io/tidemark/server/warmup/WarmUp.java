@@ -62,8 +62,8 @@ public final class WarmUp {
       return false;
     }
     // The compiler has as much to do on one CPU as on several.
- Duration longest = LONGEST.multipliedBy(node.lanes() < 2 ? 2 : 1);
- LOG.info("Warming up for at most {} s", longest.toSeconds());
+    Duration longest = LONGEST.multipliedBy(node.lanes() < 2 ? 2 : 1);
+    LOG.info("Warming up for at most {} s", longest.toSeconds());
     // What the scratch nodes log would pass for this node's.
     List<Logger> loggers =
         List.of(
@@ -100,7 +100,8 @@ public final class WarmUp {
   }
 
   public static boolean suits(NodeConfig node) {
-    return node.memoryBytes() >= LEAST_MEMORY_BYTES && (node.lanes() >= 2 || node.workers() >= MANY_WORKERS);
+    return node.memoryBytes() >= LEAST_MEMORY_BYTES
+        && (node.lanes() >= 2 || node.workers() >= MANY_WORKERS);
   }
 
   private static Path folderOf(NodeConfig node) {

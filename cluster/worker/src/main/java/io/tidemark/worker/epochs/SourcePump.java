@@ -134,12 +134,10 @@ final class SourcePump {
    */
   private void readWhatHasArrived() {
     long startNanos = context.clock().nanos();
-    int before;
+    boolean wasFull;
     do {
-      before = events;
-      poll();
-    } while (events - before >= BUSY_EVENTS
-        && context.clock().nanos() - startNanos < LAST_READS_NANOS);
+      wasFull = poll();
+    } while (wasFull && context.clock().nanos() - startNanos < LAST_READS_NANOS);
   }
 
   private void finish(WorkerEpoch closing) {
@@ -188,15 +186,17 @@ final class SourcePump {
 
   private void step() {
     awake.set(false);
-    poll();
+    var _ = poll();
   }
 
-  private void poll() {
+  /** Returns whether it has read so many live events that more may be waiting. */
+  private boolean poll() {
     WorkerEpoch epoch = open;
     WorkerSources workerSources = epoch == null ? null : lane.workerSources().enter(epoch.stamp());
     if (epoch == null || workerSources == null) {
-      return;
+      return false;
     }
+    int before = events;
     Dataflow dataflow = epoch.program.forSources(index);
     int read = 0;
     Overruns.Watch watch = lane.overruns().watch();
@@ -220,19 +220,20 @@ final class SourcePump {
     if (read >= (polled ? busyEvents : 1)) {
       wake();
     } else if (polled && !timerSet && (index == 0 || !epoch.resting)) {
-      pollLater(epoch, polling, busyEvents);
+      pollLater(epoch, polling);
     }
+    return events - before >= (polling == Polling.BY_RATE ? Math.max(1, busyEvents) : BUSY_EVENTS);
   }
 
-  private void pollLater(WorkerEpoch epoch, Polling polling, int batchEvents) {
+  private void pollLater(WorkerEpoch epoch, Polling polling) {
     Duration pause = epoch.resting ? RESTING_POLL : epoch.duties.timings().idle();
     if (polling == Polling.BY_RATE && !epoch.resting) {
       // About half a batch gathers, at the last epoch's rate. The barrier polls in any case.
-      long polls = 2L * eventsBefore / Math.max(1, batchEvents);
+      long polls = Math.ceilDiv(2L * eventsBefore, BUSY_EVENTS);
       if (polls <= 1) {
         return;
       }
-      pause = Collections.max(List.of(pause, epochLength.dividedBy(polls)));
+      pause = Collections.max(List.of(pause, Duration.ofNanos(epochLength.toNanos() / polls)));
     }
     timerSet = true;
     context.scope().runLater(lane.loop(), pause, this::onTimer);

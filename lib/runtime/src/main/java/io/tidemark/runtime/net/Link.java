@@ -1,6 +1,5 @@
 package io.tidemark.runtime.net;
 
-import java.util.function.BooleanSupplier;
 import io.netty.channel.EventLoop;
 import io.tidemark.types.MemoryPool;
 import java.net.InetSocketAddress;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,8 +37,13 @@ final class Link {
   private volatile boolean lastAttemptFailed;
   private boolean resting;
 
-  Link(Sockets sockets, MemoryPool unsent, Supplier<Hello> greeting, BooleanSupplier isPeerBusy, List<Address> addresses) {
- this.isPeerBusy = isPeerBusy;
+  Link(
+      Sockets sockets,
+      MemoryPool unsent,
+      Supplier<Hello> greeting,
+      BooleanSupplier isPeerBusy,
+      List<Address> addresses) {
+    this.isPeerBusy = isPeerBusy;
     hello = greeting.get();
     Traffic traffic = Traffic.of(hello.channel());
     this.sockets = sockets;
@@ -108,7 +113,8 @@ final class Link {
   private void connect() {
     Address target = address;
     hello = greeting.get();
-    var attempt = new PeerConnection(hello, outbox, isPeerBusy, (end, reason) -> ended(target, end, reason));
+    var attempt =
+        new PeerConnection(hello, outbox, isPeerBusy, (end, reason) -> ended(target, end, reason));
     connection = attempt;
     // A slow name server must not hold up the loop's other connections.
     Thread.startVirtualThread(() -> {

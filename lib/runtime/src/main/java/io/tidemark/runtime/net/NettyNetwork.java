@@ -253,8 +253,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
                           advertised,
                           id,
                           channel),
- () -> isBusy(id, channel),
- addresses));
+                  () -> isBusy(id, channel),
+                  addresses));
     }
   }
 }

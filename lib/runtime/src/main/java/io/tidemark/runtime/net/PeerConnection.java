@@ -1,6 +1,5 @@
 package io.tidemark.runtime.net;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
@@ -12,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -45,8 +45,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private boolean writing;
   private int silentTicks;
 
-  PeerConnection(Hello hello, SendQueue outbox, BooleanSupplier isPeerBusy, BiConsumer<End, String> onEnd) {
- this.isPeerBusy = isPeerBusy;
+  PeerConnection(
+      Hello hello, SendQueue outbox, BooleanSupplier isPeerBusy, BiConsumer<End, String> onEnd) {
+    this.isPeerBusy = isPeerBusy;
     this.hello = hello;
     this.outbox = outbox;
     shortcut = new DirectWriter(outbox);

@@ -66,21 +66,21 @@ final class ReadingLoop implements Loop {
   }
 
   /**
-   * Runs the tasks that wait now, as far as the time allows. Sockets and timers get their turn before
-   * any others.
+   * Runs the tasks that wait now, as far as the time allows. Sockets and timers get their turn
+   * before any others.
    */
   private void runRound() {
     int count = unfinished.get();
     int done = 0;
- long startNanos = System.nanoTime();
- try {
- do {
+    long startNanos = System.nanoTime();
+    try {
+      do {
         if (thread.isShuttingDown()) {
           ended = true;
           return;
         }
         requireNonNull(tasks.poll()).run();
- } while (++done < count && System.nanoTime() - startNanos < ROUND_NANOS);
+      } while (++done < count && System.nanoTime() - startNanos < ROUND_NANOS);
     } catch (Throwable failure) {
       ended = true;
       onFailure.accept(failure);

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The network's threads and socket options, on epoll where it is available. */
@@ -50,13 +51,19 @@ final class Sockets implements AutoCloseable {
     this.tls = tls;
     for (Traffic traffic : Traffic.values()) {
       String name = "net-" + traffic.name().toLowerCase(Locale.ROOT);
-      groups.put(traffic, newGroup(name, traffic.threads, traffic != Traffic.BULK));
+      UnaryOperator<Runnable> scheduling =
+          switch (traffic) {
+            case QUERY -> Linux::urgent;
+            case CONTROL -> Linux::prompt;
+            case BULK -> UnaryOperator.identity();
+          };
+      groups.put(traffic, newGroup(name, traffic.threads, scheduling));
     }
     // Connections can come before their role starts, so its thread is chosen here.
-    EventLoop coordinator = newGroup("coordinator", 1, true).next();
+    EventLoop coordinator = newGroup("coordinator", 1, Linux::prompt).next();
     readOn(Channel.COORDINATOR, coordinator);
     readOn(Channel.RAFT, coordinator);
-    EventLoop worker = newGroup("worker", 1, true).next();
+    EventLoop worker = newGroup("worker", 1, Linux::prompt).next();
     readOn(Channel.WORKER, worker);
     if (Traffic.BULK.threads == 1) {
       readOn(Channel.DATA, worker);
@@ -64,10 +71,10 @@ final class Sockets implements AutoCloseable {
   }
 
   /** Each thread starts with its first task. */
-  private EventLoopGroup newGroup(String name, int size, boolean prompt) {
+  private EventLoopGroup newGroup(String name, int size, UnaryOperator<Runnable> scheduling) {
     ThreadFactory threads =
         task -> {
-          Runnable body = prompt ? Linux.prompt(task) : task;
+          Runnable body = scheduling.apply(task);
           var thread =
               new FastThreadLocalThread(null, Affinity.unconfined(body), name, Codec.STACK_BYTES);
           thread.setDaemon(true);

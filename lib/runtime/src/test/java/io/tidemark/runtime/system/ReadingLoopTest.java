@@ -88,7 +88,9 @@ class ReadingLoopTest {
 
   @Test
   void aLongQueueShutsOutNoSocket() throws InterruptedException {
-    receiver.network().listen(Channel.RAFT, String.class, Runnable::run, (_, text) -> events.add(text));
+    receiver
+        .network()
+        .listen(Channel.RAFT, String.class, Runnable::run, (_, text) -> events.add(text));
     Loop reader = receiver.newLoop("coordinator", Channel.RAFT);
     Runnable message = () -> sender.network().send(receiver.network().self(), Channel.RAFT, "read");
     message.run();

@@ -67,9 +67,9 @@ public final class Patch {
   }
 
   private static long writeWord(byte[] data, long mask, long at, long difference) {
-    long changed = Long.compress(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference, HIGH_BITS);
+    long changed = Bytewise.highBitsOf(((difference & ~HIGH_BITS) + ~HIGH_BITS) | difference);
     Native.putByte(data, mask, (byte) changed);
-    Native.putLong(data, at, Long.compress(difference, bytesOf(changed)));
+    Native.putLong(data, at, Bytewise.compress(difference, bytesOf(changed)));
     return at + Long.bitCount(changed);
   }
 
@@ -88,8 +88,8 @@ public final class Patch {
     int padded = NativeWords.padded(length);
     int at = mask + padded / Long.BYTES;
     for (int offset = 0; offset != padded; offset += Long.BYTES) {
-      long changed = Long.expand(data[mask++], LOW_BITS);
-      long difference = Long.expand(NativeWords.read(data, at), changed * 0xff);
+      long changed = data[mask++] & 0xff;
+      long difference = Bytewise.expand(NativeWords.read(data, at), bytesOf(changed));
       Native.putLong(value + offset, difference ^ oldWord(value, oldLength, offset));
       at += Long.bitCount(changed);
     }
@@ -100,12 +100,12 @@ public final class Patch {
   public static int writeShort(byte[] data, int at, int length, long first, long second) {
     long firstChanged = nonZeroBytes(first);
     long secondChanged = nonZeroBytes(second);
-    data[at] = (byte) Long.compress(firstChanged, LOW_BITS);
-    data[at + 1] = (byte) Long.compress(secondChanged, LOW_BITS);
+    data[at] = (byte) Bytewise.highBitsOf(firstChanged << 7);
+    data[at + 1] = (byte) Bytewise.highBitsOf(secondChanged << 7);
     at += 1 - (int) NativeWords.ifTwo(length);
-    NativeWords.write(data, at, Long.compress(first, firstChanged * 0xff));
+    NativeWords.write(data, at, Bytewise.compress(first, firstChanged * 0xff));
     at += Long.bitCount(firstChanged);
-    NativeWords.write(data, at, Long.compress(second, secondChanged * 0xff));
+    NativeWords.write(data, at, Bytewise.compress(second, secondChanged * 0xff));
     return at + Long.bitCount(secondChanged);
   }
 
@@ -130,7 +130,7 @@ public final class Patch {
   private static long applyWord(byte[] data, long mask, long at, long word) {
     long changed = Native.getUnsignedByte(data, mask);
     Native.putLong(
-        word, Native.getLong(word) ^ Long.expand(Native.getLong(data, at), bytesOf(changed)));
+        word, Native.getLong(word) ^ Bytewise.expand(Native.getLong(data, at), bytesOf(changed)));
     return at + Long.bitCount(changed);
   }
 
