@@ -1,5 +1,8 @@
 package io.tidemark.protocol;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import java.util.Arrays;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
@@ -68,7 +71,7 @@ public record EpochPlan(
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */
   public int replayBudget() {
     return feeds.stream()
-        .flatMap(feed -> feed.replays().stream())
+        .flatMap(feed -> feed.distinctReplays().stream())
         .mapToInt(Replay::budget)
         .max()
         .orElse(0);
@@ -109,7 +112,7 @@ public record EpochPlan(
    * @param horizonMillis events with later record times wait for a later epoch
    * @param holes those that are known, or null if the reader need not look for any
    * @param listsStoredRejections whether the shards are to report its rejected events
-   * @param replays the new views that read this source
+   * @param distinctReplays those of the new views that read this source
    */
   public record Feed(
       RelationId source,
@@ -124,9 +127,14 @@ public record EpochPlan(
       NeededRecords deletes,
       @Nullable LogHoles holes,
       boolean listsStoredRejections,
-      List<Replay> replays) {
+      List<Replay> distinctReplays) {
     /** The reader of a partition that rests on its way from one member to another. */
     public static final int NOBODY = -1;
+
+    /** Returns a replay for each new view. */
+    public List<Replay> replays() {
+      return distinctReplays.isEmpty() ? distinctReplays : distinctReplays.stream().flatMap(Replay::forEachView).toList();
+    }
   }
 
   /**
@@ -135,9 +143,43 @@ public record EpochPlan(
    * @param budget how many events each lane may read for it, beyond two for each live one; with 0
    *     it stands still
    * @param wholeBefore the view fails if the log has lost an event before these offsets
+   * @param others the further views of which all this holds, so that it is sent once
    */
-  public record Replay(
-      RelationId view, long[] starts, int budget, long[] wholeBefore, Judging judging) {}
+  public record Replay(RelationId view, long[] starts, int budget, long[] wholeBefore, Judging judging, List<RelationId> others) {
+    public Replay(RelationId view, long[] starts, int budget, long[] wholeBefore, Judging judging) {
+      this(view, starts, budget, wholeBefore, judging, List.of());
+    }
+
+    /** Merges the neighbours among replays of single views that differ only in the view. */
+    public static List<Replay> distinct(List<Replay> replays) {
+      List<Replay> distinct = new ArrayList<>();
+      for (Replay next : replays) {
+        if (!distinct.isEmpty() && distinct.getLast().isLike(next)) {
+          distinct.getLast().others.add(next.view);
+        } else {
+          distinct.add(next.of(next.view, new ArrayList<>()));
+        }
+      }
+      return distinct;
+    }
+
+    private boolean isLike(Replay other) {
+      return budget == other.budget
+          && Arrays.equals(starts, other.starts)
+          && Arrays.equals(wholeBefore, other.wholeBefore)
+          && judging.rejected.equals(other.judging.rejected)
+          && Arrays.equals(judging.judgedBefore, other.judging.judgedBefore)
+          && Arrays.equals(judging.auditedFrom, other.judging.auditedFrom);
+    }
+
+    private Stream<Replay> forEachView() {
+      return Stream.concat(Stream.of(view), others.stream()).map(each -> of(each, List.of()));
+    }
+
+    private Replay of(RelationId first, List<RelationId> rest) {
+      return new Replay(first, starts, budget, wholeBefore, judging, rest);
+    }
+  }
 
   /**
    * What a replay knows of how its source has judged the events.

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.ArrayList;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SourceFailure;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record EpochResult(
     long epoch,
-    List<Reading> readings,
+    List<Reading> distinctReadings,
     List<ViewError> errors,
     int mostEvents,
     boolean outOfRoom,
@@ -30,6 +31,16 @@ public record EpochResult(
     SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written,
     SortedMap<RelationId, ViewCost> costs) {
+  /** Returns a reading for each live reader and each new view. */
+  public List<Reading> readings() {
+    List<Reading> all = new ArrayList<>();
+    for (Reading reading : distinctReadings) {
+      all.add(reading.of(reading.view, List.of()));
+      reading.others.forEach(view -> all.add(reading.of(view, List.of())));
+    }
+    return all;
+  }
+
   public boolean changedRows() {
     return changedBytes > 0;
   }
@@ -48,6 +59,7 @@ public record EpochResult(
    * @param unmet how it has changed the cut of a replay
    * @param holes those that the reader knows of
    * @param watermark null if the source has none
+   * @param others the further views of which all this holds, so that it is sent once
    */
   public record Reading(
       RelationId source,
@@ -61,5 +73,10 @@ public record EpochResult(
       RejectedOffsets.Tally owed,
       RejectedOffsets.Tally unmet,
       LogHoles holes,
-      WatermarkProgress.@Nullable Report watermark) {}
+      WatermarkProgress.@Nullable Report watermark, List<RelationId> others) {
+    /** Returns the same for other views. */
+    public Reading of(@Nullable RelationId first, List<RelationId> rest) {
+      return new Reading(source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes, watermark, rest);
+    }
+  }
 }

@@ -222,7 +222,7 @@ final class EpochPlanner {
       if (found != null) {
         Stream<long[]> starts =
             Stream.concat(
-                Stream.of(feed.starts()), feed.replays().stream().map(EpochPlan.Replay::starts));
+                Stream.of(feed.starts()), feed.distinctReplays().stream().map(EpochPlan.Replay::starts));
         readers.weigh(feed.source(), found.ends(), feed.reading() ? starts.toList() : List.of());
       }
     }
@@ -277,8 +277,7 @@ final class EpochPlanner {
             .unwatchedUntil(unwatchedMillis(source))
             .with(watch.settings(source).uncompacted()),
         knownHoles((Relation.Source) catalog.get(source), committed),
-        RejectionLists.isMissing(committed),
-        replays);
+        RejectionLists.isMissing(committed), EpochPlan.Replay.distinct(replays));
   }
 
   /** Returns an upsert source's holes, with those of the gaps that it is about to pass. */

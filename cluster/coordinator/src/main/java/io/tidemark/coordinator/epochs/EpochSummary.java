@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -36,11 +37,13 @@ final class EpochSummary {
   private final EpochPlanner.Planned planned;
   private final List<EpochResult> results;
   private final Map<RelationId, List<Reading>> readingsBySource;
-  private final CommittedEpoch previous;
+  private final Map<Cursor, List<Reading>> readingsByCursor;
+private final CommittedEpoch previous;
   private final long timeMicros;
 
-  EpochSummary(
-      EpochPlanner.Planned planned,
+  private record Cursor(RelationId source, @Nullable RelationId view) {}
+
+EpochSummary( EpochPlanner.Planned planned,
       long timeMicros,
       List<EpochResult> results,
       CommittedEpoch previous) {
@@ -48,7 +51,8 @@ final class EpochSummary {
     this.timeMicros = timeMicros;
     this.results = results;
     readingsBySource = readings().collect(Collectors.groupingBy(Reading::source));
-    this.previous = previous;
+    readingsByCursor = readings().collect(Collectors.groupingBy(each -> new Cursor(each.source(), each.view())));
+this.previous = previous;
   }
 
   CommittedEpoch toCommit(SourceWatch watch, long wallMillis) {
@@ -178,7 +182,7 @@ final class EpochSummary {
   }
 
   private Stream<Reading> readings(EpochPlan.Feed feed, @Nullable RelationId view) {
-    return readingsOf(feed.source()).filter(reading -> Objects.equals(reading.view(), view));
+    return readingsByCursor.getOrDefault(new Cursor(feed.source(), view), List.of()).stream();
   }
 
   private Stream<Reading> readingsOf(RelationId source) {
@@ -220,23 +224,25 @@ final class EpochSummary {
   /** Joins the readers' offsets, and throws if events would be skipped or counted twice. */
   static long[] oneForEachPartition(
       Stream<? extends Map<Integer, Long>> readers, int partitions, String source) {
-    SortedMap<Integer, Long> reported = new TreeMap<>();
+    long[] joined = new long[partitions];
+    BitSet reported = new BitSet();
     readers.forEach(offsets ->
         offsets.forEach((partition, offset) -> {
-          if (reported.put(partition, offset) != null) {
-            throw new InvariantViolation(
-                "two readers have read partition %d of %s".formatted(partition, source));
+          if (reported.get(partition)) {
+            throw new InvariantViolation("two readers have read partition %d of %s".formatted(partition, source));
+          }
+          reported.set(partition);
+          if (partition < partitions) {
+            joined[partition] = offset;
           }
         }));
-    if (reported.size() != partitions || !reported.tailMap(partitions).isEmpty()) {
-      throw new InvariantViolation(
-          "there are offsets for partitions %s of the %d of %s"
-              .formatted(reported.keySet(), partitions, source));
+    if (reported.cardinality() != partitions || reported.length() > partitions) {
+      throw new InvariantViolation("there are offsets for partitions %s of the %d of %s".formatted(reported.stream().boxed().toList(), partitions, source));
     }
-    return reported.values().stream().mapToLong(Long::longValue).toArray();
+    return joined;
   }
 
-  private static IntStream resting(EpochPlan.Feed feed) {
+private static IntStream resting(EpochPlan.Feed feed) {
     return IntStream.range(0, feed.readers().length)
         .filter(partition -> feed.readers()[partition] == EpochPlan.Feed.NOBODY);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
@@ -43,8 +45,9 @@ final class WatermarkPlanner {
         Map<RelationId, Long> before = earlier == null ? committed.views() : earlier.views();
         SortedMap<RelationId, Long> views = new TreeMap<>();
         SortedMap<RelationId, long[]> firstOffsets = new TreeMap<>();
-        for (Relation.View view : LateEvents.skippersOf(source, catalog)) {
-          if (feed.replays().stream().anyMatch(replay -> replay.view().equals(view.id()))) {
+        Set<RelationId> replaying = feed.replays().stream().map(EpochPlan.Replay::view).collect(Collectors.toSet());
+for (Relation.View view : LateEvents.skippersOf(source, catalog)) {
+          if (replaying.contains(view.id())) {
             firstOffsets.put(view.id(), builds.firstOffsets(view, source));
           }
           views.put(

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -103,7 +104,7 @@ final class SourceReading implements AutoCloseable {
     reservedEvents = feed.reservedEvents();
     horizonMillis = feed.horizonMillis();
     chances.incrementAndGet();
-    Set<Integer> before = feed.replays().isEmpty() ? Set.of() : live.positions().keySet();
+    Set<Integer> before = feed.distinctReplays().isEmpty() ? Set.of() : live.positions().keySet();
     source = (Relation.Source) catalog.get(source.id());
     live.connectAs(source);
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
@@ -117,7 +118,7 @@ final class SourceReading implements AutoCloseable {
     live.needsAllBefore(
         catalog.hasPublishedReader(source.id())
             ? new long[0]
-            : feed.replays().stream()
+            : feed.distinctReplays().stream()
                 .map(EpochPlan.Replay::wholeBefore)
                 .max(
                     Comparator.comparingDouble(
@@ -135,10 +136,10 @@ final class SourceReading implements AutoCloseable {
     liveViews = new HashSet<>(catalog.inputs().readersOf(source.id()));
     // An upsert source feeds a table of its own.
     liveViews.add(source.id());
-    if (rewinds || feed.replays().isEmpty()) {
+    if (rewinds || feed.distinctReplays().isEmpty()) {
       replays.close();
     }
-    if (!feed.replays().isEmpty()) {
+    if (!feed.distinctReplays().isEmpty()) {
       Map<Integer, Long> fed = live.positions();
       fed.keySet().retainAll(before);
       replays.open(
@@ -333,32 +334,27 @@ final class SourceReading implements AutoCloseable {
         RejectedOffsets.Tally.ZERO,
         RejectedOffsets.Tally.ZERO,
         live.holes(),
-        lateness == null ? null : lateness.reportLive());
+        lateness == null ? null : lateness.reportLive(), List.of());
   }
 
   private void addReadings(
       Set<RelationId> views, SourcePosition cursor, List<EpochResult.Reading> readings) {
-    SortedMap<Integer, Long> offsets = cursor.positions();
+    // They have met the same events, but their audits may begin at different offsets.
+    Map<Object, List<RelationId>> byAudit = new LinkedHashMap<>();
     for (RelationId view : views) {
-      readings.add(
-          new EpochResult.Reading(
-              source.id(),
-              view,
-              offsets,
+      byAudit.computeIfAbsent(List.of(ledger.owedBy(view), ledger.unmetBy(view), Optional.ofNullable(lateness).map(judge -> judge.reportReplay(view))), _ -> new ArrayList<>()).add(view);
+    }
+    for (List<RelationId> alike : byAudit.values()) {
+      RelationId view = alike.removeFirst();
+      readings.add(new EpochResult.Reading(source.id(), view, cursor.positions(),
               // Only the live cursor's marks are committed.
-              Collections.emptySortedMap(),
-              cursor.failure(),
-              cursor.obstacle(),
-              cursor.isCutOff(),
-              RejectedOffsets.NONE,
-              ledger.owedBy(view),
-              ledger.unmetBy(view),
-              replays.earlierHoles().plus(cursor.holes()),
-              lateness == null ? null : lateness.reportReplay(view)));
+              Collections.emptySortedMap(), cursor.failure(), cursor.obstacle(), cursor.isCutOff(), RejectedOffsets.NONE,
+              ledger.owedBy(view), ledger.unmetBy(view), replays.earlierHoles().plus(cursor.holes()),
+              lateness == null ? null : lateness.reportReplay(view), alike));
     }
   }
 
-  private boolean isHeldForMeeting() {
+private boolean isHeldForMeeting() {
     if (replays.behind().isEmpty() || !isAnyReplayClose()) {
       return false;
     }

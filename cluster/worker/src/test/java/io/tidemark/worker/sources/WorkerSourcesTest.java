@@ -88,7 +88,7 @@ class WorkerSourcesTest {
     assertThat(delivered.values()).containsExactly(30, HISTORY, HISTORY);
     assertThat(sources.readings())
         .extracting(reading -> reading.offsets().get(0))
-        .containsExactlyInAnyOrder(100L, 30L, 100L, 100L);
+        .containsExactlyInAnyOrder(100L, 30L, 100L);
 
     end += 10;
     runEpoch(1, _ -> HISTORY);
