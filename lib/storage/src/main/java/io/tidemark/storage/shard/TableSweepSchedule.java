@@ -8,6 +8,9 @@ package io.tidemark.storage.shard;
 final class TableSweepSchedule {
   private static final int TABLES_PER_CALL = 16;
 
+/** A look at a table costs about as much as a change of a row. */
+private static final int CHANGES_PER_TABLE = 8;
+
   private final Tables tables;
   private long changesAtLastRun;
   private long calls;
@@ -17,7 +20,7 @@ final class TableSweepSchedule {
   }
 
   boolean isDue() {
-    if (++calls * TABLES_PER_CALL + Math.abs(tables.changes - changesAtLastRun) < tables.count()) {
+    if (++calls * TABLES_PER_CALL + Math.abs(tables.changes - changesAtLastRun) / CHANGES_PER_TABLE < tables.count()) {
       return false;
     }
     calls = 0;
