@@ -31,7 +31,10 @@ public record EpochResult(
     SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written,
     SortedMap<RelationId, ViewCost> costs) {
-  /** Returns a reading for each live reader and each new view. */
+  /** Each heartbeat repeats the result, so it leaves out what has cost less. */
+public static final long LEAST_REPORTED_NANOS = 1_000_000;
+
+/** Returns a reading for each live reader and each new view. */
   public List<Reading> readings() {
     List<Reading> all = new ArrayList<>();
     for (Reading reading : distinctReadings) {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.EpochResult;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewCost;
@@ -40,12 +41,20 @@ final class CostlyViews {
   /** Those of the last epoch. Code that runs for the first time is slow in any view. */
   private Set<RelationId> suspects = Set.of();
 
+/** What any view may have cost without a worker reporting it. */
+private long unreportedNanos;
+
   CostlyViews(SourceBacklogs backlogs) {
     this.backlogs = backlogs;
   }
 
-  /**
-   * Returns the views to pace after an epoch.
+  /** Notes how many workers the costs come from. */
+void countWorkers(int workers) {
+unreportedNanos = workers * EpochResult.LEAST_REPORTED_NANOS;
+}
+
+/**
+ * Returns the views to pace after an epoch.
    *
    * @param costs what the epoch's views and sources have cost on all workers
    * @param isSlow whether the epoch took so long that its sources are about to be late
@@ -103,7 +112,7 @@ final class CostlyViews {
       long others =
           Math.max(
               Math.max(costOf.apply(readers.get(count)).nanos(), costOf.apply(source).nanos()),
-              STORING_NANOS_PER_ROW * least.rows());
+              Math.max(STORING_NANOS_PER_ROW * least.rows(), unreportedNanos));
       boolean costsFarMore =
           least.nanos() >= Math.max(FAR_MORE * others, DEAR_NANOS_PER_ROW * least.rows());
       boolean costsMore = costsFarMore || (grows && fallsBehind && least.nanos() >= MORE * others);

@@ -128,7 +128,8 @@ final class EpochPlanner {
     long tookNanos = Math.max(0, sealed.workNanos - timings.overhead().toNanos());
     // Epochs that take longer than they stay open queue up, and each gathers more than the last.
     boolean isSlow = sealed.workNanos > timings.longestEpoch().toNanos();
-    Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
+    costly.countWorkers(sealed.results.size());
+Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
     found.forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
     paced.observe(sealed.planned, sealed.results, epoch, tookNanos, pacing.builds().yields());
     return found.stream()

@@ -96,7 +96,16 @@ class CostlyViewsTest {
   }
 
   @Test
-  void aViewThatHoldsNoOtherBackStays() {
+  void viewsThatManyWorkersFoundTooCheapToReportAreNotTakenToBeFree() {
+    views("normal", 500, 0);
+    costly.countWorkers(200);
+    backlogs.keepsUp(SOURCE);
+    backlogs.trails(SOURCE, 1000, 0);
+
+    assertThat(verdict()).isEmpty();
+  }
+
+  @Test void aViewThatHoldsNoOtherBackStays() {
     views("normal", 900);
     growBacklog();
     assertThat(verdict()).isEmpty();

@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch on one worker, from its plan until it is sealed. The control loop owns its fields. */
 final class WorkerEpoch {
-  /** Each heartbeat repeats the result, so it leaves out what has cost less. */
-  private static final long LEAST_REPORTED_NANOS = 1_000_000;
+  
 
   final EpochPlan plan;
   final CompiledCatalog program;
@@ -85,7 +84,7 @@ final class WorkerEpoch {
     costs
         .entrySet()
         .removeIf(cost ->
-            cost.getValue().nanos() < LEAST_REPORTED_NANOS && !paced.contains(cost.getKey()));
+            cost.getValue().nanos() < EpochResult.LEAST_REPORTED_NANOS && !paced.contains(cost.getKey()));
     return new EpochResult(
         stamp().epoch(),
         readings,

@@ -8,7 +8,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * MicroRaft's clock. Its timeouts are whole seconds, so this clock runs fast. It stands still while
- * the loop is stalled, so that a voter does not blame the others for its own pause, and it slows
+ * the loop is stalled, so that a voter does not blame the others for its own pause, and while the voters
+ * that it waits for are {@linkplain BusyVoters busy}. It slows
  * down by the {@link Backoff}, which lengthens the timeouts but not the heartbeats' period.
  */
 final class FastTime extends java.time.Clock {
@@ -23,12 +24,14 @@ final class FastTime extends java.time.Clock {
   private final io.tidemark.runtime.Clock clock;
   private final Backoff backoff;
   private final BooleanSupplier leaderSeemsDead;
-  private long lastNanos;
+  private final BooleanSupplier othersAreBusy;
+private long lastNanos;
 
   /** MicroRaft starts as if it had last heard from a leader at time zero. */
   private Instant now = Instant.EPOCH.plus(Duration.ofDays(1));
 
-  FastTime(io.tidemark.runtime.Clock clock, Backoff backoff, BooleanSupplier leaderSeemsDead) {
+  FastTime(io.tidemark.runtime.Clock clock, Backoff backoff, BooleanSupplier leaderSeemsDead, BooleanSupplier othersAreBusy) {
+this.othersAreBusy = othersAreBusy;
     this.leaderSeemsDead = leaderSeemsDead;
     this.clock = clock;
     this.backoff = backoff;
@@ -38,7 +41,7 @@ final class FastTime extends java.time.Clock {
   @Override
   public Instant instant() {
     long nanos = clock.nanos();
-    int speed = leaderSeemsDead.getAsBoolean() ? HURRY * SPEED : SPEED;
+    int speed = leaderSeemsDead.getAsBoolean() ? HURRY * SPEED : othersAreBusy.getAsBoolean() ? 0 : SPEED;
     now = now.plusNanos(Math.min(nanos - lastNanos, MAX_STEP_NANOS) * speed / backoff.stretch());
     lastNanos = nanos;
     return now;

@@ -59,7 +59,8 @@ public final class RaftEngine {
   private final Listener listener;
   private final RandomGenerator random;
   private final Backoff backoff;
-  private final DurabilityGate gate;
+  private final BusyVoters busy;
+private final DurabilityGate gate;
   private final RaftNodeImpl node;
   private @Nullable NodeId lastLeader;
   private int lostElections;
@@ -84,6 +85,7 @@ public final class RaftEngine {
     loadedIndex = store.log().history().snapshot().position().index();
     var models = new Models(voters);
     backoff = new Backoff(platform.clock());
+busy = new BusyVoters(platform.clock(), voter -> platform.network().isBusy(voter, Channel.RAFT));
     gate =
         new DurabilityGate(
             voters, store, new Translator(models, voters.run()), platform.clock(), backoff);
@@ -93,7 +95,7 @@ public final class RaftEngine {
                 .setGroupId(Translator.GROUP)
                 .setRestoredState(models.restoredState(store.term(), store.log().history()))
                 .setConfig(config(entriesPerSnapshot))
-                .setClock(new FastTime(platform.clock(), backoff, this::leaderSeemsDead))
+                .setClock(new FastTime(platform.clock(), backoff, this::leaderSeemsDead, () -> waitsForBusy(voters)))
                 .setExecutor(
                     new LoopExecutor(
                         loop,
@@ -112,6 +114,7 @@ public final class RaftEngine {
   }
 
   public void receive(NodeId from, VoterMessage.Raft message) {
+busy.heard(from);
     // MicroRaft ignores the term of a refusal. A voter with the best log but an old term would
     // then never be heard, and never let another win.
     if (message instanceof VoterMessage.PreVote(int term, boolean granted)
@@ -172,6 +175,10 @@ public final class RaftEngine {
   private boolean leaderSeemsDead() {
     // A follower only answers on its own channel, so it is the other that finds the port closed.
     return lastLeader != null && platform.network().isUnreachable(lastLeader, Channel.COORDINATOR);
+  }
+
+  private boolean waitsForBusy(Voters voters) {
+    return lastLeader != null && busy.includeAnyOf(lastLeader.equals(voters.self()) ? voters.others() : List.of(lastLeader));
   }
 
   private boolean hasRole(RaftRole role, int term) {

@@ -1,0 +1,37 @@
+package io.tidemark.consensus.raft;
+
+import java.util.function.Predicate;
+import java.util.Map;
+import io.tidemark.types.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.HashMap;
+import io.tidemark.runtime.Clock;
+
+/**
+ * Tells whether a voter's silence is due to work. The user of the log shares Raft's loop, and a
+ * large record keeps each voter's busy in turn, so a new leader would only have the same work to do.
+ */
+final class BusyVoters {
+  /** Heartbeats come more often, also at rest. */
+  private static final long SILENCE_NANOS = Duration.ofMillis(150).toNanos();
+
+  private final Clock clock;
+  private final Predicate<NodeId> isBusy;
+  private final Map<NodeId, Long> heardNanos = new HashMap<>();
+
+  BusyVoters(Clock clock, Predicate<NodeId> isBusy) {
+    this.clock = clock;
+    this.isBusy = isBusy;
+  }
+
+  void heard(NodeId voter) {
+    heardNanos.put(voter, clock.nanos());
+  }
+
+  /** Asks only those that have fallen silent. */
+  boolean includeAnyOf(List<NodeId> voters) {
+    long now = clock.nanos();
+    return voters.stream().anyMatch(voter -> now - heardNanos.getOrDefault(voter, now) > SILENCE_NANOS && isBusy.test(voter));
+  }
+}
