@@ -38,7 +38,7 @@ public static final long LEAST_REPORTED_NANOS = 1_000_000;
   public List<Reading> readings() {
     List<Reading> all = new ArrayList<>();
     for (Reading reading : distinctReadings) {
-      all.add(reading.of(reading.view, List.of()));
+      all.add(reading.others.isEmpty() ? reading : reading.of(reading.view, List.of()));
       reading.others.forEach(view -> all.add(reading.of(view, List.of())));
     }
     return all;

@@ -131,7 +131,7 @@ final class EpochPlanner {
     costly.countWorkers(sealed.results.size());
 Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
     found.forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
-    paced.observe(sealed.planned, sealed.results, epoch, tookNanos, pacing.builds().yields());
+    paced.observe(sealed.planned, sealed.results, epoch, tookNanos, pacing.yields());
     return found.stream()
         .filter(_ -> isSlow)
         .findFirst()
@@ -178,7 +178,7 @@ Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
       reviewReaders();
     }
     List<EpochPlan.Load> loads =
-        builds.planLoads(catalog, sources, pacing.builds().shardsPerLoad());
+        builds.planLoads(catalog, sources, pacing.shardsPerLoad());
     SourceAlignment.Cuts cuts = timeCut.cut(catalog, oldest, sources, clock.wallMillis());
     Map<RelationId, Long> horizons = cuts.horizons();
     List<ViewError> states = new ArrayList<>(caution.blocked());

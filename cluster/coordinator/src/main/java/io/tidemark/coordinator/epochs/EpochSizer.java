@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
 
 /**
  * Sizes epochs by how long workers take over them. What does not fit waits in the source, so a
- * backlog is committed in small epochs and memory stays bounded.
+ * backlog is committed in small epochs and memory stays bounded. New views get the time that live
+ * events leave, and none while those catch up.
  */
 public final class EpochSizer {
 
@@ -30,13 +31,15 @@ public final class EpochSizer {
   private static final double LONGER = 1.1;
   private static final double LEAST_USEFUL_SHARE = 0.1;
 
-  private final BackfillPacing builds = new BackfillPacing();
+  private final IngestTrend ingest = new IngestTrend();
   private final ViewFailures failures = new ViewFailures();
   private final PacedViews paced = new PacedViews();
   private final DiskPacing liveOnDisk = new DiskPacing();
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
-  private long targetNanos = PlacementLimits.SEAL_NANOS;
+  private int replayEvents = PlacementLimits.LEAST_LANE_EVENTS;
+private int loadShards = PlacementLimits.FIRST_BACKFILL_SHARDS;
+private long targetNanos = PlacementLimits.SEAL_NANOS;
   private boolean behind;
   private boolean deepBacklog;
   private boolean wasSlow;
@@ -102,7 +105,10 @@ public final class EpochSizer {
 
     behind = timings.isBehind(millis) && bystandersNanos.isEmpty();
     deepBacklog = timings.isFarBehind(millis) && bystandersNanos.isEmpty();
-    builds.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
+    if (ingest.isLevel() && timings.isBehind(millis)) {
+replayEvents = withinLimits(replayEvents / 2);
+}
+ingest.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
   }
 
   /**
@@ -123,7 +129,7 @@ public final class EpochSizer {
     return List.of(
         new Decision("events_per_lane", null, eventsPerLane(worst, List.of())),
         new Decision("backfill_events_per_lane", null, replayBudget(worst, Set.of())),
-        new Decision("backfill_shards", null, builds.shardsPerLoad()));
+        new Decision("backfill_shards", null, shardsPerLoad()));
   }
 
   /** Returns which views take their input in smaller steps than an epoch. */
@@ -135,13 +141,18 @@ public final class EpochSizer {
     return paced;
   }
 
-  BackfillPacing builds() {
-    return builds;
-  }
+  /** Returns whether all work that can wait should. */
+  boolean yields() { return ingest.isCatchingUp(); }
 
-  /** Returns the budget of each replay, which shrinks in the same way. */
+  /** Returns how many shards of stored tables a new view loads in one epoch. */
+  int shardsPerLoad() { return yields() ? 0 : loadShards; }
+
+  /** Returns the {@linkplain EpochPlan.Replay#budget budget} of each replay while there is room. */
+int replayBudget() { return yields() ? 0 : replayEvents; }
+
+/** Returns the budget of each replay, which shrinks in the same way. */
   int replayBudget(Strain worst, Set<RelationId> sources) {
-    return replaysOnDisk.limit((int) (builds.replayBudget() * share(worst)), sources, worst);
+    return replaysOnDisk.limit((int) (replayBudget() * share(worst)), sources, worst);
   }
 
   /** Learns from an epoch that all members have just sealed, and returns how long its work took. */
@@ -159,7 +170,7 @@ public final class EpochSizer {
     targetNanos =
         overhead.toNanos()
             + (deepBacklog ? PlacementLimits.DEEP_SEAL_NANOS : PlacementLimits.SEAL_NANOS);
-    builds.observe(nowNanos - closedNanos, plan, targetNanos);
+    sizeBackfills(nowNanos - closedNanos, plan, overhead);
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
     sealedNanos = OptionalLong.of(nowNanos);
@@ -169,7 +180,7 @@ public final class EpochSizer {
             : targetNanos;
     // With idle lanes an epoch waits for disks or the network, which smaller ones do not cure.
     if (bystandersNanos.isPresent() && lanesAreBusy) {
-      sizeForBystanders(nowNanos - closedNanos - overhead.toNanos(), mostEvents);
+      eventsPerLane = withinLimits(fit(eventsPerLane, mostEvents, 1.5, nowNanos - closedNanos - overhead.toNanos(), PlacementLimits.BACKFILL_SEAL_NANOS));
     } else if (workNanos > aimNanos) {
       // One stall of a node must not take the budget far below what the epochs around it read.
       int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
@@ -187,18 +198,33 @@ public final class EpochSizer {
     return workNanos;
   }
 
-  /** As for a backfill, the wait behind earlier epochs counts, since others grow stale in it. */
-  private void sizeForBystanders(long tookNanos, int mostEvents) {
-    long fitting = mostEvents * PlacementLimits.BACKFILL_SEAL_NANOS / Math.max(1, tookNanos);
-    long next =
-        fitting < mostEvents
-            ? Math.min(eventsPerLane, fitting)
-            : Math.max(eventsPerLane, Math.min(fitting, mostEvents * 3L / 2));
-    eventsPerLane =
-        Math.clamp(next, PlacementLimits.LEAST_LANE_EVENTS, PlacementLimits.MOST_LANE_EVENTS);
+  private void sizeBackfills(long tookNanos, EpochPlan plan, Duration overhead) {
+    if (plan.loads().isEmpty()) {
+      replayEvents = PlacementLimits.LEAST_LANE_EVENTS;
+      loadShards = PlacementLimits.FIRST_BACKFILL_SHARDS;
+      return;
+    }
+    replayEvents = withinLimits(fit(replayEvents, plan.replayBudget(), 3, tookNanos - overhead.toNanos(), PlacementLimits.BACKFILL_SEAL_NANOS));
+    int loaded = plan.loads().stream().mapToInt(load -> load.to() - load.from()).max().orElse(0);
+    // Under overload every epoch is as long as a backlog's may be, with or without a load.
+    long aimNanos = (ingest.isOverloaded() ? 2 : 1) * targetNanos * 3 / 4;
+    loadShards = Math.clamp(fit(loadShards, Math.min(loadShards, loaded), 4, tookNanos, aimNanos), 1, Integer.MAX_VALUE);
   }
 
-  private void observeBytes(List<EpochResult> results, int mostEvents, EpochPlan plan) {
+  /**
+   * Returns the next budget for work that must leave others fresh, so the wait behind earlier epochs
+   * counts. It goes by what the epoch has used, or each one in flight would repeat the same step.
+   */
+  private static long fit(int budget, int used, double mostGrowth, long tookNanos, long aimNanos) {
+    long fitting = Math.ceilDiv(used * aimNanos, Math.max(1, tookNanos));
+    return fitting < used ? Math.min(budget, fitting) : Math.max(budget, Math.min(fitting, (long) (used * mostGrowth)));
+  }
+
+  private static int withinLimits(long events) {
+    return Math.clamp(events, PlacementLimits.LEAST_LANE_EVENTS, PlacementLimits.MOST_LANE_EVENTS);
+  }
+
+private void observeBytes(List<EpochResult> results, int mostEvents, EpochPlan plan) {
     LongSummaryStatistics changed =
         results.stream().mapToLong(EpochResult::changedBytes).summaryStatistics();
     long bytes = Math.min(changed.getSum(), REPLICAS * changed.getMax());

@@ -134,15 +134,11 @@ public final class PlacementLimits {
   /** Live events that trail this far will not be fresh soon, whatever builds do. */
   public static final long HOPELESS_MILLIS = 60_000;
 
-  /** The least of a lane's budget of old events, which is also where it starts. */
-  public static final int LEAST_BACKFILL_EVENTS = 8_000;
 
-  public static final int MOST_BACKFILL_EVENTS = 400_000;
 
   /** How many shards of stored tables a new view loads in its first epoch. */
   public static final int FIRST_BACKFILL_SHARDS = 4;
 
-  public static final int MOST_BACKFILL_SHARDS = 1 << 16;
 
   private PlacementLimits() {}
 }

@@ -1,28 +1,29 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.Timings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class BackfillPacingTest {
-  private final BackfillPacing pacing = new BackfillPacing();
+  private final EpochSizer pacing = new EpochSizer();
 
   @Test
   void buildsStandStillWhileLiveEventsCatchUp() {
-    pacing.trailing(1200, second(0));
+    pacing.trailing(1200, Timings.DIRECT, second(0));
     assertThat(pacing.replayBudget()).isZero();
     assertThat(pacing.shardsPerLoad()).isZero();
 
-    pacing.trailing(0, second(2));
+    pacing.trailing(0, Timings.DIRECT, second(2));
     assertThat(pacing.replayBudget()).isPositive();
     assertThat(pacing.shardsPerLoad()).isPositive();
   }
 
   @Test
   void buildsDoNotWaitForEverForLiveEventsThatStayBehind() {
-    pacing.trailing(1200, second(0));
-    pacing.trailing(1200, second(11));
+    pacing.trailing(1200, Timings.DIRECT, second(0));
+    pacing.trailing(1200, Timings.DIRECT, second(11));
     assertThat(pacing.replayBudget()).isPositive();
     assertThat(pacing.shardsPerLoad()).isPositive();
   }
@@ -30,24 +31,24 @@ class BackfillPacingTest {
   @Test
   void buildsWaitForAsLongAsLiveEventsGainGround() {
     for (int at = 0; at < 16; at++) {
-      pacing.trailing(17_000 - 1000 * at, second(at));
+      pacing.trailing(17_000 - 1000 * at, Timings.DIRECT, second(at));
       assertThat(pacing.replayBudget()).isZero();
     }
   }
 
   @Test
   void buildsWaitAgainOnceLiveEventsGainGround() {
-    pacing.trailing(5000, second(0));
-    pacing.trailing(20_000, second(15));
+    pacing.trailing(5000, Timings.DIRECT, second(0));
+    pacing.trailing(20_000, Timings.DIRECT, second(15));
     assertThat(pacing.replayBudget()).isPositive();
 
-    pacing.trailing(18_000, second(20));
+    pacing.trailing(18_000, Timings.DIRECT, second(20));
     assertThat(pacing.replayBudget()).isZero();
   }
 
   @Test
   void buildsDoNotWaitForADeepBacklog() {
-    pacing.trailing(60_000, second(0));
+    pacing.trailing(60_000, Timings.DIRECT, second(0));
     assertThat(pacing.replayBudget()).isPositive();
   }
 

@@ -167,13 +167,9 @@ public final class EpochPipeline {
             : oldest == null
                 ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
                 : awaited(oldest, awaitedLeaders);
-    SortedMap<RelationId, Long> oldestUnread = new TreeMap<>();
-    List<SortedMap<RelationId, Long>> byLane =
-        pumps.stream().map(SourcePump::oldestUnreadMillis).toList();
-    byLane.forEach(
-        lane -> lane.forEach((source, millis) -> oldestUnread.merge(source, millis, Math::min)));
-    byLane.forEach(lane -> oldestUnread.keySet().retainAll(lane.keySet()));
-    return new ToCoordinator.Work(
+    // The lanes share their sources, but one that has yet to enter the generation knows of none.
+    SortedMap<RelationId, Long> oldestUnread = pumps.stream().map(SourcePump::oldestUnreadMillis).min(Comparator.comparingInt(Map::size)).orElseThrow();
+return new ToCoordinator.Work(
         generation,
         opened,
         List.copyOf(uncommitted),

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageReach;
@@ -27,6 +28,7 @@ public final class DataflowPlan {
   private final TaskIndex index;
   private final int shardCount;
   private final MemoryLimits limits;
+private final Map<RelationId, WantedColumns> wanted = new ConcurrentHashMap<>();
 
   public DataflowPlan(
       Catalog catalog,
@@ -97,7 +99,7 @@ public final class DataflowPlan {
 
   /** Returns what views read of a source's events. */
   public WantedColumns wanted(RelationId source) {
-    return schedule.wanted(source);
+    return wanted.computeIfAbsent(source, schedule::wanted);
   }
 
   /**
