@@ -107,7 +107,11 @@ public final class ViewGraphs {
     return new ViewCompiler(view, this, shardCount, optimizations).compile();
   }
 
-  /** Returns the tags of a view's operators, or none if it is gone. */
+  Slices slices() {
+return new Slices(catalog, this, shardCount);
+}
+
+/** Returns the tags of a view's operators, or none if it is gone. */
   List<OperatorTag> tagsOf(RelationId id) {
     return catalog.find(id).orElse(null) instanceof Relation.View view
         ? of(view).tags()

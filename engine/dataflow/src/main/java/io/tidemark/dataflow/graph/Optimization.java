@@ -26,7 +26,10 @@ public enum Optimization {
   /** Keeps the values of a retractable min or max by hash, and not in order. */
   HASHED_EXTREMES,
   /** Stores rows by the columns that identify them, and not where they arise. */
-  IDENTIFYING_COLUMNS;
+  IDENTIFYING_COLUMNS,
+
+  /** Keeps the groups of one of many slices of a source in a single band. */
+  NARROW_SLICES;
 
   /** Those of new views. */
   public static final List<Optimization> ALL = List.of(values());

@@ -1,0 +1,68 @@
+package io.tidemark.dataflow.compiler;
+
+import io.tidemark.dataflow.exchange.Distribution;
+import io.tidemark.plan.ViewOptions;
+import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Edge;
+import java.util.Optional;
+import io.tidemark.plan.KeptState;
+import io.tidemark.types.RelationId;
+import io.tidemark.plan.Relation;
+import java.util.List;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Catalog;
+import io.tidemark.dataflow.pipeline.SharedFilter;
+
+/**
+ * Finds the aggregates that take one slice of a source which many views read, such as one country's
+ * orders. Spread over all shards, each would change a row or two in every one, and pay a table's
+ * fixed cost for each row. So it gets one band, and the views spread the work between them. See
+ * journal/many-views.md.
+ */
+record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
+  /** Returns the band of the aggregate at a position of a view, if it is to have only one. */
+  Optional<Distribution> bandOf(Relation.View view, OperatorNode.Grouping grouping, int position) {
+    KeptState state = view.inheritance();
+    KeptState.Kept kept = state == null ? null : state.of(position).orElse(null);
+    if (state != null && kept != null) {
+      return nodesOf(catalog.find(state.predecessor())).flatMap(nodes -> bandOf(nodes.get(kept.earlierOperator())));
+    }
+    Distribution.Banded band = new Distribution.Banded(0, grouping.spec().keys().size(), view.id().value());
+    int bands = shardCount / band.width(shardCount);
+    boolean suits =
+        bands > 1
+            && band.shardKeyLength() > 0
+            && !view.options().containsKey(ViewOptions.SHARD_BY)
+            && grouping.input().edges().stream().allMatch(edge -> isSlice(edge, bands))
+            // The views over an earlier version may have state that relies on where its groups lie.
+            && nodesOf(catalog.find(view.name())).map(nodes -> bandOf(nodes.getLast()).isPresent()).orElse(true);
+    return suits ? Optional.of(band) : Optional.empty();
+  }
+
+  private boolean isSlice(Edge edge, int leastReaders) {
+    return edge.origin() instanceof Edge.Events(RelationId source)
+        && SharedFilter.termsOf(edge.pipeline()).stream().anyMatch(Slices::fixesAValue)
+        && catalog.inputs().readersOf(source).size() >= leastReaders;
+  }
+
+  private static boolean fixesAValue(Expr term) {
+    return term instanceof Expr.Call call
+        && call.function().equals("=")
+        && call.arguments().stream().anyMatch(side -> ExprTrees.columnsRead(List.of(side)).isEmpty());
+  }
+
+  private Optional<List<OperatorNode>> nodesOf(Optional<Relation> relation) {
+    return relation.orElse(null) instanceof Relation.View view && view.graph() != null
+        ? Optional.of(graphs.physical(view).nodes())
+        : Optional.empty();
+  }
+
+  private static Optional<Distribution> bandOf(OperatorNode node) {
+    return node instanceof OperatorNode.Grouping grouping
+            && grouping.input().placement() instanceof Distribution.Banded band
+            && band.bandKeyLength() == 0
+        ? Optional.of(band)
+        : Optional.empty();
+  }
+}
