@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.dataflow.lane.DataflowPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -62,6 +63,19 @@ class CommonFiltersTest {
     assertThatThrownBy(() -> engine.read("v1")).hasMessageContaining("division by zero");
 
     assertThat(engine.delete("t", "2,4,0,x").commit().read("v1")).containsExactly("3");
+  }
+
+  @Test
+  void viewsOfDifferentValuesShareTheirRoom() {
+    views("e", "s = 'x'", "s = 'y'", "s = 'z'");
+    long slices = bytesPerEvent();
+    engine.create("CREATE MATERIALIZED VIEW again AS SELECT k FROM e WHERE s = 'x'");
+
+    assertThat(bytesPerEvent()).isEqualTo(2 * slices);
+  }
+
+  private long bytesPerEvent() {
+    return DataflowPlan.of(engine.catalog(), 1).newDataflow().costOf(engine.relation("e").id()).fixedBytes();
   }
 
   private void views(String input, String... conditions) {

@@ -34,16 +34,16 @@ record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
         bands > 1
             && band.shardKeyLength() > 0
             && !view.options().containsKey(ViewOptions.SHARD_BY)
-            && grouping.input().edges().stream().allMatch(edge -> isSlice(edge, bands))
+            && grouping.input().edges().stream().allMatch(edge -> isSlice(edge, view, bands))
             // The views over an earlier version may have state that relies on where its groups lie.
             && nodesOf(catalog.find(view.name())).map(nodes -> bandOf(nodes.getLast()).isPresent()).orElse(true);
     return suits ? Optional.of(band) : Optional.empty();
   }
 
-  private boolean isSlice(Edge edge, int leastReaders) {
+  private boolean isSlice(Edge edge, Relation.View view, int leastOthers) {
     return edge.origin() instanceof Edge.Events(RelationId source)
         && SharedFilter.termsOf(edge.pipeline()).stream().anyMatch(Slices::fixesAValue)
-        && catalog.inputs().readersOf(source).size() >= leastReaders;
+        && catalog.inputs().readersOf(source).stream().filter(reader -> !reader.equals(view.id())).count() >= leastOthers;
   }
 
   private static boolean fixesAValue(Expr term) {

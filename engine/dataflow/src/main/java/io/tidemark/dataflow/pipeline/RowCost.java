@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.pipeline;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.tidemark.expression.function.Revisions;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
@@ -65,6 +67,31 @@ public record RowCost(long fixedBytes, long copies) {
                 && ofCall(call, WORD).fixedBytes >= LONGEST_NUMBER.fixedBytes);
   }
 
+  /**
+   * Returns the cost of pipelines that get the same rows. Of those that first compare one column
+   * with different constants, a row gets into only one.
+   */
+  public static RowCost ofAll(List<Pipeline> pipelines) {
+    RowCost all = NONE;
+    Map<Expr, Map<Expr, RowCost>> byColumnAndValue = new HashMap<>();
+    for (Pipeline pipeline : pipelines) {
+      if (SharedFilter.termsOf(pipeline).stream().findFirst().orElse(null) instanceof Expr.Call call
+          && call.function().equals("=")
+          && call.arguments().getFirst() instanceof Expr.ColumnRef column
+          && call.arguments().getLast() instanceof Expr.Literal value
+          // Other types have several spellings of one value.
+          && (isInteger(value.type()) || value.type().kind() == SqlType.Kind.TEXT)) {
+        byColumnAndValue.computeIfAbsent(column, _ -> new HashMap<>()).merge(value, of(pipeline), RowCost::plus);
+      } else {
+        all = all.plus(of(pipeline));
+      }
+    }
+    for (Map<Expr, RowCost> byValue : byColumnAndValue.values()) {
+      all = all.plus(byValue.values().stream().reduce(NONE, RowCost::max));
+    }
+    return all;
+  }
+
   public static RowCost sum(List<RowCost> costs) {
     return costs.stream().reduce(NONE, RowCost::plus);
   }
@@ -88,7 +115,11 @@ public record RowCost(long fixedBytes, long copies) {
     return new RowCost(fixedBytes + other.fixedBytes, copies + other.copies);
   }
 
-  private RowCost times(long factor) {
+  private RowCost max(RowCost other) {
+return new RowCost(Math.max(fixedBytes, other.fixedBytes), Math.max(copies, other.copies));
+}
+
+private RowCost times(long factor) {
     return new RowCost(
         Math.min(MAX_BYTES, fixedBytes * factor), Math.min(MAX_BYTES, copies * factor));
   }

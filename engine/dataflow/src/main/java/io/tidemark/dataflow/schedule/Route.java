@@ -69,7 +69,7 @@ public record Route(
 
   /** Returns the most that some routes together can make of one row. */
   public static RowCost costOf(Stream<Route> routes) {
-    return RowCost.sum(routes.map(route -> RowCost.of(route.edge.pipeline())).toList());
+    return RowCost.ofAll(routes.map(route -> route.edge.pipeline()).toList());
   }
 
   /** Returns the view that the edge belongs to. */
