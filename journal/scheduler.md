@@ -43,7 +43,8 @@ The main job was not measured. Its operators make no bursts, and its events' pat
 
 ## What is left
 
-Of the 26 classes, 25 are left, and [falling behind](falling-behind.md) has added four that decide how much is taken in: `PacedViews`, `CostlyViews`, `InputQuota` and `PacedInput`. That makes 29.
+Of the 26 classes, 25 are left, and [falling behind](falling-behind.md) has added four that decide how much is taken in: `PacedViews`, `CostlyViews`, `InputQuota` and `PacedInput`. That made 29.
+`EpochSizer` has since taken over the two controllers of `BackfillPacing`, with the rule that it had for bystanders. So 28 are left, and three constants have gone. The rest of that class, `IngestTrend`, only tells whether ingest gains ground.
 
 We had expected it to replace five, and it replaced none. Four of the 25 no longer decide by a clock or a budget of their own how long work goes on: `TurnBudget`, `Feeding`, `SmallSteps` and `WriteRoom`,
 though the last keeps its room in bytes.
@@ -51,7 +52,7 @@ though the last keeps its room in bytes.
 | Still separate | Why |
 | --- | --- |
 | `Overruns`, `Lag`, `Backpressure`, `SourceAlignment`, and slowing in `ViewFailures` | Critical views, views without neighbours and upsert sources still slow their inputs through these. Pacing bounds only a view's input, and not what an operator makes of one row. |
-| `EpochLength`, `EpochSizer`, `DiskPacing`, `DiskHogs`, `BackfillPacing` | They are on the coordinator, and go by the whole cluster's time to seal, which no worker sees. They have not been merged. |
+| `EpochLength`, `EpochSizer`, `DiskPacing`, `DiskHogs` | They are on the coordinator, and go by the whole cluster's time to seal, which no worker sees. They have not been merged. |
 | `SourcePump`, `SourceReading`, `PollPace` | Events are read while the epoch is open, before its deadline starts. |
 | `WriteSequencer`, `EvaluationSlices`, `MeteredReader`, `TableWaits` | They bound one statement, or wait for commits. |
 | `RowCost`, `Passes`, `HeapGuard` | They bound memory. |

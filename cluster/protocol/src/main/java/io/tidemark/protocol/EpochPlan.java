@@ -1,8 +1,5 @@
 package io.tidemark.protocol;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import java.util.Arrays;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
@@ -11,9 +8,12 @@ import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Watermark;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +133,9 @@ public record EpochPlan(
 
     /** Returns a replay for each new view. */
     public List<Replay> replays() {
-      return distinctReplays.isEmpty() ? distinctReplays : distinctReplays.stream().flatMap(Replay::forEachView).toList();
+      return distinctReplays.isEmpty()
+          ? distinctReplays
+          : distinctReplays.stream().flatMap(Replay::forEachView).toList();
     }
   }
 
@@ -145,7 +147,13 @@ public record EpochPlan(
    * @param wholeBefore the view fails if the log has lost an event before these offsets
    * @param others the further views of which all this holds, so that it is sent once
    */
-  public record Replay(RelationId view, long[] starts, int budget, long[] wholeBefore, Judging judging, List<RelationId> others) {
+  public record Replay(
+      RelationId view,
+      long[] starts,
+      int budget,
+      long[] wholeBefore,
+      Judging judging,
+      List<RelationId> others) {
     public Replay(RelationId view, long[] starts, int budget, long[] wholeBefore, Judging judging) {
       this(view, starts, budget, wholeBefore, judging, List.of());
     }

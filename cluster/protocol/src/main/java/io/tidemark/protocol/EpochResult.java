@@ -1,12 +1,12 @@
 package io.tidemark.protocol;
 
-import java.util.ArrayList;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +32,9 @@ public record EpochResult(
     List<RelationId> written,
     SortedMap<RelationId, ViewCost> costs) {
   /** Each heartbeat repeats the result, so it leaves out what has cost less. */
-public static final long LEAST_REPORTED_NANOS = 1_000_000;
+  public static final long LEAST_REPORTED_NANOS = 1_000_000;
 
-/** Returns a reading for each live reader and each new view. */
+  /** Returns a reading for each live reader and each new view. */
   public List<Reading> readings() {
     List<Reading> all = new ArrayList<>();
     for (Reading reading : distinctReadings) {
@@ -76,10 +76,13 @@ public static final long LEAST_REPORTED_NANOS = 1_000_000;
       RejectedOffsets.Tally owed,
       RejectedOffsets.Tally unmet,
       LogHoles holes,
-      WatermarkProgress.@Nullable Report watermark, List<RelationId> others) {
+      WatermarkProgress.@Nullable Report watermark,
+      List<RelationId> others) {
     /** Returns the same for other views. */
     public Reading of(@Nullable RelationId first, List<RelationId> rest) {
-      return new Reading(source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes, watermark, rest);
+      return new Reading(
+          source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes,
+          watermark, rest);
     }
   }
 }

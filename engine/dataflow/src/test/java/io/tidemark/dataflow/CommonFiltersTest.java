@@ -1,10 +1,10 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.dataflow.lane.DataflowPlan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.dataflow.lane.DataflowPlan;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,7 +75,10 @@ class CommonFiltersTest {
   }
 
   private long bytesPerEvent() {
-    return DataflowPlan.of(engine.catalog(), 1).newDataflow().costOf(engine.relation("e").id()).fixedBytes();
+    return DataflowPlan.of(engine.catalog(), 1)
+        .newDataflow()
+        .costOf(engine.relation("e").id())
+        .fixedBytes();
   }
 
   private void views(String input, String... conditions) {

@@ -1,12 +1,13 @@
 package io.tidemark.dataflow;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import io.tidemark.plan.Relation;
-import org.junit.jupiter.api.Test;
-import io.tidemark.dataflow.layout.StoredLayout;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.plan.Relation;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Among many views of a source, those that take one slice of it lie in one band each. */
 class SlicesTest {
@@ -14,7 +15,8 @@ class SlicesTest {
   private static final int BAND = 16;
   private static final String SLICE = "SELECT k, count(*) AS n FROM e WHERE s = 'x' GROUP BY k";
 
-  private final Engine engine = new Engine(SHARDS, 1).create(Sql.source("e", "k int, j int, s text"));
+  private final Engine engine =
+      new Engine(SHARDS, 1).create(Sql.source("e", "k int, j int, s text"));
 
   @Test
   void onlyASliceBesideEnoughOtherViewsIsNarrow() {
@@ -24,7 +26,8 @@ class SlicesTest {
     view("whole", "SELECT k, count(*) FROM e WHERE s <> 'x' AND k = j GROUP BY k");
     view("chosen WITH (shard_by = 'all_columns')", SLICE);
 
-    assertThat(Stream.of("first", "second", "third", "whole", "chosen").map(this::spreadOf)).containsExactly(SHARDS, SHARDS, BAND, SHARDS, SHARDS);
+    assertThat(Stream.of("first", "second", "third", "whole", "chosen").map(this::spreadOf))
+        .containsExactly(SHARDS, SHARDS, BAND, SHARDS, SHARDS);
   }
 
   @Test
@@ -51,12 +54,20 @@ class SlicesTest {
 
     for (String name : names) {
       int spread = spreadOf(name);
-      engine.replace("CREATE OR REPLACE MATERIALIZED VIEW %s AS %s".formatted(name, SLICE.replace("count(*)", "10 * count(*)"))).publish();
+      engine
+          .replace(
+              "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
+                  .formatted(name, SLICE.replace("count(*)", "10 * count(*)")))
+          .publish();
       assertThat(((Relation.View) engine.relation(name)).backfills()).isEmpty();
       assertThat(spreadOf(name)).isEqualTo(spread);
       assertThat(engine.readColumn(name, 1)).hasSize(50).containsOnly("20");
 
-      engine.replace("CREATE OR REPLACE MATERIALIZED VIEW %s AS %s".formatted(name, SLICE.replace("'x'", "'y'"))).publish();
+      engine
+          .replace(
+              "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
+                  .formatted(name, SLICE.replace("'x'", "'y'")))
+          .publish();
       assertThat(spreadOf(name)).isEqualTo(spread);
     }
   }
@@ -66,7 +77,11 @@ class SlicesTest {
   }
 
   private void insert() {
-    engine.insert("e", IntStream.range(0, 100).mapToObj(i -> i % 50 + "," + i + ",x").toArray(String[]::new)).commit();
+    engine
+        .insert(
+            "e",
+            IntStream.range(0, 100).mapToObj(i -> i % 50 + "," + i + ",x").toArray(String[]::new))
+        .commit();
   }
 
   private int spreadOf(String view) {

@@ -23,17 +23,24 @@ import org.junit.jupiter.params.provider.EnumSource;
 class StoredGraphTest {
   private final Engine engine = start();
 
-  private static Engine start() { return start(12); }
+  private static Engine start() {
+    return start(12);
+  }
 
-  private static Engine start(int shards) { return new Engine(shards, 1)
+  private static Engine start(int shards) {
+    return new Engine(shards, 1)
         .create(Sql.source("e", "k int, q int, at timestamptz"))
         .create("CREATE TABLE t (k int PRIMARY KEY, g int)");
   }
 
   /** A slice is narrow only beside as many other views as there are bands. */
   private static Engine startFor(Optimization optimization) {
-    return optimization != Optimization.NARROW_SLICES ? start()
-        : start(32).create("CREATE MATERIALIZED VIEW a AS SELECT k FROM e").create("CREATE MATERIALIZED VIEW b AS SELECT q FROM e").publish();
+    return optimization != Optimization.NARROW_SLICES
+        ? start()
+        : start(32)
+            .create("CREATE MATERIALIZED VIEW a AS SELECT k FROM e")
+            .create("CREATE MATERIALIZED VIEW b AS SELECT q FROM e")
+            .publish();
   }
 
   private static String queryFor(Optimization optimization) {
@@ -56,7 +63,7 @@ class StoredGraphTest {
       case IDENTIFYING_COLUMNS ->
           "SELECT * FROM t FULL JOIN (SELECT k, count(*) FROM e GROUP BY k) c USING (k)";
       case NARROW_SLICES -> "SELECT q, count(*) FROM e WHERE k = 1 GROUP BY q";
-case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
+      case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
       case HASHED_EXTREMES -> "SELECT max(n) FROM (SELECT k, -sum(q) n FROM e GROUP BY k) s";
     };
   }
@@ -84,8 +91,8 @@ case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
   @EnumSource(Optimization.class)
   void aViewGoesOnAndKeepsItsStateWhenTheCompilerLearnsAnOptimization(Optimization learnt) {
     String query = queryFor(learnt);
-Engine engine = startFor(learnt);
-Engine today = startFor(learnt).create("CREATE MATERIALIZED VIEW v AS " + query);
+    Engine engine = startFor(learnt);
+    Engine today = startFor(learnt).create("CREATE MATERIALIZED VIEW v AS " + query);
     engine
         .compileWith(Optimization.ALL.stream().filter(each -> each != learnt).toList())
         .create("CREATE MATERIALIZED VIEW v AS " + query);

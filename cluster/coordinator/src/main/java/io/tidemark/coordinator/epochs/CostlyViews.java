@@ -1,10 +1,10 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.protocol.EpochResult;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewPriority;
+import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
 import java.util.Collection;
@@ -41,20 +41,20 @@ final class CostlyViews {
   /** Those of the last epoch. Code that runs for the first time is slow in any view. */
   private Set<RelationId> suspects = Set.of();
 
-/** What any view may have cost without a worker reporting it. */
-private long unreportedNanos;
+  /** What any view may have cost without a worker reporting it. */
+  private long unreportedNanos;
 
   CostlyViews(SourceBacklogs backlogs) {
     this.backlogs = backlogs;
   }
 
   /** Notes how many workers the costs come from. */
-void countWorkers(int workers) {
-unreportedNanos = workers * EpochResult.LEAST_REPORTED_NANOS;
-}
+  void countWorkers(int workers) {
+    unreportedNanos = workers * EpochResult.LEAST_REPORTED_NANOS;
+  }
 
-/**
- * Returns the views to pace after an epoch.
+  /**
+   * Returns the views to pace after an epoch.
    *
    * @param costs what the epoch's views and sources have cost on all workers
    * @param isSlow whether the epoch took so long that its sources are about to be late

@@ -129,7 +129,7 @@ final class EpochPlanner {
     // Epochs that take longer than they stay open queue up, and each gathers more than the last.
     boolean isSlow = sealed.workNanos > timings.longestEpoch().toNanos();
     costly.countWorkers(sealed.results.size());
-Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
+    Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
     found.forEach(view -> paced.addCostly(catalog.get(view), clock.nanos()));
     paced.observe(sealed.planned, sealed.results, epoch, tookNanos, pacing.yields());
     return found.stream()
@@ -177,8 +177,7 @@ Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
     if (clock.nanos() - reviewedNanos >= PlacementLimits.REVIEW.toNanos()) {
       reviewReaders();
     }
-    List<EpochPlan.Load> loads =
-        builds.planLoads(catalog, sources, pacing.shardsPerLoad());
+    List<EpochPlan.Load> loads = builds.planLoads(catalog, sources, pacing.shardsPerLoad());
     SourceAlignment.Cuts cuts = timeCut.cut(catalog, oldest, sources, clock.wallMillis());
     Map<RelationId, Long> horizons = cuts.horizons();
     List<ViewError> states = new ArrayList<>(caution.blocked());
@@ -223,7 +222,8 @@ Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
       if (found != null) {
         Stream<long[]> starts =
             Stream.concat(
-                Stream.of(feed.starts()), feed.distinctReplays().stream().map(EpochPlan.Replay::starts));
+                Stream.of(feed.starts()),
+                feed.distinctReplays().stream().map(EpochPlan.Replay::starts));
         readers.weigh(feed.source(), found.ends(), feed.reading() ? starts.toList() : List.of());
       }
     }
@@ -278,7 +278,8 @@ Set<RelationId> found = costly.judge(catalog, costs, paced.views(), isSlow);
             .unwatchedUntil(unwatchedMillis(source))
             .with(watch.settings(source).uncompacted()),
         knownHoles((Relation.Source) catalog.get(source), committed),
-        RejectionLists.isMissing(committed), EpochPlan.Replay.distinct(replays));
+        RejectionLists.isMissing(committed),
+        EpochPlan.Replay.distinct(replays));
   }
 
   /** Returns an upsert source's holes, with those of the gaps that it is about to pass. */

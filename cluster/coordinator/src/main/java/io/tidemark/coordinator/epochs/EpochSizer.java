@@ -38,8 +38,8 @@ public final class EpochSizer {
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
   private int replayEvents = PlacementLimits.LEAST_LANE_EVENTS;
-private int loadShards = PlacementLimits.FIRST_BACKFILL_SHARDS;
-private long targetNanos = PlacementLimits.SEAL_NANOS;
+  private int loadShards = PlacementLimits.FIRST_BACKFILL_SHARDS;
+  private long targetNanos = PlacementLimits.SEAL_NANOS;
   private boolean behind;
   private boolean deepBacklog;
   private boolean wasSlow;
@@ -106,9 +106,9 @@ private long targetNanos = PlacementLimits.SEAL_NANOS;
     behind = timings.isBehind(millis) && bystandersNanos.isEmpty();
     deepBacklog = timings.isFarBehind(millis) && bystandersNanos.isEmpty();
     if (ingest.isLevel() && timings.isBehind(millis)) {
-replayEvents = withinLimits(replayEvents / 2);
-}
-ingest.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
+      replayEvents = withinLimits(replayEvents / 2);
+    }
+    ingest.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
   }
 
   /**
@@ -142,15 +142,21 @@ ingest.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
   }
 
   /** Returns whether all work that can wait should. */
-  boolean yields() { return ingest.isCatchingUp(); }
+  boolean yields() {
+    return ingest.isCatchingUp();
+  }
 
   /** Returns how many shards of stored tables a new view loads in one epoch. */
-  int shardsPerLoad() { return yields() ? 0 : loadShards; }
+  int shardsPerLoad() {
+    return yields() ? 0 : loadShards;
+  }
 
   /** Returns the {@linkplain EpochPlan.Replay#budget budget} of each replay while there is room. */
-int replayBudget() { return yields() ? 0 : replayEvents; }
+  int replayBudget() {
+    return yields() ? 0 : replayEvents;
+  }
 
-/** Returns the budget of each replay, which shrinks in the same way. */
+  /** Returns the budget of each replay, which shrinks in the same way. */
   int replayBudget(Strain worst, Set<RelationId> sources) {
     return replaysOnDisk.limit((int) (replayBudget() * share(worst)), sources, worst);
   }
@@ -180,7 +186,14 @@ int replayBudget() { return yields() ? 0 : replayEvents; }
             : targetNanos;
     // With idle lanes an epoch waits for disks or the network, which smaller ones do not cure.
     if (bystandersNanos.isPresent() && lanesAreBusy) {
-      eventsPerLane = withinLimits(fit(eventsPerLane, mostEvents, 1.5, nowNanos - closedNanos - overhead.toNanos(), PlacementLimits.BACKFILL_SEAL_NANOS));
+      eventsPerLane =
+          withinLimits(
+              fit(
+                  eventsPerLane,
+                  mostEvents,
+                  1.5,
+                  nowNanos - closedNanos - overhead.toNanos(),
+                  PlacementLimits.BACKFILL_SEAL_NANOS));
     } else if (workNanos > aimNanos) {
       // One stall of a node must not take the budget far below what the epochs around it read.
       int cut = Math.max(mostEvents * 3 / 4, wasSlow ? 0 : eventsPerLane / 2);
@@ -204,27 +217,41 @@ int replayBudget() { return yields() ? 0 : replayEvents; }
       loadShards = PlacementLimits.FIRST_BACKFILL_SHARDS;
       return;
     }
-    replayEvents = withinLimits(fit(replayEvents, plan.replayBudget(), 3, tookNanos - overhead.toNanos(), PlacementLimits.BACKFILL_SEAL_NANOS));
+    replayEvents =
+        withinLimits(
+            fit(
+                replayEvents,
+                plan.replayBudget(),
+                3,
+                tookNanos - overhead.toNanos(),
+                PlacementLimits.BACKFILL_SEAL_NANOS));
     int loaded = plan.loads().stream().mapToInt(load -> load.to() - load.from()).max().orElse(0);
     // Under overload every epoch is as long as a backlog's may be, with or without a load.
     long aimNanos = (ingest.isOverloaded() ? 2 : 1) * targetNanos * 3 / 4;
-    loadShards = Math.clamp(fit(loadShards, Math.min(loadShards, loaded), 4, tookNanos, aimNanos), 1, Integer.MAX_VALUE);
+    loadShards =
+        Math.clamp(
+            fit(loadShards, Math.min(loadShards, loaded), 4, tookNanos, aimNanos),
+            1,
+            Integer.MAX_VALUE);
   }
 
   /**
-   * Returns the next budget for work that must leave others fresh, so the wait behind earlier epochs
-   * counts. It goes by what the epoch has used, or each one in flight would repeat the same step.
+   * Returns the next budget for work that must leave others fresh, so the wait behind earlier
+   * epochs counts. It goes by what the epoch has used, or each one in flight would repeat the same
+   * step.
    */
   private static long fit(int budget, int used, double mostGrowth, long tookNanos, long aimNanos) {
-    long fitting = Math.ceilDiv(used * aimNanos, Math.max(1, tookNanos));
-    return fitting < used ? Math.min(budget, fitting) : Math.max(budget, Math.min(fitting, (long) (used * mostGrowth)));
+    long fitting = used * aimNanos / Math.max(1, tookNanos);
+    return fitting < used
+        ? Math.min(budget, fitting)
+        : Math.max(budget, Math.min(fitting, (long) (used * mostGrowth)));
   }
 
   private static int withinLimits(long events) {
     return Math.clamp(events, PlacementLimits.LEAST_LANE_EVENTS, PlacementLimits.MOST_LANE_EVENTS);
   }
 
-private void observeBytes(List<EpochResult> results, int mostEvents, EpochPlan plan) {
+  private void observeBytes(List<EpochResult> results, int mostEvents, EpochPlan plan) {
     LongSummaryStatistics changed =
         results.stream().mapToLong(EpochResult::changedBytes).summaryStatistics();
     long bytes = Math.min(changed.getSum(), REPLICAS * changed.getMax());

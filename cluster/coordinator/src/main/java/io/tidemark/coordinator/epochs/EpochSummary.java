@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -22,9 +21,9 @@ import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -38,12 +37,13 @@ final class EpochSummary {
   private final List<EpochResult> results;
   private final Map<RelationId, List<Reading>> readingsBySource;
   private final Map<Cursor, List<Reading>> readingsByCursor;
-private final CommittedEpoch previous;
+  private final CommittedEpoch previous;
   private final long timeMicros;
 
   private record Cursor(RelationId source, @Nullable RelationId view) {}
 
-EpochSummary( EpochPlanner.Planned planned,
+  EpochSummary(
+      EpochPlanner.Planned planned,
       long timeMicros,
       List<EpochResult> results,
       CommittedEpoch previous) {
@@ -51,8 +51,9 @@ EpochSummary( EpochPlanner.Planned planned,
     this.timeMicros = timeMicros;
     this.results = results;
     readingsBySource = readings().collect(Collectors.groupingBy(Reading::source));
-    readingsByCursor = readings().collect(Collectors.groupingBy(each -> new Cursor(each.source(), each.view())));
-this.previous = previous;
+    readingsByCursor =
+        readings().collect(Collectors.groupingBy(each -> new Cursor(each.source(), each.view())));
+    this.previous = previous;
   }
 
   CommittedEpoch toCommit(SourceWatch watch, long wallMillis) {
@@ -229,7 +230,8 @@ this.previous = previous;
     readers.forEach(offsets ->
         offsets.forEach((partition, offset) -> {
           if (reported.get(partition)) {
-            throw new InvariantViolation("two readers have read partition %d of %s".formatted(partition, source));
+            throw new InvariantViolation(
+                "two readers have read partition %d of %s".formatted(partition, source));
           }
           reported.set(partition);
           if (partition < partitions) {
@@ -237,12 +239,14 @@ this.previous = previous;
           }
         }));
     if (reported.cardinality() != partitions || reported.length() > partitions) {
-      throw new InvariantViolation("there are offsets for partitions %s of the %d of %s".formatted(reported.stream().boxed().toList(), partitions, source));
+      throw new InvariantViolation(
+          "there are offsets for partitions %s of the %d of %s"
+              .formatted(reported.stream().boxed().toList(), partitions, source));
     }
     return joined;
   }
 
-private static IntStream resting(EpochPlan.Feed feed) {
+  private static IntStream resting(EpochPlan.Feed feed) {
     return IntStream.range(0, feed.readers().length)
         .filter(partition -> feed.readers()[partition] == EpochPlan.Feed.NOBODY);
   }

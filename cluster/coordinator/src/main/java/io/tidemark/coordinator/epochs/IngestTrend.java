@@ -1,12 +1,13 @@
 package io.tidemark.coordinator.epochs;
 
 import io.tidemark.coordinator.placement.PlacementLimits;
-import io.tidemark.protocol.EpochPlan;
 
-/** Tells whether ingest keeps up, is behind but gaining ground, or has lost its freshness anyway. */
+/**
+ * Tells whether ingest keeps up, is behind but gaining ground, or has lost its freshness anyway.
+ */
 final class IngestTrend {
 
-private enum Live {
+  private enum Live {
     LEVEL,
     CATCHING_UP,
     OVERLOADED
@@ -16,6 +17,7 @@ private enum Live {
   private long gainedNanos;
   private long lapStartNanos;
   private long lapStartMillis;
+
   /** Takes note of how far ingest is behind, or of 0 if it is not. */
   void trailing(long millis, long nowNanos) {
     if (millis == 0) {
@@ -41,10 +43,10 @@ private enum Live {
   }
 
   boolean isLevel() {
-return live == Live.LEVEL;
-}
+    return live == Live.LEVEL;
+  }
 
-boolean isOverloaded() {
-return live == Live.OVERLOADED;
-}
+  boolean isOverloaded() {
+    return live == Live.OVERLOADED;
+  }
 }

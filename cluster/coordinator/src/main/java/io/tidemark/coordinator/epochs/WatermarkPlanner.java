@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
@@ -19,8 +17,10 @@ import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which watermark each view has in the epochs of one generation. */
@@ -45,8 +45,9 @@ final class WatermarkPlanner {
         Map<RelationId, Long> before = earlier == null ? committed.views() : earlier.views();
         SortedMap<RelationId, Long> views = new TreeMap<>();
         SortedMap<RelationId, long[]> firstOffsets = new TreeMap<>();
-        Set<RelationId> replaying = feed.replays().stream().map(EpochPlan.Replay::view).collect(Collectors.toSet());
-for (Relation.View view : LateEvents.skippersOf(source, catalog)) {
+        Set<RelationId> replaying =
+            feed.replays().stream().map(EpochPlan.Replay::view).collect(Collectors.toSet());
+        for (Relation.View view : LateEvents.skippersOf(source, catalog)) {
           if (replaying.contains(view.id())) {
             firstOffsets.put(view.id(), builds.firstOffsets(view, source));
           }

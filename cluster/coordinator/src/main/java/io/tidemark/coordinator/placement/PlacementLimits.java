@@ -134,11 +134,8 @@ public final class PlacementLimits {
   /** Live events that trail this far will not be fresh soon, whatever builds do. */
   public static final long HOPELESS_MILLIS = 60_000;
 
-
-
   /** How many shards of stored tables a new view loads in its first epoch. */
   public static final int FIRST_BACKFILL_SHARDS = 4;
-
 
   private PlacementLimits() {}
 }

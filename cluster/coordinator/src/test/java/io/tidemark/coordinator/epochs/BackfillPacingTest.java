@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.protocol.Timings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Timings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

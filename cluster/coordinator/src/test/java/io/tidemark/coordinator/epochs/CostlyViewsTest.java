@@ -105,7 +105,8 @@ class CostlyViewsTest {
     assertThat(verdict()).isEmpty();
   }
 
-  @Test void aViewThatHoldsNoOtherBackStays() {
+  @Test
+  void aViewThatHoldsNoOtherBackStays() {
     views("normal", 900);
     growBacklog();
     assertThat(verdict()).isEmpty();

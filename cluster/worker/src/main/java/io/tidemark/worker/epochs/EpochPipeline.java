@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -168,8 +167,12 @@ public final class EpochPipeline {
                 ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
                 : awaited(oldest, awaitedLeaders);
     // The lanes share their sources, but one that has yet to enter the generation knows of none.
-    SortedMap<RelationId, Long> oldestUnread = pumps.stream().map(SourcePump::oldestUnreadMillis).min(Comparator.comparingInt(Map::size)).orElseThrow();
-return new ToCoordinator.Work(
+    SortedMap<RelationId, Long> oldestUnread =
+        pumps.stream()
+            .map(SourcePump::oldestUnreadMillis)
+            .min(Comparator.comparingInt(Map::size))
+            .orElseThrow();
+    return new ToCoordinator.Work(
         generation,
         opened,
         List.copyOf(uncommitted),

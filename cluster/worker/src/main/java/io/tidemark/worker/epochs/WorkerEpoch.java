@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch on one worker, from its plan until it is sealed. The control loop owns its fields. */
 final class WorkerEpoch {
-  
 
   final EpochPlan plan;
   final CompiledCatalog program;
@@ -84,7 +83,8 @@ final class WorkerEpoch {
     costs
         .entrySet()
         .removeIf(cost ->
-            cost.getValue().nanos() < EpochResult.LEAST_REPORTED_NANOS && !paced.contains(cost.getKey()));
+            cost.getValue().nanos() < EpochResult.LEAST_REPORTED_NANOS
+                && !paced.contains(cost.getKey()));
     return new EpochResult(
         stamp().epoch(),
         readings,

@@ -39,8 +39,9 @@ public final class SharedSources {
   private @Nullable Stamp open;
   private int polls;
 
-/** Whether events were read, or an epoch opened, since the backlog was noted. */
-private boolean hasMoved;
+  /** Whether events were read, or an epoch opened, since the backlog was noted. */
+  private boolean hasMoved;
+
   private volatile Backlog backlog = new Backlog(-1, 0, Collections.emptySortedMap());
 
   public SharedSources(Connectors connectors, Clock clock, int lanes) {
@@ -94,12 +95,13 @@ private boolean hasMoved;
   /** Ends a poll, and returns when the lane has to poll again even if it is not woken. */
   public synchronized Polling leave(int events) {
     polls--;
-hasMoved |= events > 0;
+    hasMoved |= events > 0;
     if (open != null
-        && ((events == 0 && hasMoved) || backlog.generation != open.generation()
+        && ((events == 0 && hasMoved)
+            || backlog.generation != open.generation()
             || clock.nanos() - backlog.nanos > BACKLOG_REFRESH_NANOS)) {
       hasMoved = events > 0;
-backlog = new Backlog(open.generation(), clock.nanos(), workerSources.oldestUnreadMillis());
+      backlog = new Backlog(open.generation(), clock.nanos(), workerSources.oldestUnreadMillis());
     }
     takeTurns();
     return workerSources.polling();
@@ -122,7 +124,7 @@ backlog = new Backlog(open.generation(), clock.nanos(), workerSources.oldestUnre
         readings.clear();
       }
       open = turn.stamp;
-hasMoved = true;
+      hasMoved = true;
       turn.action.accept(workerSources);
     }
     wakeLanes();

@@ -89,14 +89,15 @@ final class SourcePosition implements AutoCloseable {
 
   /** Goes on from the same positions with other columns, or options such as a new password. */
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of all options.
-synchronized void connectAs(Relation.Source current) {
-if (current == source) {
-return;
-}
+  synchronized void connectAs(Relation.Source current) {
+    if (current == source) {
+      return;
+    }
     if (!current.options().equals(source.options())
         || !current.columns().equals(source.columns())) {
-      close(); }
-source = current;
+      close();
+    }
+    source = current;
   }
 
   /** Returns a replica of the positions. */

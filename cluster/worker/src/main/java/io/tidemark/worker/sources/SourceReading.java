@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -23,11 +22,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
@@ -334,7 +333,8 @@ final class SourceReading implements AutoCloseable {
         RejectedOffsets.Tally.ZERO,
         RejectedOffsets.Tally.ZERO,
         live.holes(),
-        lateness == null ? null : lateness.reportLive(), List.of());
+        lateness == null ? null : lateness.reportLive(),
+        List.of());
   }
 
   private void addReadings(
@@ -342,19 +342,37 @@ final class SourceReading implements AutoCloseable {
     // They have met the same events, but their audits may begin at different offsets.
     Map<Object, List<RelationId>> byAudit = new LinkedHashMap<>();
     for (RelationId view : views) {
-      byAudit.computeIfAbsent(List.of(ledger.owedBy(view), ledger.unmetBy(view), Optional.ofNullable(lateness).map(judge -> judge.reportReplay(view))), _ -> new ArrayList<>()).add(view);
+      byAudit
+          .computeIfAbsent(
+              List.of(
+                  ledger.owedBy(view),
+                  ledger.unmetBy(view),
+                  Optional.ofNullable(lateness).map(judge -> judge.reportReplay(view))),
+              _ -> new ArrayList<>())
+          .add(view);
     }
     for (List<RelationId> alike : byAudit.values()) {
       RelationId view = alike.removeFirst();
-      readings.add(new EpochResult.Reading(source.id(), view, cursor.positions(),
+      readings.add(
+          new EpochResult.Reading(
+              source.id(),
+              view,
+              cursor.positions(),
               // Only the live cursor's marks are committed.
-              Collections.emptySortedMap(), cursor.failure(), cursor.obstacle(), cursor.isCutOff(), RejectedOffsets.NONE,
-              ledger.owedBy(view), ledger.unmetBy(view), replays.earlierHoles().plus(cursor.holes()),
-              lateness == null ? null : lateness.reportReplay(view), alike));
+              Collections.emptySortedMap(),
+              cursor.failure(),
+              cursor.obstacle(),
+              cursor.isCutOff(),
+              RejectedOffsets.NONE,
+              ledger.owedBy(view),
+              ledger.unmetBy(view),
+              replays.earlierHoles().plus(cursor.holes()),
+              lateness == null ? null : lateness.reportReplay(view),
+              alike));
     }
   }
 
-private boolean isHeldForMeeting() {
+  private boolean isHeldForMeeting() {
     if (replays.behind().isEmpty() || !isAnyReplayClose()) {
       return false;
     }

@@ -1,18 +1,18 @@
 package io.tidemark.dataflow.compiler;
 
 import io.tidemark.dataflow.exchange.Distribution;
-import io.tidemark.plan.ViewOptions;
-import io.tidemark.dataflow.pipeline.ExprTrees;
-import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Edge;
-import java.util.Optional;
-import io.tidemark.plan.KeptState;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.Relation;
-import java.util.List;
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.Catalog;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.SharedFilter;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewOptions;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds the aggregates that take one slice of a source which many views read, such as one country's
@@ -26,9 +26,11 @@ record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
     KeptState state = view.inheritance();
     KeptState.Kept kept = state == null ? null : state.of(position).orElse(null);
     if (state != null && kept != null) {
-      return nodesOf(catalog.find(state.predecessor())).flatMap(nodes -> bandOf(nodes.get(kept.earlierOperator())));
+      return nodesOf(catalog.find(state.predecessor()))
+          .flatMap(nodes -> bandOf(nodes.get(kept.earlierOperator())));
     }
-    Distribution.Banded band = new Distribution.Banded(0, grouping.spec().keys().size(), view.id().value());
+    Distribution.Banded band =
+        new Distribution.Banded(0, grouping.spec().keys().size(), view.id().value());
     int bands = shardCount / band.width(shardCount);
     boolean suits =
         bands > 1
@@ -36,20 +38,26 @@ record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
             && !view.options().containsKey(ViewOptions.SHARD_BY)
             && grouping.input().edges().stream().allMatch(edge -> isSlice(edge, view, bands))
             // The views over an earlier version may have state that relies on where its groups lie.
-            && nodesOf(catalog.find(view.name())).map(nodes -> bandOf(nodes.getLast()).isPresent()).orElse(true);
+            && nodesOf(catalog.find(view.name()))
+                .map(nodes -> bandOf(nodes.getLast()).isPresent())
+                .orElse(true);
     return suits ? Optional.of(band) : Optional.empty();
   }
 
   private boolean isSlice(Edge edge, Relation.View view, int leastOthers) {
     return edge.origin() instanceof Edge.Events(RelationId source)
         && SharedFilter.termsOf(edge.pipeline()).stream().anyMatch(Slices::fixesAValue)
-        && catalog.inputs().readersOf(source).stream().filter(reader -> !reader.equals(view.id())).count() >= leastOthers;
+        && catalog.inputs().readersOf(source).stream()
+                .filter(reader -> !reader.equals(view.id()))
+                .count()
+            >= leastOthers;
   }
 
   private static boolean fixesAValue(Expr term) {
     return term instanceof Expr.Call call
         && call.function().equals("=")
-        && call.arguments().stream().anyMatch(side -> ExprTrees.columnsRead(List.of(side)).isEmpty());
+        && call.arguments().stream()
+            .anyMatch(side -> ExprTrees.columnsRead(List.of(side)).isEmpty());
   }
 
   private Optional<List<OperatorNode>> nodesOf(Optional<Relation> relation) {

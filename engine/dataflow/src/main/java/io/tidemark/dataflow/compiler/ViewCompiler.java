@@ -187,10 +187,10 @@ public final class ViewCompiler {
     List<Integer> keys = grouping.spec().keys();
     List<Edge> rows = grouping.input().edges();
     Distribution placement = ShardKeys.ofGroups(view, rows, keys, uses(Optimization.BANDS));
-if (uses(Optimization.NARROW_SLICES)) {
-placement = others.slices().bandOf(view, grouping, position).orElse(placement);
-}
-return new OperatorNode.Grouping(
+    if (uses(Optimization.NARROW_SLICES)) {
+      placement = others.slices().bandOf(view, grouping, position).orElse(placement);
+    }
+    return new OperatorNode.Grouping(
         placement instanceof Distribution.ByColumns(List<Integer> columns)
             ? gathered(rows, columns)
             : new NodeInput(rows, placement),

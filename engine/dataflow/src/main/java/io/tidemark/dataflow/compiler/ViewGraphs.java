@@ -56,6 +56,12 @@ public final class ViewGraphs {
   public void reuse(ViewGraphs earlier) {
     Set<RelationId> unchanged = new HashSet<>();
     for (Relation relation : catalog.userRelations()) {
+      PhysicalGraph loaded = earlier.physical.get(relation.id());
+      if (loaded != null
+          && relation instanceof Relation.View view
+          && loadsAlike(view, earlier.catalog)) {
+        physical.put(view.id(), loaded);
+      }
       if (!relation.building()
           && earlier.catalog.find(relation.id()).filter(relation::equals).isPresent()
           && (!(relation instanceof Relation.View view) || unchanged.containsAll(view.reads()))) {
@@ -67,6 +73,19 @@ public final class ViewGraphs {
         }
       }
     }
+  }
+
+  /** That also holds while a view is being built, and when it is published. */
+  private boolean loadsAlike(Relation.View view, Catalog earlier) {
+    return view.graph() != null
+        && earlier.find(view.id()).orElse(null) instanceof Relation.View old
+        && view.graph().equals(old.graph())
+        && Stream.concat(Stream.of(view.id()), view.reads().stream())
+            .allMatch(id ->
+                earlier
+                    .find(id)
+                    .map(Relation::types)
+                    .equals(catalog.find(id).map(Relation::types)));
   }
 
   public boolean isReused(RelationId view) {
@@ -108,10 +127,10 @@ public final class ViewGraphs {
   }
 
   Slices slices() {
-return new Slices(catalog, this, shardCount);
-}
+    return new Slices(catalog, this, shardCount);
+  }
 
-/** Returns the tags of a view's operators, or none if it is gone. */
+  /** Returns the tags of a view's operators, or none if it is gone. */
   List<OperatorTag> tagsOf(RelationId id) {
     return catalog.find(id).orElse(null) instanceof Relation.View view
         ? of(view).tags()

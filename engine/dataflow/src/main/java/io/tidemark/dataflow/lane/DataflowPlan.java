@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageReach;
@@ -14,6 +13,7 @@ import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,7 @@ public final class DataflowPlan {
   private final TaskIndex index;
   private final int shardCount;
   private final MemoryLimits limits;
-private final Map<RelationId, WantedColumns> wanted = new ConcurrentHashMap<>();
+  private final Map<RelationId, WantedColumns> wanted = new ConcurrentHashMap<>();
 
   public DataflowPlan(
       Catalog catalog,

@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.pipeline;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.tidemark.expression.function.Revisions;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -81,7 +81,9 @@ public record RowCost(long fixedBytes, long copies) {
           && call.arguments().getLast() instanceof Expr.Literal value
           // Other types have several spellings of one value.
           && (isInteger(value.type()) || value.type().kind() == SqlType.Kind.TEXT)) {
-        byColumnAndValue.computeIfAbsent(column, _ -> new HashMap<>()).merge(value, of(pipeline), RowCost::plus);
+        byColumnAndValue
+            .computeIfAbsent(column, _ -> new HashMap<>())
+            .merge(value, of(pipeline), RowCost::plus);
       } else {
         all = all.plus(of(pipeline));
       }
@@ -116,10 +118,10 @@ public record RowCost(long fixedBytes, long copies) {
   }
 
   private RowCost max(RowCost other) {
-return new RowCost(Math.max(fixedBytes, other.fixedBytes), Math.max(copies, other.copies));
-}
+    return new RowCost(Math.max(fixedBytes, other.fixedBytes), Math.max(copies, other.copies));
+  }
 
-private RowCost times(long factor) {
+  private RowCost times(long factor) {
     return new RowCost(
         Math.min(MAX_BYTES, fixedBytes * factor), Math.min(MAX_BYTES, copies * factor));
   }

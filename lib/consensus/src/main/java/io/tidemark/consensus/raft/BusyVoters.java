@@ -1,16 +1,17 @@
 package io.tidemark.consensus.raft;
 
-import java.util.function.Predicate;
-import java.util.Map;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
-import java.util.List;
 import java.util.HashMap;
-import io.tidemark.runtime.Clock;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Tells whether a voter's silence is due to work. The user of the log shares Raft's loop, and a
- * large record keeps each voter's busy in turn, so a new leader would only have the same work to do.
+ * large record keeps each voter's busy in turn, so a new leader would only have the same work to
+ * do.
  */
 final class BusyVoters {
   /** Heartbeats come more often, also at rest. */
@@ -32,6 +33,8 @@ final class BusyVoters {
   /** Asks only those that have fallen silent. */
   boolean includeAnyOf(List<NodeId> voters) {
     long now = clock.nanos();
-    return voters.stream().anyMatch(voter -> now - heardNanos.getOrDefault(voter, now) > SILENCE_NANOS && isBusy.test(voter));
+    return voters.stream()
+        .anyMatch(voter ->
+            now - heardNanos.getOrDefault(voter, now) > SILENCE_NANOS && isBusy.test(voter));
   }
 }

@@ -8,9 +8,9 @@ import java.util.function.BooleanSupplier;
 
 /**
  * MicroRaft's clock. Its timeouts are whole seconds, so this clock runs fast. It stands still while
- * the loop is stalled, so that a voter does not blame the others for its own pause, and while the voters
- * that it waits for are {@linkplain BusyVoters busy}. It slows
- * down by the {@link Backoff}, which lengthens the timeouts but not the heartbeats' period.
+ * the loop is stalled, so that a voter does not blame the others for its own pause, and while the
+ * voters that it waits for are {@linkplain BusyVoters busy}. It slows down by the {@link Backoff},
+ * which lengthens the timeouts but not the heartbeats' period.
  */
 final class FastTime extends java.time.Clock {
   /** One of MicroRaft's seconds is 50 ms. */
@@ -25,13 +25,17 @@ final class FastTime extends java.time.Clock {
   private final Backoff backoff;
   private final BooleanSupplier leaderSeemsDead;
   private final BooleanSupplier othersAreBusy;
-private long lastNanos;
+  private long lastNanos;
 
   /** MicroRaft starts as if it had last heard from a leader at time zero. */
   private Instant now = Instant.EPOCH.plus(Duration.ofDays(1));
 
-  FastTime(io.tidemark.runtime.Clock clock, Backoff backoff, BooleanSupplier leaderSeemsDead, BooleanSupplier othersAreBusy) {
-this.othersAreBusy = othersAreBusy;
+  FastTime(
+      io.tidemark.runtime.Clock clock,
+      Backoff backoff,
+      BooleanSupplier leaderSeemsDead,
+      BooleanSupplier othersAreBusy) {
+    this.othersAreBusy = othersAreBusy;
     this.leaderSeemsDead = leaderSeemsDead;
     this.clock = clock;
     this.backoff = backoff;
@@ -41,7 +45,8 @@ this.othersAreBusy = othersAreBusy;
   @Override
   public Instant instant() {
     long nanos = clock.nanos();
-    int speed = leaderSeemsDead.getAsBoolean() ? HURRY * SPEED : othersAreBusy.getAsBoolean() ? 0 : SPEED;
+    int speed =
+        leaderSeemsDead.getAsBoolean() ? HURRY * SPEED : othersAreBusy.getAsBoolean() ? 0 : SPEED;
     now = now.plusNanos(Math.min(nanos - lastNanos, MAX_STEP_NANOS) * speed / backoff.stretch());
     lastNanos = nanos;
     return now;

@@ -60,7 +60,7 @@ public final class RaftEngine {
   private final RandomGenerator random;
   private final Backoff backoff;
   private final BusyVoters busy;
-private final DurabilityGate gate;
+  private final DurabilityGate gate;
   private final RaftNodeImpl node;
   private @Nullable NodeId lastLeader;
   private int lostElections;
@@ -85,7 +85,8 @@ private final DurabilityGate gate;
     loadedIndex = store.log().history().snapshot().position().index();
     var models = new Models(voters);
     backoff = new Backoff(platform.clock());
-busy = new BusyVoters(platform.clock(), voter -> platform.network().isBusy(voter, Channel.RAFT));
+    busy =
+        new BusyVoters(platform.clock(), voter -> platform.network().isBusy(voter, Channel.RAFT));
     gate =
         new DurabilityGate(
             voters, store, new Translator(models, voters.run()), platform.clock(), backoff);
@@ -95,7 +96,12 @@ busy = new BusyVoters(platform.clock(), voter -> platform.network().isBusy(voter
                 .setGroupId(Translator.GROUP)
                 .setRestoredState(models.restoredState(store.term(), store.log().history()))
                 .setConfig(config(entriesPerSnapshot))
-                .setClock(new FastTime(platform.clock(), backoff, this::leaderSeemsDead, () -> waitsForBusy(voters)))
+                .setClock(
+                    new FastTime(
+                        platform.clock(),
+                        backoff,
+                        this::leaderSeemsDead,
+                        () -> waitsForBusy(voters)))
                 .setExecutor(
                     new LoopExecutor(
                         loop,
@@ -114,7 +120,7 @@ busy = new BusyVoters(platform.clock(), voter -> platform.network().isBusy(voter
   }
 
   public void receive(NodeId from, VoterMessage.Raft message) {
-busy.heard(from);
+    busy.heard(from);
     // MicroRaft ignores the term of a refusal. A voter with the best log but an old term would
     // then never be heard, and never let another win.
     if (message instanceof VoterMessage.PreVote(int term, boolean granted)
@@ -178,7 +184,9 @@ busy.heard(from);
   }
 
   private boolean waitsForBusy(Voters voters) {
-    return lastLeader != null && busy.includeAnyOf(lastLeader.equals(voters.self()) ? voters.others() : List.of(lastLeader));
+    return lastLeader != null
+        && busy.includeAnyOf(
+            lastLeader.equals(voters.self()) ? voters.others() : List.of(lastLeader));
   }
 
   private boolean hasRole(RaftRole role, int term) {

@@ -1,12 +1,14 @@
 package io.tidemark.consensus.raft;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.types.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.time.Duration;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class FastTimeTest {
   private static final NodeId LEADER = new NodeId("leader");
 
@@ -15,7 +17,9 @@ class FastTimeTest {
   void onlyTheSilenceOfABusyLeaderDoesNotCount(boolean isBusy, boolean isHeard, int countedMillis) {
     ManualClock clock = new ManualClock();
     BusyVoters busy = new BusyVoters(clock, _ -> isBusy);
-    FastTime time = new FastTime(clock, new Backoff(clock), () -> false, () -> busy.includeAnyOf(List.of(LEADER)));
+    FastTime time =
+        new FastTime(
+            clock, new Backoff(clock), () -> false, () -> busy.includeAnyOf(List.of(LEADER)));
     busy.heard(LEADER);
     long start = time.millis();
     long end = start;

@@ -8,8 +8,8 @@ package io.tidemark.storage.shard;
 final class TableSweepSchedule {
   private static final int TABLES_PER_CALL = 16;
 
-/** A look at a table costs about as much as a change of a row. */
-private static final int CHANGES_PER_TABLE = 8;
+  /** A look at a table costs about as much as a change of a row. */
+  private static final int CHANGES_PER_TABLE = 8;
 
   private final Tables tables;
   private long changesAtLastRun;
@@ -20,7 +20,8 @@ private static final int CHANGES_PER_TABLE = 8;
   }
 
   boolean isDue() {
-    if (++calls * TABLES_PER_CALL + Math.abs(tables.changes - changesAtLastRun) / CHANGES_PER_TABLE < tables.count()) {
+    if (++calls * TABLES_PER_CALL + Math.abs(tables.changes - changesAtLastRun) / CHANGES_PER_TABLE
+        < tables.count()) {
       return false;
     }
     calls = 0;
