@@ -49,7 +49,8 @@ final class Fetcher {
 
   /**
    * A broker answers as soon as it has one record. While they keep coming, fetches are this far
-   * apart, so that each carries many. One more goes out just before each barrier.
+   * apart, so that each carries many. One more goes out just before each barrier. That is an
+   * epoch's only one while they bring so little that reading it delays nothing.
    */
   private static final long PACE_NANOS = Duration.ofMillis(45).toNanos();
 
@@ -80,6 +81,7 @@ final class Fetcher {
     long sentNanos;
     long waitEndNanos;
     long lastRecordNanos;
+    long lastBytes;
     boolean inFlight;
 
     /** Whether the last fetch looked for gaps or markers. Those for events take turns with such. */
@@ -285,7 +287,9 @@ final class Fetcher {
 
   private long pacedNanos(Line line) {
     long untilAimNanos = aimNanos - line.sentNanos;
-    return line.sentNanos + (untilAimNanos > 0 ? Math.min(untilAimNanos, PACE_NANOS) : PACE_NANOS);
+    long longestNanos = line.lastBytes < 2 * LEAST_FETCH_BYTES ? 2 * PACE_NANOS : PACE_NANOS;
+    return line.sentNanos
+        + (untilAimNanos > 0 && untilAimNanos < longestNanos ? untilAimNanos : PACE_NANOS);
   }
 
   private boolean isAnyNew(List<PartitionBuffer> led) {
@@ -436,6 +440,7 @@ final class Fetcher {
         }
       }
       arrived = true;
+      line.lastBytes = bytes;
       line.lastRecordNanos = bytes > 0 ? clock.nanos() : line.lastRecordNanos;
       if (!fetch.waits()) {
         resize(line, bytes, clock.nanos() - fetch.sent().nanos());

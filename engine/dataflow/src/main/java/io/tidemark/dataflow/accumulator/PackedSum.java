@@ -26,10 +26,9 @@ class PackedSum extends PackedNumber {
 
   @Override
   int addIntegers(long[] cells, Selection rows, int from, long[] values) {
+    int i = addZeros(cells, rows, from, values);
     long[] table = field.table();
     int[] selected = rows.rows;
-
-    int i = from;
     for (int end = rows.count; i < end; i++) {
       int row = selected[i];
       long cell = cells[row];
@@ -38,6 +37,23 @@ class PackedSum extends PackedNumber {
       }
     }
     return i;
+  }
+
+  /**
+   * A branch of a union often has zeros for the others' columns, which only make a sum not NULL.
+   */
+  private int addZeros(long[] cells, Selection rows, int from, long[] values) {
+    long[] table = field.table();
+    int row = from;
+    for (int end = rows.hasAll() ? rows.count : 0; row < end; row++) {
+      long cell = cells[row];
+      if (cell == NO_CELL || values[row] != 0) {
+        break;
+      }
+      long address = BitField.address(table, cell);
+      Native.putLong(address, Native.getLong(address) | 1L << BitField.shift(table, cell));
+    }
+    return row;
   }
 
   @Override

@@ -81,6 +81,11 @@ public final class Selection {
     narrowTo(kept);
   }
 
+  /** Tells whether each row's place among the selected ones is its number. */
+  boolean hasAll() {
+    return count == batchSize;
+  }
+
   public int size() {
     return count;
   }

@@ -55,7 +55,7 @@ public final class SegmentWriter {
    */
   public void write(TableId table, long liveBytes, Predicate<RecordWriter> page) {
     // Growing by steps would copy as many bytes again.
-    out.reserve((int) Math.min(liveBytes, WRITE_BYTES) * 5 / 4 - out.size());
+    out.reserve((int) Math.min(out.size() + liveBytes, WRITE_BYTES) * 5 / 4 - out.size());
     RecordWriter records = beginTable();
     while (page.test(records)) {
       writeIfFull(table, records);

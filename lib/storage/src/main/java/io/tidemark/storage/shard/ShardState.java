@@ -228,8 +228,8 @@ public final class ShardState {
       }
       for (Table table : dropped) {
         directory.dropped(table.id, chain.horizon().number());
-        tables.drop(table);
       }
+      tables.drop(dropped);
       return collected || !dropped.isEmpty();
     });
   }

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** One table's newest rows, tombstones included, and the older ones that pins keep. */
 final class Table {
   final TableId id;
+
+  /** Spares a search the look at the id. */
+  final boolean isOrdered;
+
   RowMap rows;
   @Nullable PinnedVersions history;
 
@@ -36,6 +40,7 @@ final class Table {
 
   Table(Memory memory, TableId id) {
     this.id = id;
+    this.isOrdered = id.ordered();
     this.rows = new RowMap(memory, id, 0);
   }
 

@@ -15,9 +15,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.lang.ref.Reference;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -60,7 +58,7 @@ final class Tables {
   volatile Predicate<TableId> isReadable = _ -> true;
 
   private final StampedLock lock = new StampedLock();
-  private final Map<TableId, Table> byId = new LinkedHashMap<>();
+  private final TableMap byId = new TableMap();
   private boolean closed;
 
   Tables(int shard, Memory memory, long horizonMark) {
@@ -142,21 +140,23 @@ final class Tables {
       return found;
     }
     Table created = new Table(memory, id);
-    excludingReaders(() -> byId.put(id, created));
+    excludingReaders(() -> byId.add(created));
     return created;
   }
 
   List<Table> all() {
-    return List.copyOf(byId.values());
+    return byId.all();
   }
 
   int count() {
     return byId.size();
   }
 
-  void drop(Table table) {
-    excludingReaders(() -> byId.remove(table.id));
-    table.free();
+  void drop(List<Table> dropped) {
+    if (!dropped.isEmpty()) {
+      excludingReaders(() -> byId.removeAll(dropped));
+      dropped.forEach(Table::free);
+    }
   }
 
   /** Hands each key's index to the action, in batches that are prefetched and exclude readers. */
@@ -269,7 +269,7 @@ final class Tables {
   void close() {
     if (!closed) {
       excludingReaders(() -> closed = true);
-      all().forEach(this::drop);
+      drop(all());
       undo.free();
       stack.release();
       stack = SegmentStack.EMPTY;

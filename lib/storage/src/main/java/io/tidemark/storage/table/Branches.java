@@ -1,8 +1,5 @@
 package io.tidemark.storage.table;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tidemark.storage.memory.Native;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +26,15 @@ final class Branches {
   }
 
   long target(int branch) {
+    return target(words, branch);
+  }
+
+  /** Returns what the static methods need, until a range is added or removed. */
+  long[] words() {
+    return words;
+  }
+
+  static long target(long[] words, int branch) {
     return words[branch * WORDS + TARGET];
   }
 
@@ -83,14 +89,18 @@ final class Branches {
 
   /** Returns about the range of a key with these first sort words, with no jump to mispredict. */
   int guess(long high, long low) {
-    long[] words = requireNonNull(this.words);
-    long first = 0;
-    for (int left = size(); left > 1; left -= left >>> 1) {
-      long middle = first + (long) (left >>> 1) * WORDS;
-      long reach = low < Native.get(words, middle + 1) ? high - 1 : high;
-      first = Native.get(words, middle) <= reach ? middle : first;
+    int branch = 0;
+    int last = size() - 1;
+    for (int step = Integer.highestOneBit(last); step > 0; step >>>= 1) {
+      branch = advance(words, branch, Math.min(branch + step, last), high, low);
     }
-    return (int) first / WORDS;
+    return branch;
+  }
+
+  /** Returns a later range in place of one, unless these sort words come before its bound's. */
+  static int advance(long[] words, int branch, int later, long high, long low) {
+    long reach = high + ifBelow(low, words[later * WORDS + 1]);
+    return later + ((branch - later) & (int) ifBelow(reach, words[later * WORDS]));
   }
 
   /** Returns all ones if one number is less than another, and otherwise zero. */

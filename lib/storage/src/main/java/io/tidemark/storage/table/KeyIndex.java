@@ -33,10 +33,10 @@ final class KeyIndex {
   private final Memory memory;
 
   /** One range for each group. Its targets are not used. */
-  private final Branches root = new Branches();
+  final Branches root = new Branches();
 
   /** The branches that lead to leaves. None is empty. */
-  private final List<Branches> groups = new ArrayList<>();
+  final List<Branches> groups = new ArrayList<>();
 
   private int leaves;
 
@@ -61,15 +61,9 @@ final class KeyIndex {
     insert(groupAt, branch, ~at, key, row);
   }
 
-  /** Returns a {@link Key#place}, given the key's first sort words. */
-  int guessPlace(long high, long low) {
-    int groupAt = root.guess(high, low);
-    return groupAt * MAX_GROUP_LEAVES + groups.get(groupAt).guess(high, low);
-  }
-
-  /** Returns the leaf of a place that has just been guessed. */
-  long leafAt(int place) {
-    return groups.get(place / MAX_GROUP_LEAVES).target(place % MAX_GROUP_LEAVES);
+  /** Returns the {@link Key#place} of a leaf. */
+  static int placeOf(int groupAt, int branch) {
+    return groupAt * MAX_GROUP_LEAVES + branch;
   }
 
   /** Fetches the entries of some leaves. */

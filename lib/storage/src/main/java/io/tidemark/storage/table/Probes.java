@@ -22,9 +22,6 @@ public final class Probes {
   private static final ThreadLocal<long[]> HINTS_OF_THREAD =
       ThreadLocal.withInitial(() -> new long[MAX_BORROWED_KEYS]);
 
-  private static final ThreadLocal<long[]> LEAVES_OF_THREAD =
-      ThreadLocal.withInitial(() -> new long[MAX_KEYS]);
-
   /** A {@link Probe} for each of the keys that the thread has last prepared. */
   private static final ThreadLocal<MemorySegment> PROBES_OF_THREAD =
       ThreadLocal.withInitial(
@@ -101,19 +98,19 @@ public final class Probes {
     if (order == null || end - first == 1) {
       return;
     }
-    long[] leaves = LEAVES_OF_THREAD.get();
-    int count = 0;
+    LeafSearch search = LeafSearch.begin();
     for (int i = first; i < end; i++) {
-      if (hints[i] == Row.VACANT || Row.isDeleted(hints[i])) {
-        Key unhashed = key.set(keys.data, keys.starts[i], keys.lengths[i], 0);
-        int place = order.guessPlace(unhashed.sortWord(0), unhashed.sortWord(1));
-        places = places.length > 0 ? places : new int[keys.size];
-        places[i] = place;
-        leaves[count] = order.leafAt(place);
-        count += count > 0 && leaves[count] == leaves[count - 1] ? 0 : 1;
+      // A long key's row seldom changes other than by going, which moves it to a smaller cell.
+      if (hints[i] == Row.VACANT
+          || Row.isDeleted(hints[i])
+          || keys.lengths[i] > Row.MAX_SHORT_KEY) {
+        search.add(i, key.set(keys.data, keys.starts[i], keys.lengths[i], 0));
       }
     }
-    KeyIndex.prefetch(leaves, count);
+    if (search.size() > 0) {
+      places = places.length > 0 ? places : new int[keys.size];
+      search.run(order, places);
+    }
   }
 
   /** Returns a prepared key's row or tombstone, or {@link Row#NONE}. */

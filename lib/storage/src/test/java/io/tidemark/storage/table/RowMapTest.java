@@ -82,6 +82,25 @@ class RowMapTest {
   }
 
   @Test
+  void aGuessedPlaceLeadsToTheRightLeafHoweverWrongItIs() {
+    Random random = new Random(3);
+    for (int step = 0; step < KEYS; step++) {
+      int number = random.nextInt(KEYS / 2);
+      Key key = key(number);
+      key.place = random.nextInt(5000);
+      if (model.add(number)) {
+        map.add(map.seek(key), key, Row.bytes(Integer.BYTES, Row.DELETED));
+      } else {
+        model.remove(number);
+        map.remove(map.seek(key), key);
+      }
+    }
+    List<Integer> scanned = new ArrayList<>();
+    map.forEach(row -> scanned.add(Ints.fromByteArray(Row.keyBytes(row))));
+    assertThat(scanned).isEqualTo(List.copyOf(model));
+  }
+
+  @Test
   void aHintNeverLeadsToARowThatHasMovedOrGone() {
     BytesVector keys = new BytesVector();
     for (int number : List.of(1, 2)) {
