@@ -64,6 +64,7 @@ The [bugs](bugs.md) have a short page each.
 | [The shard store](shard-store.md) | Every replica has indexed rows that change in place, and an undo log for recent epochs. |
 | [The write path](write-path.md) | Stored rows got smaller, and did not get a fixed word for each number. |
 | [Adding to groups in place](packed-groups.md) | Busy aggregates keep bit fields that are changed where they lie. Each row tells its own form and widths. |
+| [Shorter loops](shorter-loops.md) | Records are found once, and the loops for JSON and rows keep their values in registers. Work for each shard is now the largest item. |
 | [Eviction](eviction.md) | A replica that does not fit keeps its latest rows in memory, over a stack of segments. |
 | [Long pins](archives.md) | A pin waits in the undo log, and then becomes a file. |
 | [Who compacts](who-compacts.md) | Each replica compacts for itself, because sharing segments saved little and cost much traffic. |

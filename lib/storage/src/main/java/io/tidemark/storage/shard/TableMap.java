@@ -72,7 +72,7 @@ final class TableMap {
   private int slotOf(TableId id) {
     long code = codeOf(id);
     int mask = slots.length - 1;
-    for (int slot = (int) (code * MIXER >>> 40) & mask; ; slot = (slot + 1) & mask) {
+    for (int slot = (int) ((code * MIXER) >>> 40) & mask; ; slot = (slot + 1) & mask) {
       Table table = slots[slot];
       if (table == null || (codes[slot] == code && table.isOrdered == id.ordered())) {
         return slot;

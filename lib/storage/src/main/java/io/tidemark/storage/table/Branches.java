@@ -99,8 +99,9 @@ final class Branches {
 
   /** Returns a later range in place of one, unless these sort words come before its bound's. */
   static int advance(long[] words, int branch, int later, long high, long low) {
-    long reach = high + ifBelow(low, words[later * WORDS + 1]);
-    return later + ((branch - later) & (int) ifBelow(reach, words[later * WORDS]));
+    long bound = words[later * WORDS];
+    long ifBefore = bound != high ? ifBelow(high, bound) : ifBelow(low, words[later * WORDS + 1]);
+    return later + ((branch - later) & (int) ifBefore);
   }
 
   /** Returns all ones if one number is less than another, and otherwise zero. */

@@ -243,11 +243,10 @@ final class KeyIndex {
     }
     long low = key.sortWord(shared + 1);
     int first = countBefore(leaf, high);
-    int end = count(leaf);
-    if (first == end || Native.getLong(entry(leaf, first)) != high) {
-      return ~first;
+    int end = first;
+    while (end < count(leaf) && Native.getLong(entry(leaf, end)) == high) {
+      end++;
     }
-    end = high == Long.MAX_VALUE ? end : countBefore(leaf, high + 1);
     while (first < end) {
       int middle = (first + end) >>> 1;
       int order = compare(key, high, low, entry(leaf, middle));
