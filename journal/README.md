@@ -161,6 +161,8 @@ The [bugs](bugs.md) have a short page each.
 | --- | --- |
 | [Refusing queries](admission.md) | Why refusing a share of all queries collapsed. |
 | [Shedding a spike](shedding-spikes.md) | Only what exceeds twice the usual rate is refused early. |
+| [Who is refused in a spike](fair-shedding.md) | What each session usually asks goes first. |
+| [Point queries across nodes](remote-point-reads.md) | A round asks few workers, and small rounds wait longer. |
 | [Reading ahead](reading-ahead.md) | A short query is read while its epoch is confirmed. |
 | [Containing one input](containing-failures.md) | A row, a write, a view and a session each have a limit, and a view that keeps failing is suspended. |
 | [Bursts of output](bounding-bursts.md) | An operator with far more work than input does a bounded part in each epoch. |

@@ -93,5 +93,5 @@ Three loops on each node made that slower (127,000 a second against 146,000, and
 **Not built:**
 - Running queries while their confirmation is on its way. It would save one wake-up a round, perhaps 5%, but only for reads that need no other node.
 - Letting two nodes' requests for confirmation also be each other's answers. It saves two of six wake-ups, and adds up to a beat of latency.
-- A thread that only sends. A socket that the loop closes meanwhile could give its number, and so the reply, to another client.
+- A thread that only sends. A socket that the loop closes meanwhile could give its number, and so the reply, to another client. It was [built later](reading-ahead.md#sending-on-other-threads).
 - Keeping hot keys' replies for an epoch, for which I estimate one hit in five.

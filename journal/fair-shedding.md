@@ -1,0 +1,31 @@
+# Who is refused in a spike
+
+**Problem.** [Shedding](shedding-spikes.md) had one queue, and so refused ordinary clients along with a spike. With their retries they had a p99 of 4.2 s, against 0.12 s when nothing was shed.
+
+**Today.** Each session learns its usual rate while there is no spike (`Habit`). In a spike it is allowed twice that, and an even share of the loop's usual rate. What that covers
+goes into a queue that is served first and not shed. So the allowances together are at most three times the usual rate. Outside a spike there is one queue, as before.
+
+| option | verdict |
+| --- | --- |
+| An equal share for each connection, as in fair queueing | Not built. At the standard load it gives each 6.5 queries a second, and an ordinary one needs 6.25. A spike with more connections would win. |
+| By user or by `application_name` | Not built. Many services share one user, and few set a name. |
+| A fixed floor for each connection | Not built. Enough connections would fill the first queue, which nothing sheds. |
+| A free first statement for a new connection | Not built. A spike with a connection for each query could not be shed. |
+| **Twice the session's own rate, and a share of the loop's** | Below |
+
+Two other things made a try wait. While a worker was strained the queue stood still, refusals included. And while ingest was behind, a loop could not answer twice its usual rate
+within its share, took that for the spike's end, and let everything wait. Refusals now go on in the first case, and count towards the spike in the second.
+Since allowances cover a burst that is spread over many sessions, shedding also begins after 4,096 statements of excess, and not 8,192.
+
+## What failed
+
+`AdmissionTest`'s fake clock showed both of these.
+
+- Statements were sorted only as they arrived, so 316 ordinary ones that the spike's start found waiting were refused. The queue is now sorted at that moment.
+- All sessions joined a spike together, and so earned their next statement together. Each such wave of 800 held ordinary statements up for 40 ms. Each session now starts at another fraction of a statement.
+
+## Runs
+
+One node on two busy CPUs had 100,000 generated events and 8,000 queries a second over 800 connections, in one run of `bench overload spike`, still with the threshold of 8,192.
+No ordinary query was refused, their p99 was 56 ms, and a try's was 47 ms. That loop could answer all that the spike's connections sent, so after half a minute
+it took their rate for usual, and all clients then waited about 20 ms.
