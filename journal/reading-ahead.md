@@ -27,3 +27,21 @@ A template of bytes for Bind was not built. It could save about 5% of a loop's t
 
 A serving node reads ahead only at an epoch that its replicas hold. At first it did so at any that it had heard of, missed, and waited 30 ms to ask again. Beside repeated updates of 20,000 rows,
 700 point queries a second then had a p99 of 35 to 39 ms, and now have 6.7 to 7.9 ms. Those are three stretches of 6 s after a warm-up, in one run each on four CPUs.
+
+## Sending on other threads
+
+Sends are the largest part of a full loop's time, so such a loop now gives each round's replies to the threads that make its costlier reads. They write to a duplicate of the
+socket's descriptor, which no other client can come to own, and the loop takes back what has not gone out before it writes anything else (`LentSocket`). Encrypted replies stay on the loop.
+
+One node and PostgreSQL took turns on three CPUs of a busy machine, with 21 clients. The figures are rates over PostgreSQL's.
+
+| | price_check | deep_page |
+| --- | --- | --- |
+| The loop sends, one run after 5 million events | 0.93 | 0.42 |
+| **Other threads send**, three runs after 2 million | 1.33, 1.29, 1.25 | 0.55, 0.54, 0.58 |
+
+The node then answered 61,000 to 71,000 price_checks in a CPU second, against 74,000. A loop that is not full hands nothing over.
+
+deep_page has not regressed: [it had 0.49](small-reads.md#what-limits-64-clients) when storefront_group's 0.79 was called the worst. It takes 73 µs against PostgreSQL's 47. Seeks in 16 shards are a
+third of that, and merging them a tenth. Keeping merged stretches of an index for each epoch would remove both, but only where thousands of queries an epoch fall into
+one part of it, or nothing changes. That was not built.
