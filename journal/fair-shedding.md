@@ -26,6 +26,18 @@ Since allowances cover a burst that is spread over many sessions, shedding also 
 
 ## Runs
 
-One node on two busy CPUs had 100,000 generated events and 8,000 queries a second over 800 connections, in one run of `bench overload spike`, still with the threshold of 8,192.
-No ordinary query was refused, their p99 was 56 ms, and a try's was 47 ms. That loop could answer all that the spike's connections sent, so after half a minute
-it took their rate for usual, and all clients then waited about 20 ms.
+    bin/tidemark bench overload spike --generator --nodes 1 --rate 200000 --queries 10000 --connections 800 \
+        --engine-cores 2 --memory 4g --keys 500000 --warmup 20 --samples 0
+
+Each build ran once, on a busy machine. The old one was stopped at the spike's end, so its answers were not checked. The new one's were all right.
+
+| | one queue | allowances |
+| --- | --- | --- |
+| Ordinary queries refused, a second | 3,100 to 8,400 | 0 |
+| Their p99 with retries, in each 5 s of the spike, ms | 413 to 2,279 | 11 to 31, and 67 at the start |
+| A try's p99, ms | not taken | 28 |
+
+The new build answered 24,871 queries a second and refused 8,906, and its worst lag was 0.4 s. **The standard load has not been run**, so B2 stays open.
+
+In an earlier run with half of the events and 8,000 queries, the loop could answer all that the spike's connections sent. After half a minute it took their rate for usual,
+and all clients then waited about 20 ms.

@@ -24,7 +24,7 @@ The figures are for the gateways' loops and the threads that answer reads and co
 | With answers on the network's thread | 74, 85 | 0.59, 0.64 |
 
 Only the beat's gain is outside the noise, and it adds about 1 ms to the median. With six nodes, two workers cover nearly any round however they are chosen.
-Among fifteen, the cover asks under 4.2 for 11 keys (`ReplicaCoverTest`).
+Among fifteen, the cover asks under 4.2 for 11 keys (`ReplicaCoverTest`). Sixteen nodes were not run with these changes.
 
 I had expected the kernel to be most of the cost. In a profile of the new code it is a third of the loops' time. The rest is spread thinly over Java that
 each round finds out of the cache, and no method has over 2% of its own.
