@@ -450,7 +450,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     if (driver.overdueNanos() < PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos()
         && workers.isAnyBusy()) {
       // It may be a relay, so the reports of all others would mislead.
-      stalls.excuse();
+      stalls.excuse(driver.overdueNanos());
       return Optional.empty();
     }
     StallDetector.Verdict verdict =

@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.protocol.Timings;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -417,8 +418,11 @@ public final class Worker {
 
   private Duration tick() {
     inGeneration(Generation::tick);
-    Duration heartbeat = placement.grid().timings().heartbeat();
-    return resting ? RESTING_TICK : Collections.max(List.of(TICK, heartbeat));
+    Timings timings = placement.grid().timings();
+    // While commits come on time, nothing has to be sent again.
+    boolean isOnTime = platform.clock().nanos() - noticeNanos < timings.resend().toNanos();
+    Duration pause = isOnTime ? Collections.max(List.of(TICK, timings.heartbeat())) : TICK;
+    return resting ? RESTING_TICK : pause;
   }
 
   private StatusReports.Standing standing() {

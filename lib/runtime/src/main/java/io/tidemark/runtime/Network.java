@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import java.time.Duration;
 import io.tidemark.types.NodeId;
 import java.util.Collection;
 import java.util.concurrent.Executor;
@@ -10,7 +11,10 @@ import java.util.function.BiConsumer;
  * protocols do not rely on order, although a healthy connection keeps it.
  */
 public interface Network {
-  NodeId self();
+  /** A thread that has been {@linkplain #isBusy busy} for this long is taken to hang. */
+ Duration LONGEST_BUSY = Duration.ofSeconds(10);
+
+ NodeId self();
 
   /**
    * Says where a node listens, as {@code host:port}. A node that connects introduces itself. If the

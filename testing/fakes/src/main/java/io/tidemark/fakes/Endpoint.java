@@ -52,7 +52,10 @@ final class Endpoint implements Network {
   }
 
   @Override
-  public <M> void listen(
+ public boolean isBusy(NodeId node, Channel channel) { return network.isBusy(node); }
+
+ @Override
+ public <M> void listen(
       Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
     receivers.add(channel, type, executor, receiver);
   }

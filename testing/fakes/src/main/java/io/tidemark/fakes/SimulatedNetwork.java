@@ -32,6 +32,7 @@ public final class SimulatedNetwork {
   private final Map<NodeId, SimulatedNode> nodes;
   private final Set<Link> cuts = new HashSet<>();
   private final Map<Connection, Long> lastArrivalNanos = new HashMap<>();
+  private final Set<NodeId> busy = new HashSet<>();
   private Predicate<Envelope> dropped = envelope -> false;
   private Function<Envelope, Duration> extraDelay = envelope -> Duration.ZERO;
   private long minDelayNanos = 50_000;
@@ -88,6 +89,15 @@ public final class SimulatedNetwork {
         }
       }
     }
+  }
+
+  /** Has a node tell all who ask that it is only busy, even while it is paused. */
+  public void showAsBusy(NodeId node) {
+    busy.add(node);
+  }
+
+  boolean isBusy(NodeId node) {
+    return busy.contains(node);
   }
 
   boolean refusesConnections(NodeId node) {

@@ -28,7 +28,9 @@ public final class StallDetector {
   /** For how long the next commit has waited for each node's own work. */
   private final Map<NodeId, Long> workedNanos = new HashMap<>();
 
-  private long judgedOverdueNanos;
+  private Map<NodeId, Wait> judgedWaits = Map.of();
+ private long judgedOverdueNanos;
+ private long excusedNanos;
   private long usualNanos;
   private long quietSinceNanos;
   private long rolledBackNanos;
@@ -64,7 +66,12 @@ public final class StallDetector {
           overdueNanos, sealedNanos, nodes, believed, deaf.stream().filter(isPrompt).toList());
     }
 
-    boolean isMinority(Collection<NodeId> some) {
+    Holdup without(long excusedNanos) {
+ long left = overdueNanos - excusedNanos;
+ return new Holdup(left, Math.min(left, sealedNanos), nodes, stragglers, deaf);
+}
+
+boolean isMinority(Collection<NodeId> some) {
       return !some.isEmpty() && 2 * some.size() < nodes;
     }
   }
@@ -97,10 +104,10 @@ public final class StallDetector {
     }
   }
 
-  /** Notes that missing messages may merely wait in a busy worker. */
-  public void excuse() {
-    deafChecks = 0;
-    quietSinceNanos = clock.nanos();
+  /** Counts the wait so far against nobody, since messages may merely lie in a busy worker. */
+  public void excuse(long overdueNanos) {
+    forgetHoldup();
+    excusedNanos = overdueNanos;
   }
 
   /** Returns how long a commit may wait for a message or a replica. */
@@ -117,14 +124,18 @@ public final class StallDetector {
    *
    * @param isTrusted false for a node that has been left out already
    */
-  public Optional<Verdict> judge(Holdup holdup, Timings timings, Predicate<NodeId> isTrusted) {
+  public Optional<Verdict> judge(Holdup whole, Timings timings, Predicate<NodeId> isTrusted) {
+ excusedNanos = Math.min(excusedNanos, whole.overdueNanos);
+ Holdup holdup = whole.without(excusedNanos);
     long patienceNanos = patienceNanos(timings);
     List<NodeId> late = List.copyOf(holdup.stragglers.keySet());
     List<NodeId> atWork =
         late.stream()
             .filter(node -> requireNonNull(holdup.stragglers.get(node)).nodes().isEmpty())
             .toList();
-    if (late.isEmpty() || !atWork.isEmpty()) {
+    boolean hasMoved = !judgedWaits.isEmpty() && !judgedWaits.equals(holdup.stragglers);
+ judgedWaits = holdup.stragglers;
+ if (late.isEmpty() || !atWork.isEmpty() || hasMoved) {
       quietSinceNanos = clock.nanos();
     }
     long passedNanos = Math.max(0, holdup.overdueNanos - judgedOverdueNanos);
@@ -166,7 +177,9 @@ public final class StallDetector {
 
   private void forgetHoldup() {
     deafChecks = 0;
-    judgedOverdueNanos = 0;
+    judgedWaits = Map.of();
+ judgedOverdueNanos = 0;
+ excusedNanos = 0;
     workedNanos.clear();
   }
 

@@ -175,7 +175,7 @@ public final class WorkerHeartbeats {
   private boolean isBusy(NodeId node) {
     long silentNanos = clock.nanos() - requireNonNull(heard.get(node)).atNanos;
     return silentNanos > timings.silence().toNanos() / 3
-        && silentNanos < PlacementLimits.LONGEST_MESSAGE_PATIENCE.toNanos()
+        && silentNanos < Network.LONGEST_BUSY.toNanos()
         && !isPrompt(node)
         && network.isBusy(node, Channel.WORKER);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.net;
 
+import io.tidemark.runtime.Network;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.lang.management.ManagementFactory;
@@ -10,7 +11,7 @@ import java.time.Duration;
  * but uses CPU time. So one that waits for a lock or a hung disk is not, nor one that never ends.
  */
 final class ReaderWatch {
-  private static final long LONGEST_NANOS = Duration.ofSeconds(10).toNanos();
+  
 
   /** A thread may wait this long for a CPU. */
   private static final long STARVED_NANOS = Duration.ofMillis(300).toNanos();
@@ -43,7 +44,7 @@ final class ReaderWatch {
     long before = cpuNanos;
     cpuNanos = readCpuNanos();
     ranNanos = cpuNanos > before ? now : ranNanos;
-    return isWaiting && now - ranNanos < STARVED_NANOS && now - beganNanos < LONGEST_NANOS;
+    return isWaiting && now - ranNanos < STARVED_NANOS && now - beganNanos < Network.LONGEST_BUSY.toNanos();
   }
 
   private long readCpuNanos() {
