@@ -1,5 +1,7 @@
 package io.tidemark.worker.exchange;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +20,54 @@ public record Parcels(int[] labels, List<byte[]> rows) {
     for (int i = 0; i < rows.size(); i++) {
       sink.accept(labels[2 * i], labels[2 * i + 1], rows.get(i));
     }
+  }
+
+  /**
+   * Joins the parcels of each stage and shard in their order, as the shard would. The next hop then
+   * handles one instead of one for each sender. Notices are counted, and so stay apart.
+   */
+  Parcels joined(int shardCount) {
+    int[] firsts = firstOfEachKind(shardCount);
+    int[] sizes = new int[firsts.length];
+    for (int i = 0; i < firsts.length; i++) {
+      sizes[firsts[i]] += rows.get(i).length;
+    }
+    Builder joined = new Builder();
+    byte[][] wholes = new byte[firsts.length][];
+    for (int i = 0; i < firsts.length; i++) {
+      int first = firsts[i];
+      if (first == i) {
+        wholes[i] = new byte[sizes[i]];
+        joined.add(labels[2 * i], labels[2 * i + 1], wholes[i]);
+      }
+      byte[] part = rows.get(i);
+      System.arraycopy(part, 0, wholes[first], wholes[first].length - sizes[first], part.length);
+      sizes[first] -= part.length;
+    }
+    return joined.take();
+  }
+
+  /** Returns for each parcel the position of the first one that it can be joined to. */
+  private int[] firstOfEachKind(int shardCount) {
+    int[] firsts = new int[rows.size()];
+    Map<Integer, int[]> byStage = new HashMap<>();
+    for (int i = 0; i < firsts.length; i++) {
+      int stage = labels[2 * i];
+      int shard = labels[2 * i + 1];
+      if (Bypass.isNotice(stage)) {
+        firsts[i] = i;
+        continue;
+      }
+      int[] byShard = byStage.get(stage);
+      if (byShard == null) {
+        byShard = new int[shardCount];
+        Arrays.fill(byShard, Integer.MAX_VALUE);
+        byStage.put(stage, byShard);
+      }
+      byShard[shard] = Math.min(byShard[shard], i);
+      firsts[i] = byShard[shard];
+    }
+    return firsts;
   }
 
   static final class Builder {

@@ -50,10 +50,12 @@ final class StageSender {
       int i = (first + turn) % sent.length;
       if (withBarriers || !waiting[i].isEmpty()) {
         sent[i]++;
+ Parcels parcels = waiting[i].take();
+ if (leg.hop() > 0) { parcels = parcels.joined(hop.receiverByShard().length); }
         network.send(
             receivers.get(i),
             Channel.DATA,
-            new DataMessage.Rows(leg, waiting[i].take(), withBarriers ? sent[i] : 0, busyStages));
+            new DataMessage.Rows(leg, parcels, withBarriers ? sent[i] : 0, busyStages));
       }
     }
   }

@@ -1,5 +1,7 @@
 package io.tidemark.worker.exchange;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -82,7 +84,18 @@ class ExchangeTest {
   }
 
   @Test
-  void rowsThatNobodyWaitsForAreRefused() {
+ void aRelayJoinsTheParcelsOfEachStageAndShardButNoNotices() {
+ Parcels parcels = new Parcels(new int[] {1, 0, 2, 0, 1, 1, -1, 0, 1, 0, -1, 0, 2, 0},
+   Stream.of("ab", "c", "d", "", "efg", "", "h").map(text -> text.getBytes(StandardCharsets.UTF_8)).toList());
+ List<String> joined = new ArrayList<>();
+
+ parcels.joined(2).forEach((stage, shard, rows) -> joined.add(stage + "/" + shard + new String(rows, StandardCharsets.UTF_8)));
+
+ assertThat(joined).containsExactly("1/0abefg", "2/0ch", "1/1d", "-1/0", "-1/0");
+}
+
+@Test
+void rowsThatNobodyWaitsForAreRefused() {
     Members members = new Members(new Random(1), 4, 0, false, 0, 0, 0);
     for (int shard = 0; shard <= 1; shard++) {
       Exchange exchange = members.exchanges.get(members.nodes.get(1 - shard));
@@ -218,8 +231,8 @@ class ExchangeTest {
         int shard = nodes.indexOf(to);
         Map<Integer, List<byte[]>> input = exchange.take(1);
         assertThat(input.keySet()).isSubsetOf(shard);
-        assertThat(input.getOrDefault(shard, List.of()))
-            .hasSize(parcelsByShard.getOrDefault(shard, 0));
+        // Relays join parcels. Each small one has one byte.
+ assertThat(input.getOrDefault(shard, List.of()).stream().mapToInt(rows -> rows.length == LARGE.length ? 1 : rows.length).sum()).isEqualTo(parcelsByShard.getOrDefault(shard, 0));
       }
     }
 
