@@ -55,6 +55,7 @@ The [bugs](bugs.md) have a short page each.
 | [Moving work without a pause](moving-work.md) | Leads and partitions move at a barrier, under one rule. |
 | [Moving work off a slow worker](balancing.md) | Release 0.1.0 had four rules for that, which the one rule has replaced. |
 | [From 4 workers to 1,000](scaling.md) | From 96 workers on, rows and barriers travel through groups. |
+| [Many nodes on few cores](many-nodes-on-few-cores.md) | Long time slices and fewer polls take 200 nodes from 20 to 16 cores, not to 8. What would break at 1,000 workers. |
 | [Stages, hops and wake-ups](stages-and-wake-ups.md) | A stage involves only its senders and receivers, and is skipped when empty. The goals for CPU time were missed. |
 
 ## Storage

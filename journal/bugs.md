@@ -247,6 +247,7 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [H31: followers that heard no worker served old epochs](bug-H31-followers-serve-the-floor.md)
 - [H32: a new leader waited all over again for a dead gateway](bug-H32-new-leader-restarts-wait.md)
 - [H33: with one node down and another far away, writes take many round trips](bug-H33-far-worker-beside-a-dead-one.md)
+- [H42: a cluster that was short of CPU time took its workers for dead](bug-H42-busy-is-not-dead.md)
 
 ## Other broken promises
 

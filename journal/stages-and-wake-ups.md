@@ -77,10 +77,6 @@ control messages. It did not yet skip stages, and lacked the last four changes.
 A relay would take 300 messages a stage, and its group's 8 MiB would leave each worker 80 KiB. Most rows of a backlog would then go
 straight to their receivers, over a connection for each pair. Groups would need several relays.
 
-## A regression at 200 nodes (H42)
+## Afterwards
 
-In turn with release 0.3.0, with 30 s of warm-up, dea36749 failed three runs of three and the release none. Each time an `ALTER SOURCE` got `40003`, so no epoch had shown it for 20 s.
-The release was not fresh in any of its runs, and took 23 to 24 cores. A fourth run, of 9ad8065c on another machine, began 32 s behind and was fresh after 31 s, with right answers, on 20 to 22 cores.
-
-Its logs have 380 connections to workers that were dropped because "the peer has read nothing". A role that reads its own sockets also sends their receipts, so one that is busy for 1.5 s
-now loses its control connections. That is the first suspect, and it is not proven. A build with that change, but without the later ones of this page, got through its one run.
+Two of these changes made [H42](bug-H42-busy-is-not-dead.md), and the option for method handles is gone. [Many nodes on few cores](many-nodes-on-few-cores.md) goes on from here.

@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.protocol.Timings;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -10,6 +9,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.QueryMemory;

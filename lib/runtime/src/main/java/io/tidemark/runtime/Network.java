@@ -1,7 +1,7 @@
 package io.tidemark.runtime;
 
-import java.time.Duration;
 import io.tidemark.types.NodeId;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -12,9 +12,9 @@ import java.util.function.BiConsumer;
  */
 public interface Network {
   /** A thread that has been {@linkplain #isBusy busy} for this long is taken to hang. */
- Duration LONGEST_BUSY = Duration.ofSeconds(10);
+  Duration LONGEST_BUSY = Duration.ofSeconds(10);
 
- NodeId self();
+  NodeId self();
 
   /**
    * Says where a node listens, as {@code host:port}. A node that connects introduces itself. If the

@@ -1,6 +1,7 @@
 package io.tidemark.types;
 
 import org.jspecify.annotations.Nullable;
+
 /** A node's name, unique in its cluster. */
 public record NodeId(String name) implements Comparable<NodeId> {
   @Override
@@ -10,10 +11,14 @@ public record NodeId(String name) implements Comparable<NodeId> {
 
   // Written out, since a record's own are slow without the optimising compiler.
   @Override
-  public boolean equals(@Nullable Object other) { return other instanceof NodeId that && name.equals(that.name); }
+  public boolean equals(@Nullable Object other) {
+    return other instanceof NodeId that && name.equals(that.name);
+  }
 
   @Override
-  public int hashCode() { return name.hashCode(); }
+  public int hashCode() {
+    return name.hashCode();
+  }
 
   @Override
   public String toString() {

@@ -1,6 +1,7 @@
 package io.tidemark.types;
 
 import org.jspecify.annotations.Nullable;
+
 /** Names one version of a source, table or view. Ids only rise and are never used twice. */
 public record RelationId(int value) implements Comparable<RelationId> {
   @Override
@@ -10,10 +11,14 @@ public record RelationId(int value) implements Comparable<RelationId> {
 
   // Written out, since a record's own are slow without the optimising compiler.
   @Override
-  public boolean equals(@Nullable Object other) { return other instanceof RelationId that && value == that.value; }
+  public boolean equals(@Nullable Object other) {
+    return other instanceof RelationId that && value == that.value;
+  }
 
   @Override
-  public int hashCode() { return value; }
+  public int hashCode() {
+    return value;
+  }
 
   @Override
   public String toString() {

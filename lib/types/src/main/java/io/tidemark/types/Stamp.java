@@ -1,6 +1,7 @@
 package io.tidemark.types;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * An epoch and the generation that produced it. A recovery raises the generation and uses the
  * numbers of the epochs that it rolled back again, so only the pair identifies an epoch's contents.
@@ -11,10 +12,14 @@ public record Stamp(long generation, long epoch) {
 
   // Written out, since a record's own are slow without the optimising compiler.
   @Override
-  public boolean equals(@Nullable Object other) { return other instanceof Stamp that && epoch == that.epoch && generation == that.generation; }
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Stamp that && epoch == that.epoch && generation == that.generation;
+  }
 
   @Override
-  public int hashCode() { return 31 * Long.hashCode(generation) + Long.hashCode(epoch); }
+  public int hashCode() {
+    return 31 * Long.hashCode(generation) + Long.hashCode(epoch);
+  }
 
   @Override
   public String toString() {

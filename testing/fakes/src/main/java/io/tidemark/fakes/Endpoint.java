@@ -52,10 +52,12 @@ final class Endpoint implements Network {
   }
 
   @Override
- public boolean isBusy(NodeId node, Channel channel) { return network.isBusy(node); }
+  public boolean isBusy(NodeId node, Channel channel) {
+    return network.isBusy(node);
+  }
 
- @Override
- public <M> void listen(
+  @Override
+  public <M> void listen(
       Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
     receivers.add(channel, type, executor, receiver);
   }

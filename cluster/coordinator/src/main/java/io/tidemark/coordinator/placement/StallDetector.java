@@ -29,8 +29,8 @@ public final class StallDetector {
   private final Map<NodeId, Long> workedNanos = new HashMap<>();
 
   private Map<NodeId, Wait> judgedWaits = Map.of();
- private long judgedOverdueNanos;
- private long excusedNanos;
+  private long judgedOverdueNanos;
+  private long excusedNanos;
   private long usualNanos;
   private long quietSinceNanos;
   private long rolledBackNanos;
@@ -67,11 +67,11 @@ public final class StallDetector {
     }
 
     Holdup without(long excusedNanos) {
- long left = overdueNanos - excusedNanos;
- return new Holdup(left, Math.min(left, sealedNanos), nodes, stragglers, deaf);
-}
+      long left = overdueNanos - excusedNanos;
+      return new Holdup(left, Math.min(left, sealedNanos), nodes, stragglers, deaf);
+    }
 
-boolean isMinority(Collection<NodeId> some) {
+    boolean isMinority(Collection<NodeId> some) {
       return !some.isEmpty() && 2 * some.size() < nodes;
     }
   }
@@ -125,8 +125,8 @@ boolean isMinority(Collection<NodeId> some) {
    * @param isTrusted false for a node that has been left out already
    */
   public Optional<Verdict> judge(Holdup whole, Timings timings, Predicate<NodeId> isTrusted) {
- excusedNanos = Math.min(excusedNanos, whole.overdueNanos);
- Holdup holdup = whole.without(excusedNanos);
+    excusedNanos = Math.min(excusedNanos, whole.overdueNanos);
+    Holdup holdup = whole.without(excusedNanos);
     long patienceNanos = patienceNanos(timings);
     List<NodeId> late = List.copyOf(holdup.stragglers.keySet());
     List<NodeId> atWork =
@@ -134,8 +134,8 @@ boolean isMinority(Collection<NodeId> some) {
             .filter(node -> requireNonNull(holdup.stragglers.get(node)).nodes().isEmpty())
             .toList();
     boolean hasMoved = !judgedWaits.isEmpty() && !judgedWaits.equals(holdup.stragglers);
- judgedWaits = holdup.stragglers;
- if (late.isEmpty() || !atWork.isEmpty() || hasMoved) {
+    judgedWaits = holdup.stragglers;
+    if (late.isEmpty() || !atWork.isEmpty() || hasMoved) {
       quietSinceNanos = clock.nanos();
     }
     long passedNanos = Math.max(0, holdup.overdueNanos - judgedOverdueNanos);
@@ -178,8 +178,8 @@ boolean isMinority(Collection<NodeId> some) {
   private void forgetHoldup() {
     deafChecks = 0;
     judgedWaits = Map.of();
- judgedOverdueNanos = 0;
- excusedNanos = 0;
+    judgedOverdueNanos = 0;
+    excusedNanos = 0;
     workedNanos.clear();
   }
 

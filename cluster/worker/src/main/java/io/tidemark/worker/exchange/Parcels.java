@@ -1,10 +1,10 @@
 package io.tidemark.worker.exchange;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Parcels in a form that is cheap to encode, since those of a large cluster hold a row or two.

@@ -40,11 +40,11 @@ public final class Retransmitter implements Network {
     final Map<NodeId, List<@Nullable DataMessage>> sent = new LinkedHashMap<>();
 
     final Map<NodeId, BitSet> received = new HashMap<>();
-    
-/** How many each sender has said that it sent, since the last tick. */
- final Map<NodeId, Integer> announced = new LinkedHashMap<>();
 
- long keptBytes;
+    /** How many each sender has said that it sent, since the last tick. */
+    final Map<NodeId, Integer> announced = new LinkedHashMap<>();
+
+    long keptBytes;
     long sentNanos;
 
     Traffic(Stamp stamp) {
@@ -96,8 +96,8 @@ public final class Retransmitter implements Network {
       return isNew ? payload : null;
     }
     if (traffic != null && message instanceof DataMessage.Sent(_, int count)) {
- traffic.announced.merge(from, count, Math::max);
- askForMissing(traffic, from, count);
+      traffic.announced.merge(from, count, Math::max);
+      askForMissing(traffic, from, count);
     } else if (traffic != null && message instanceof DataMessage.Missing(_, BitSet numbers)) {
       List<@Nullable DataMessage> sent = traffic.sent.computeIfAbsent(from, _ -> new ArrayList<>());
       for (int number : numbers.get(0, sent.size()).stream().toArray()) {
@@ -111,20 +111,23 @@ public final class Retransmitter implements Network {
   }
 
   private void askForMissing(Traffic traffic, NodeId sender, int count) {
- BitSet missing = new BitSet();
- missing.set(0, count);
- missing.andNot(traffic.receivedFrom(sender));
- if (!missing.isEmpty()) {
- network.send(sender, Channel.DATA, new DataMessage.Missing(traffic.stamp, missing));
- }
-}
+    BitSet missing = new BitSet();
+    missing.set(0, count);
+    missing.andNot(traffic.receivedFrom(sender));
+    if (!missing.isEmpty()) {
+      network.send(sender, Channel.DATA, new DataMessage.Missing(traffic.stamp, missing));
+    }
+  }
 
-/** Tells the receivers of each epoch that is late what they should have, and asks again for what is known to be missing here. */
+  /**
+   * Tells the receivers of each epoch that is late what they should have, and asks again for what
+   * is known to be missing here.
+   */
   public void tick(Timings timings) {
     for (Traffic traffic : epochs.values()) {
- traffic.announced.forEach((sender, count) -> askForMissing(traffic, sender, count));
- // Only once for each announcement, or repeats would pile up behind a slow link.
- traffic.announced.clear();
+      traffic.announced.forEach((sender, count) -> askForMissing(traffic, sender, count));
+      // Only once for each announcement, or repeats would pile up behind a slow link.
+      traffic.announced.clear();
       if (clock.nanos() - traffic.sentNanos > 2 * timings.resend().toNanos()) {
         traffic.sentNanos = clock.nanos();
         traffic.sent.forEach((to, sent) ->

@@ -50,8 +50,10 @@ final class StageSender {
       int i = (first + turn) % sent.length;
       if (withBarriers || !waiting[i].isEmpty()) {
         sent[i]++;
- Parcels parcels = waiting[i].take();
- if (leg.hop() > 0) { parcels = parcels.joined(hop.receiverByShard().length); }
+        Parcels parcels = waiting[i].take();
+        if (leg.hop() > 0) {
+          parcels = parcels.joined(hop.receiverByShard().length);
+        }
         network.send(
             receivers.get(i),
             Channel.DATA,

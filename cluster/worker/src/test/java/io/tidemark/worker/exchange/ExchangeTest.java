@@ -1,7 +1,5 @@
 package io.tidemark.worker.exchange;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +16,7 @@ import io.tidemark.runtime.Network;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -29,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -84,18 +84,25 @@ class ExchangeTest {
   }
 
   @Test
- void aRelayJoinsTheParcelsOfEachStageAndShardButNoNotices() {
- Parcels parcels = new Parcels(new int[] {1, 0, 2, 0, 1, 1, -1, 0, 1, 0, -1, 0, 2, 0},
-   Stream.of("ab", "c", "d", "", "efg", "", "h").map(text -> text.getBytes(StandardCharsets.UTF_8)).toList());
- List<String> joined = new ArrayList<>();
+  void aRelayJoinsTheParcelsOfEachStageAndShardButNoNotices() {
+    Parcels parcels =
+        new Parcels(
+            new int[] {1, 0, 2, 0, 1, 1, -1, 0, 1, 0, -1, 0, 2, 0},
+            Stream.of("ab", "c", "d", "", "efg", "", "h")
+                .map(text -> text.getBytes(StandardCharsets.UTF_8))
+                .toList());
+    List<String> joined = new ArrayList<>();
 
- parcels.joined(2).forEach((stage, shard, rows) -> joined.add(stage + "/" + shard + new String(rows, StandardCharsets.UTF_8)));
+    parcels
+        .joined(2)
+        .forEach((stage, shard, rows) ->
+            joined.add(stage + "/" + shard + new String(rows, StandardCharsets.UTF_8)));
 
- assertThat(joined).containsExactly("1/0abefg", "2/0ch", "1/1d", "-1/0", "-1/0");
-}
+    assertThat(joined).containsExactly("1/0abefg", "2/0ch", "1/1d", "-1/0", "-1/0");
+  }
 
-@Test
-void rowsThatNobodyWaitsForAreRefused() {
+  @Test
+  void rowsThatNobodyWaitsForAreRefused() {
     Members members = new Members(new Random(1), 4, 0, false, 0, 0, 0);
     for (int shard = 0; shard <= 1; shard++) {
       Exchange exchange = members.exchanges.get(members.nodes.get(1 - shard));
@@ -232,7 +239,11 @@ void rowsThatNobodyWaitsForAreRefused() {
         Map<Integer, List<byte[]>> input = exchange.take(1);
         assertThat(input.keySet()).isSubsetOf(shard);
         // Relays join parcels. Each small one has one byte.
- assertThat(input.getOrDefault(shard, List.of()).stream().mapToInt(rows -> rows.length == LARGE.length ? 1 : rows.length).sum()).isEqualTo(parcelsByShard.getOrDefault(shard, 0));
+        assertThat(
+                input.getOrDefault(shard, List.of()).stream()
+                    .mapToInt(rows -> rows.length == LARGE.length ? 1 : rows.length)
+                    .sum())
+            .isEqualTo(parcelsByShard.getOrDefault(shard, 0));
       }
     }
 

@@ -1,8 +1,8 @@
 package io.tidemark.runtime.net;
 
-import io.tidemark.runtime.Network;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
+import io.tidemark.runtime.Network;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 
@@ -11,7 +11,6 @@ import java.time.Duration;
  * but uses CPU time. So one that waits for a lock or a hung disk is not, nor one that never ends.
  */
 final class ReaderWatch {
-  
 
   /** A thread may wait this long for a CPU. */
   private static final long STARVED_NANOS = Duration.ofMillis(300).toNanos();
@@ -44,7 +43,9 @@ final class ReaderWatch {
     long before = cpuNanos;
     cpuNanos = readCpuNanos();
     ranNanos = cpuNanos > before ? now : ranNanos;
-    return isWaiting && now - ranNanos < STARVED_NANOS && now - beganNanos < Network.LONGEST_BUSY.toNanos();
+    return isWaiting
+        && now - ranNanos < STARVED_NANOS
+        && now - beganNanos < Network.LONGEST_BUSY.toNanos();
   }
 
   private long readCpuNanos() {
