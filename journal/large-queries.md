@@ -42,6 +42,34 @@ The last was a wrong guess. The time went into loops whose length is unpredictab
 A scan of stored orders costs about 150 ns a row here, for LZ4 and varints in rows, where DuckDB's whole query takes 45. That is the floor for
 queries that only scan, and only a store of columns would lower it.
 
+## Against others
+The same four CPUs and rows, with nodes of 6 GiB, PostgreSQL 15 and DuckDB 1.5.1. A time is the client's, in seconds, and the better of two
+runs unless it is over 3 s. All answers agreed. The geometric mean is 3.3 times DuckDB's, where the aim was 3. The first query, which also
+meets a cold compiler, is slower than PostgreSQL's.
+
+| Query | Tidemark | PostgreSQL | DuckDB |
+| --- | --- | --- | --- |
+| scan_sum | 0.31 | 0.26 | 0.06 |
+| group_40 | 0.54 | 1.43 | 0.10 |
+| group_sellers_top10 | 1.18 | 5.23 | 0.28 |
+| group_items_top10 | 1.01 | 10.01 | 0.30 |
+| group_buyers_top10 | 1.67 | 24.66 | 0.50 |
+| count_distinct | 1.48 | 3.70 | 0.28 |
+| distinct_by_country | 1.97 | 9.99 | 0.40 |
+| join_same_key | 0.91 | 2.67 | 0.53 |
+| join_fact_view | 2.44 | 4.36 | 0.68 |
+| join_view_fact | 2.25 | 4.62 | 0.67 |
+| anti_join | 0.78 | 2.38 | 0.49 |
+| top_100 | 0.31 | 0.57 | 0.10 |
+| order_by_all | 2.55 | 13.94 | 0.88 |
+| window_deciles | 1.97 | 17.04 | 0.79 |
+| window_lag | 2.93 | 16.72 | 1.17 |
+| median | 1.22 | 5.67 | 0.32 |
+| export | 5.62 | 8.85 | 2.14 |
+
+At 30 million orders on nodes of 2 GiB nothing was refused, and the slowest query took 17 s. Four heavy ones at once took 34 s, and 16 groupings
+by seller 58 s. Beside one query, views stayed within 0.17 s at the 99th percentile, and point queries on its gateway within 4 to 37 ms.
+
 ## Not built
 - Joins are not reordered by their counts, and filters' shares are still guessed.
 - A `GROUP BY` on the shard key still has a second half on the gateway, since a page may end within a group.
