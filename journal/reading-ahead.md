@@ -42,7 +42,7 @@ One node and PostgreSQL took turns on three CPUs of a busy machine, with 21 clie
 
 The node then answered 61,000 to 71,000 price_checks in a CPU second, against 74,000. A loop that is not full hands nothing over.
 Two later runs after 5 million events also had cheaper seeks and formatting. They gave price_check 1.41 and 1.31, whole_row 1.28 and 1.27, storefront_group 1.17 and 1.20, text_prefix 1.14 and 1.19,
-deep_page **0.61 and 0.62**, and index_range **0.45 and 0.53**. Three nodes were not run.
+deep_page **0.61 and 0.62**, and index_range **0.45 and 0.53**, or 0.72 and 0.91 by itself in runs of 4 s rather than 2. Three nodes were not run.
 
 deep_page has not regressed: [it had 0.49](small-reads.md#what-limits-64-clients) when storefront_group's 0.79 was called the worst. It takes 73 µs against PostgreSQL's 47. Seeks in 16 shards are a
 third of that, and merging them a tenth. Keeping merged stretches of an index for each epoch would remove both, but only where thousands of queries an epoch fall into
