@@ -50,6 +50,7 @@ The [bugs](bugs.md) have a short page each.
 | --- | --- |
 | [Recovery times](recovery-times.md) | A restarted worker warms up on real events and takes its share in steps, because its return did more harm than its loss. |
 | [Losing a machine under load](losing-a-machine.md) | A recovery deals partitions by their cost, and workers warm up while they load their replicas. |
+| [Failures at peak](failures-at-peak.md) | Stand-ins for a failed worker's replicas make a second fault as cheap as the first, and lost rows are sent again. |
 | [Placing replicas](placement.md) | Runs of shards share their three workers, and go to the emptiest ones. |
 | [Serving nodes](serving-nodes.md) | A serving node is in no placement. It asks followers for their deltas, and keeps the epochs that it holds by itself. |
 | [Moving work without a pause](moving-work.md) | Leads and partitions move at a barrier, under one rule. |
