@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** At every epoch a view with window functions equals its query, whatever has failed before. */
+/**
+ * At every epoch a view with window functions or sorted aggregates equals its query, whatever has failed before.
+ */
 @Tag("slow")
 class WindowsUnderFaultsTest {
   private static final String RECENT =
@@ -35,11 +37,34 @@ class WindowsUnderFaultsTest {
       FROM wires GROUP BY payer WINDOW w AS (ORDER BY count(*) DESC)\
       """;
 
+  private static final String SPREAD =
+      """
+      SELECT payer / 10 AS branch, approx_count_distinct(concat_ws(' ', payer, payee, amount)),
+        percentile_cont(0.9) WITHIN GROUP (ORDER BY amount),
+        approx_percentile(0.5) WITHIN GROUP (ORDER BY amount) AS near
+      FROM wires GROUP BY ROLLUP (1)\
+      """;
+
+  /** Its input is of sums, so each event takes a value back. */
+  private static final String TOTALS =
+      """
+      SELECT payer % 2 AS odd, n, grouping(payer % 2, n), approx_count_distinct(concat_ws(' ', payer, amount, total)),
+        approx_percentile(0.9) WITHIN GROUP (ORDER BY total) FILTER (WHERE payer > 1),
+        percentile_disc(ARRAY[0, 0.5, 1]) WITHIN GROUP (ORDER BY total DESC),
+        array_agg(DISTINCT total), md5(string_agg(total::text, ' ' ORDER BY payer, amount))
+      FROM (SELECT payer, amount, sum(payee) AS total, count(*) % 3 AS n FROM wires GROUP BY 1, 2) AS sums
+      GROUP BY CUBE (1, 2)\
+      """;
+
+  /** {@code revised} replaces {@code recent}, and ends in the column {@code so_far}. */
+  private record Queries(String recent, String revised, String standings) {}
+
   private final Bank bank = new Bank();
   private final EventLog log = bank.logs.get("wires");
   private final Referee referee = new Referee(bank);
   private Simulation simulation;
   private SimulatedCluster cluster;
+  private Queries queries;
   private int checks;
 
   static LongStream seeds() {
@@ -50,11 +75,24 @@ class WindowsUnderFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void throughFaultsMovesAPinAReplacementAndARestore(long seed) {
+    queries = new Queries(RECENT, REVISED, STANDINGS);
+    runThroughFaults(seed);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soDoEstimatesPercentilesCollectionsAndGroupingSets(long seed) {
+    String revised = SPREAD.replace("AS near", "AS near, (array_agg(payee ORDER BY amount, payee))[1] AS so_far");
+    queries = new Queries(SPREAD, revised, TOTALS);
+    runThroughFaults(seed);
+  }
+
+  private void runThroughFaults(long seed) {
     start(seed);
     define(Bank.SCHEMA.getFirst());
     define("CREATE MATERIALIZED VIEW kept AS SELECT * FROM wires");
-    define("CREATE MATERIALIZED VIEW recent AS " + RECENT);
-    define("CREATE MATERIALIZED VIEW standings AS " + STANDINGS);
+    define("CREATE MATERIALIZED VIEW recent AS " + queries.recent);
+    define("CREATE MATERIALIZED VIEW standings AS " + queries.standings);
     load(3);
     RestoreTest.restoreWithRows(simulation, cluster.eventually(Session::latest));
     load(1);
@@ -66,7 +104,7 @@ class WindowsUnderFaultsTest {
     nemesis.keepWorkMoving();
     nemesis.start();
     load(10);
-    String replacement = "CREATE OR REPLACE MATERIALIZED VIEW recent AS " + REVISED;
+    String replacement = "CREATE OR REPLACE MATERIALIZED VIEW recent AS " + queries.revised;
     Session any = cluster.anySession();
     // It may die with its gateway, and is then made again below.
     var _ = any == null ? null : any.define(replacement);
@@ -151,9 +189,9 @@ class WindowsUnderFaultsTest {
     List<CompletableFuture<List<String>>> reads =
         Stream.of(
                 "TABLE recent",
-                isRevised(epoch) ? REVISED : RECENT,
+                isRevised(epoch) ? queries.revised : queries.recent,
                 "TABLE standings",
-                STANDINGS,
+                queries.standings,
                 "TABLE kept",
                 Bank.OFFSETS)
             .map(query -> session.query(query.replace("wires", "kept"), epoch))
