@@ -19,7 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * At every epoch a view with window functions or sorted aggregates equals its query, whatever has failed before.
+ * At every epoch a view with window functions or sorted aggregates equals its query, whatever has
+ * failed before.
  */
 @Tag("slow")
 class WindowsUnderFaultsTest {
@@ -82,7 +83,9 @@ class WindowsUnderFaultsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void soDoEstimatesPercentilesCollectionsAndGroupingSets(long seed) {
-    String revised = SPREAD.replace("AS near", "AS near, (array_agg(payee ORDER BY amount, payee))[1] AS so_far");
+    String revised =
+        SPREAD.replace(
+            "AS near", "AS near, (array_agg(payee ORDER BY amount, payee))[1] AS so_far");
     queries = new Queries(SPREAD, revised, TOTALS);
     runThroughFaults(seed);
   }

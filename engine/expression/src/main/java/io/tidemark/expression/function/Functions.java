@@ -55,6 +55,18 @@ public final class Functions {
     return new Signature(overload.parametersFor(arguments), overload.result());
   }
 
+  /** Tells whether a function takes many types alike, such as {@code concat}. */
+  public static boolean isGeneric(String name) {
+    return Library.isGeneric(name);
+  }
+
+  /** Tells whether a cast leads to the type that wins among the overloads of its category. */
+  public static boolean prefersCast(SqlType from, SqlType to) {
+    return from.kind() != to.kind()
+        && Category.of(from.kind()) == Category.of(to.kind())
+        && Category.isPreferred(to.kind());
+  }
+
   /** Returns a resolved call, with its arguments cast as needed. */
   public static Expr call(String name, List<Expr> arguments) {
     Signature signature = resolve(name, arguments.stream().map(Expr::type).toList());

@@ -71,6 +71,10 @@ public final class Library {
     return REGISTRY.names();
   }
 
+  static boolean isGeneric(String name) {
+    return REGISTRY.generic(name) != null && REGISTRY.overloads(name).isEmpty();
+  }
+
   public static Overload resolve(String name, List<SqlType> arguments) {
     FunctionRegistry.Generic generic = REGISTRY.generic(name);
     Overload instance = generic == null ? null : generic.resolve(arguments);

@@ -105,8 +105,11 @@ public final class CatalogRows {
         // No column has this type, but drivers take the longest name from its length.
         add(Map.of("oid", 19, "typname", "name", "typlen", 64, "typcategory", "S", "typinput", 0));
       }
-      case "pg_proc" ->
-          new TreeMap<>(FUNCTIONS).forEach((name, oid) -> add(Map.of("oid", oid, "proname", name)));
+      case "pg_proc" -> {
+        new TreeMap<>(FUNCTIONS).forEach((name, oid) -> add(Map.of("oid", oid, "proname", name)));
+        // Every user may call them, and so sees them.
+        ClassEntry.functionsOf(catalog).forEach(this::addFunction);
+      }
       case "pg_foreign_server" ->
           sources.forEach(source -> add(Map.of("oid", source.oid(), "srvname", connector(source))));
       case "pg_foreign_table" ->
@@ -140,6 +143,25 @@ public final class CatalogRows {
       case "pg_collation", "pg_database" -> add(Map.of());
       default -> {}
     }
+  }
+
+  private void addFunction(int oid, Relation.SqlFunction function) {
+    String types =
+        function.types().stream()
+            .map(type -> String.valueOf(WireType.oidOf(type)))
+            .collect(Collectors.joining(",", "{", "}"));
+    add(
+        Map.of(
+            "oid",
+            oid,
+            "proname",
+            function.bareName(),
+            "pronamespace",
+            requireNonNull(ClassEntry.SCHEMAS.get("public")),
+            "prorettype",
+            WireType.oidOf(function.result()),
+            "proargtypes",
+            types));
   }
 
   private void addGrants(List<ClassEntry> entries, Grants grants, String grantee) {

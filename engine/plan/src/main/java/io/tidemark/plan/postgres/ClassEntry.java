@@ -37,6 +37,17 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
         .toList();
   }
 
+  /** Lists users' functions by their ids. They belong in pg_proc instead. */
+  public static Map<Integer, Relation.SqlFunction> functionsOf(Catalog catalog) {
+    Map<Integer, Relation.SqlFunction> functions = new TreeMap<>();
+    for (Relation relation : catalog.userRelations()) {
+      if (relation instanceof Relation.SqlFunction function && !function.building()) {
+        functions.put(oidOf(function), function);
+      }
+    }
+    return functions;
+  }
+
   private static Stream<ClassEntry> entries(Relation relation, Catalog catalog) {
     int oid = oidOf(relation);
     String name = relation.name().substring(schemaPrefix(relation).length());

@@ -240,16 +240,16 @@ public final class CatalogTerms {
       case "pg_encoding_to_char" -> text("UTF8");
       case "pg_type_is_visible", "pg_collation_is_visible", "pg_function_is_visible" -> Exprs.TRUE;
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Exprs.FALSE;
-      // There are no comments, defaults, sequences, rules or users' functions to describe.
+      case "pg_get_function_result" -> lookUp(id(first), descriptions.get().results());
+      case "pg_get_function_arguments" -> lookUp(id(first), descriptions.get().parameters());
+      // There are no comments, defaults, sequences or rules to describe.
       case "obj_description",
           "col_description",
           "shobj_description",
           "pg_get_expr",
           "pg_get_serial_sequence",
           "pg_get_statisticsobjdef_columns",
-          "pg_get_ruledef",
-          "pg_get_function_result",
-          "pg_get_function_arguments" ->
+          "pg_get_ruledef" ->
           Exprs.nullOf(SqlType.TEXT);
       default -> null;
     };

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidemark.expression.function.Quoting;
 import io.tidemark.plan.Catalog;
@@ -23,8 +24,10 @@ import java.util.stream.Stream;
 final class Descriptions {
 
   private final List<ClassEntry> entries;
+  private final Map<Integer, Relation.SqlFunction> functions;
 
   Descriptions(Catalog catalog) {
+    functions = ClassEntry.functionsOf(catalog);
     entries = ClassEntry.allOf(catalog);
   }
 
@@ -101,6 +104,21 @@ final class Descriptions {
       }
     }
     return texts;
+  }
+
+  Map<Integer, String> results() {
+    return Maps.transformValues(functions, function -> TypeNames.of(function.result()));
+  }
+
+  Map<Integer, String> parameters() {
+    return Maps.transformValues(
+        functions,
+        function ->
+            function.columns().stream()
+                .map(each ->
+                    (each.name().isEmpty() ? "" : quoted(each.name()) + " ")
+                        + TypeNames.of(each.type()))
+                .collect(Collectors.joining(", ")));
   }
 
   Map<Integer, String> constraints() {

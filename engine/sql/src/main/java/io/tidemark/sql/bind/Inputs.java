@@ -35,6 +35,8 @@ public final class Inputs {
   private int viewDepth;
   private int callDepth;
   private boolean zoneIsOpen;
+  private boolean hasCalled;
+  private boolean hasGroupingSets;
 
   Inputs(@Nullable Definition earlier, Zone zone) {
     this.earlier = earlier;
@@ -113,11 +115,38 @@ public final class Inputs {
     if (viewDepth == 0) {
       named.put(function.id(), new Definition.Input(function.id(), function.name(), List.of()));
     }
+    hasCalled = true;
     callDepth += depth;
     StatementLimits.checkTreeDepth(callDepth);
     Expr body = inside(function, binder);
     callDepth -= depth;
     return body;
+  }
+
+  /** Fails for a clause that is stored bound, which no replacement of a function would reach. */
+  public void refuseCalls(String clause) {
+    if (hasCalled) {
+      throw SqlException.unsupported("a function written in SQL, in " + clause + ",");
+    }
+  }
+
+  /** Binds one SELECT. */
+  public BoundQuery selecting(boolean withGroupingSets, Supplier<BoundQuery> binder) {
+    boolean outer = hasGroupingSets;
+    hasGroupingSets = withGroupingSets;
+    try {
+      return binder.get();
+    } finally {
+      hasGroupingSets = outer;
+    }
+  }
+
+  /**
+   * Returns whether the SELECT being bound has grouping sets. Its columns and calls must then stay
+   * apart even where their values are equal, since a set may have one and lack the other.
+   */
+  public boolean hasGroupingSets() {
+    return hasGroupingSets;
   }
 
   public Definition definition(String sql) {

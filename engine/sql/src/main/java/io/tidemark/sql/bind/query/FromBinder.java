@@ -19,6 +19,7 @@ import io.tidemark.sql.bind.Scope;
 import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.catalog.SetFunctions;
 import io.tidemark.sql.bind.scalar.Clause;
+import io.tidemark.sql.bind.scalar.FunctionCalls;
 import io.tidemark.sql.bind.scalar.RowFunctions;
 import io.tidemark.sql.bind.scalar.Series;
 import io.tidemark.sql.grammar.SqlParser.AliasContext;
@@ -46,8 +47,12 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,6 +108,36 @@ final class FromBinder {
   }
 
   private Bound bind(FromPrimaryContext primary) {
+    Bound item = item(primary);
+    return binding.inputs().hasGroupingSets() ? withOwnColumns(item) : item;
+  }
+
+  /** Gives each output of a subquery or view a column that no other output shares. */
+  private Bound withOwnColumns(Bound item) {
+    if (item.names().tables().size() != 1) {
+      return item;
+    }
+    Namespace.Table table = item.names().tables().getFirst();
+    Set<Expr> seen = new HashSet<>();
+    Map<ColumnRef, Expr> copies = new LinkedHashMap<>();
+    List<Expr> values = new ArrayList<>(OutputColumn.values(table.columns()));
+    for (int i = 0; i < values.size(); i++) {
+      if (!seen.add(values.get(i))) {
+        ColumnRef copy = binding.ids().next(values.get(i).type());
+        copies.put(copy, values.set(i, copy));
+      }
+    }
+    return copies.isEmpty()
+        ? item
+        : new Bound(
+            LogicalNodes.extend(item.node(), copies),
+            Namespace.of(
+                table.name(),
+                OutputColumn.withValues(table.columns(), values),
+                table.primaryKey()));
+  }
+
+  private Bound item(FromPrimaryContext primary) {
     return switch (primary) {
       case NamedTableContext table -> named(table.qualifiedName(), table.alias());
       case DerivedTableContext derived -> {
@@ -169,14 +204,26 @@ final class FromBinder {
               }
               return SetFunctions.inFrom(function, arguments, name, binding);
             })
-            .orElseGet(() -> oneRow(function, resolved, joins.node(), name));
+            .orElseGet(() -> oneRow(call, function, resolved, joins.node(), name));
     Namespace names = namespace(name, call.alias(), rows.outputs(), List.of());
     boolean scalar = rows.outputs().size() == 1 && fields.isEmpty();
     return new Bound(rows.node(), scalar ? names.asScalar() : names);
   }
 
   /** Any other function gives one row with its value. */
-  private BoundQuery oneRow(String function, List<Expr> arguments, LogicalNode row, String name) {
+  private BoundQuery oneRow(
+      TableFunctionContext call,
+      String function,
+      List<Expr> arguments,
+      LogicalNode row,
+      String name) {
+    Expr value =
+        new FunctionCalls(binding, function, arguments, call.depth())
+            .bind(() -> builtIn(function, arguments));
+    return new BoundQuery(row, List.of(new OutputColumn(name, value))).materialized(binding);
+  }
+
+  private Expr builtIn(String function, List<Expr> arguments) {
     Expr value;
     try {
       value = binding.typing().call(function, arguments);
@@ -186,7 +233,7 @@ final class FromBinder {
     if (!SessionFunctions.isImmutable(function) && binding.definesView()) {
       throw SqlException.unsupported(function + "() in the FROM of a materialized view");
     }
-    return new BoundQuery(row, List.of(new OutputColumn(name, value))).materialized(binding);
+    return value;
   }
 
   private static Bound aliased(LogicalNode node, List<OutputColumn> columns, AliasContext alias) {

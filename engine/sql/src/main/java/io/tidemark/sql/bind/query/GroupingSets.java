@@ -24,6 +24,10 @@ record GroupingSets(List<List<Expr>> sets) {
 
   private static final List<List<Expr>> ONE_EMPTY_SET = List.of(List.of());
 
+  static boolean occurIn(@Nullable GroupByContext clause) {
+    return clause != null && clause.groupItem().stream().anyMatch(item -> item.kind != null);
+  }
+
   static GroupingSets of(@Nullable GroupByContext clause, Function<ExpressionContext, Expr> bind) {
     List<List<Expr>> sets = ONE_EMPTY_SET;
     if (clause == null) {

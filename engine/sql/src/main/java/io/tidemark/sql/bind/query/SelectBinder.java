@@ -70,6 +70,12 @@ final class SelectBinder {
   }
 
   BoundQuery bind(Ordering ordering) {
+    return binding
+        .inputs()
+        .selecting(GroupingSets.occurIn(select.groupBy()), () -> clauses(ordering));
+  }
+
+  private BoundQuery clauses(Ordering ordering) {
     binding.countTable();
     FromBinder.Bound from = new FromBinder(queries, outer).bind(select);
     Scope scope = outer.nest(from.names());

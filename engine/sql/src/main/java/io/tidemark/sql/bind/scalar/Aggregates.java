@@ -172,6 +172,13 @@ public final class Aggregates {
     return typing.cast(call.of(function, bit), SqlType.BOOLEAN);
   }
 
+  /** Returns the condition that a row passes a FILTER and has a value. */
+  static Expr present(Expr value, @Nullable Expr filter) {
+    return filter == null
+        ? Exprs.isNotNull(value)
+        : inTurn(List.of(filter, Exprs.isNotNull(value)));
+  }
+
   /** Joins conditions so that none that can fail is computed unless the first one is true. */
   static Expr inTurn(List<Expr> terms) {
     List<Expr> rest = terms.subList(1, terms.size());

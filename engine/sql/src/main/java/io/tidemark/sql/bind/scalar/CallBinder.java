@@ -95,10 +95,7 @@ final class CallBinder {
     if (call.window() != null) {
       return new WindowBinder(expressions).bind(name, call);
     }
-    if (call.withinGroup() != null
-        || OrderedSets.NAMES.contains(name)
-        || Aggregates.isKnown(name)
-        || Collecting.AGGREGATES.contains(name)) {
+    if (call.withinGroup() != null || isAggregate(name)) {
       return aggregate(name, call);
     }
     if (OTHER_POSTGRES_AGGREGATES.matcher(name).matches()) {
@@ -123,6 +120,22 @@ final class CallBinder {
         ? new FunctionCalls(expressions.binding(), name, arguments, call.depth())
             .bind(() -> function(name, arguments))
         : function(name, arguments);
+  }
+
+  private static boolean isAggregate(String name) {
+    return OrderedSets.NAMES.contains(name)
+        || Aggregates.isKnown(name)
+        || Collecting.AGGREGATES.contains(name);
+  }
+
+  /** Returns whether the name alone says what a call is, whatever its arguments' types are. */
+  static boolean isReserved(String name) {
+    return isAggregate(name)
+        || OTHER_POSTGRES_AGGREGATES.matcher(name).matches()
+        || WindowBinder.NAMES.contains(name)
+        || RowFunctions.returnsRows(name)
+        || Set.of(Aggregates.GROUPING, "row", "coalesce", "nullif", "greatest", "least")
+            .contains(name);
   }
 
   private static void checkSchema(@Nullable QualifiedNameContext name) {

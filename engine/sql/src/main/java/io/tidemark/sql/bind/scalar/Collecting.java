@@ -81,9 +81,7 @@ final class Collecting {
     if (!Exprs.columnUses(arguments.getLast()).isEmpty()) {
       throw SqlException.unsupported("string_agg with a delimiter that varies");
     }
-    Expr present =
-        Aggregates.inTurn(
-            Exprs.concat(Stream.ofNullable(filter).toList(), List.of(Exprs.isNotNull(value))));
+    Expr present = Aggregates.present(value, filter);
     return typing.call(
         "array_to_string",
         into.add(

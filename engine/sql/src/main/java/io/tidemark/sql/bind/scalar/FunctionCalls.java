@@ -9,13 +9,16 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
+import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -23,8 +26,15 @@ import java.util.stream.IntStream;
  *
  * @param depth how deep the call lies in its own text
  */
-record FunctionCalls(Binding binding, String name, List<Expr> arguments, int depth) {
-  Expr bind(Supplier<Expr> builtIn) {
+public record FunctionCalls(Binding binding, String name, List<Expr> arguments, int depth) {
+  /** Fails for a name by which no call would reach a user's function. */
+  public static void requireCallable(String name) {
+    if (CallBinder.isReserved(name)) {
+      throw SqlException.unsupported("another function named " + name);
+    }
+  }
+
+  public Expr bind(Supplier<Expr> builtIn) {
     List<SqlFunction> fitting =
         binding
             .catalog()
@@ -35,12 +45,12 @@ record FunctionCalls(Binding binding, String name, List<Expr> arguments, int dep
     if (fitting.isEmpty()) {
       return builtIn.get();
     }
-    long most = fitting.stream().mapToLong(each -> matches(each.types())).max().orElseThrow();
-    List<SqlFunction> best =
-        fitting.stream().filter(each -> matches(each.types()) == most).toList();
+    List<SqlFunction> best = withMost(withMost(fitting, this::matches), this::preferences);
+    long most = matches(best.getFirst().types());
+    boolean isCloser = most == arguments.size() && Functions.isGeneric(name);
     try {
-      // As in PostgreSQL's path, the built-in functions come first.
-      if (matches(Typing.signatureOf(name, arguments).parameters()) >= most) {
+      // As in PostgreSQL's path, the built-in functions come first, if they fit as closely.
+      if (!isCloser && matches(Typing.signatureOf(name, arguments).parameters()) >= most) {
         return builtIn.get();
       }
     } catch (SqlException _) {
@@ -66,10 +76,23 @@ record FunctionCalls(Binding binding, String name, List<Expr> arguments, int dep
     return IntStream.range(0, parameters.size())
         .filter(i -> {
           Expr given = arguments.get(i);
-          return parameters.get(i).kind()
-              == (Typing.isOpen(given) ? SqlType.Kind.TEXT : given.type().kind());
+          return TypeNames.of(parameters.get(i))
+              .equals(TypeNames.of(Typing.isOpen(given) ? SqlType.TEXT : given.type()));
         })
         .count();
+  }
+
+  /** Counts the arguments that are converted to the type which PostgreSQL prefers for them. */
+  private long preferences(List<SqlType> parameters) {
+    return IntStream.range(0, parameters.size())
+        .filter(i -> Functions.prefersCast(arguments.get(i).type(), parameters.get(i)))
+        .count();
+  }
+
+  private static List<SqlFunction> withMost(
+      List<SqlFunction> functions, ToLongFunction<List<SqlType>> count) {
+    long most = functions.stream().map(SqlFunction::types).mapToLong(count).max().orElseThrow();
+    return functions.stream().filter(each -> count.applyAsLong(each.types()) == most).toList();
   }
 
   private Expr writtenOut(SqlFunction function) {
@@ -89,7 +112,11 @@ record FunctionCalls(Binding binding, String name, List<Expr> arguments, int dep
     }
     binding.countCopies(result, 1);
     checkDepth(result, 0);
-    return result;
+    // The condition tells this call from other grouping keys, and is folded away afterwards.
+    Expr own = new Expr.Literal(function.name(), SqlType.TEXT);
+    return binding.inputs().hasGroupingSets() && !Exprs.isConstant(result)
+        ? Exprs.when(Exprs.isNotNull(own), result)
+        : result;
   }
 
   private static void checkDepth(Expr value, int depth) {

@@ -65,18 +65,19 @@ final class OrderedSets {
         || !direct.stream().allMatch(each -> convertible(each, fraction))) {
       throw Aggregates.undefined(name, Exprs.concat(direct, SortItem.values(order)));
     }
-    Expr counted = filter == null ? value : Exprs.when(filter, value);
     List<Expr> fractions = Expr.map(direct, each -> typing.implicit(each, fraction));
     into.requireGrouped(fractions);
     if (isApproximate) {
-      return approximate(counted, fractions.getFirst(), order.getFirst().descending(), into);
+      return approximate(value, filter, fractions.getFirst(), order.getFirst().descending(), into);
     }
     SqlType type = several ? SqlType.arrayOf(value.type()) : value.type();
-    SortItem sorted = new SortItem(counted, order.getFirst().descending(), false);
     if (binding.definesView()) {
-      return new ViewPercentiles(binding, into, sorted, name.equals("percentile_cont"))
+      SortItem all = new SortItem(value, order.getFirst().descending(), false);
+      return new ViewPercentiles(binding, into, all, filter, name.equals("percentile_cont"))
           .of(fractions.getFirst(), type);
     }
+    Expr counted = filter == null ? value : Exprs.when(filter, value);
+    SortItem sorted = new SortItem(counted, order.getFirst().descending(), false);
     Expr result =
         into.beforeGrouping()
             .add(
@@ -90,7 +91,8 @@ final class OrderedSets {
     return into.add(LogicalNode.Aggregation.of(AggregateCall.Function.MIN, result), type);
   }
 
-  private static Expr approximate(Expr value, Expr fraction, boolean descending, Aggregates into) {
+  private static Expr approximate(
+      Expr value, @Nullable Expr filter, Expr fraction, boolean descending, Aggregates into) {
     if (ConstantFolding.fold(fraction) instanceof Expr.Literal constant
         && constant.text() != null) {
       // A bad constant must fail the statement, and not each read of a view.
@@ -98,7 +100,7 @@ final class OrderedSets {
     }
     Expr histogram =
         into.add(
-            LogicalNode.Aggregation.of(AggregateCall.Function.HISTOGRAM, value),
+            new LogicalNode.Aggregation(AggregateCall.Function.HISTOGRAM, value, false, filter),
             SqlType.arrayOf(SqlType.DOUBLE));
     return Percentiles.ofHistogram(histogram, fraction, Exprs.bool(descending));
   }

@@ -16,11 +16,13 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds a view's exact percentiles, to formulas over a count and the two values nearest to each.
  */
-record ViewPercentiles(Binding binding, Aggregates into, SortItem order, boolean interpolates) {
+record ViewPercentiles(
+    Binding binding, Aggregates into, SortItem order, @Nullable Expr filter, boolean interpolates) {
   /** Takes one fraction, or an array of them. */
   Expr of(Expr fractions, SqlType type) {
     if (!(ConstantFolding.fold(fractions) instanceof Expr.Literal constant)) {
@@ -34,7 +36,7 @@ record ViewPercentiles(Binding binding, Aggregates into, SortItem order, boolean
     if (!(given instanceof ObjectVector array && array.values[0] instanceof Vector each)) {
       return at(Percentiles.fraction(given, 0));
     }
-    Expr rows = into.countRows(Exprs.isNotNull(order.value()));
+    Expr rows = into.countRows(Aggregates.present(order.value(), filter));
     return Exprs.when(
         Exprs.test(">", rows, Exprs.bigint(0)),
         Exprs.array(
@@ -50,7 +52,7 @@ record ViewPercentiles(Binding binding, Aggregates into, SortItem order, boolean
   private Expr at(double fraction) {
     Typing typing = binding.typing();
     Expr value = order.value();
-    Expr present = Exprs.isNotNull(value);
+    Expr present = Aggregates.present(value, filter);
     Expr item =
         typing.call(
             "||",

@@ -9,6 +9,7 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.scalar.FunctionBody;
+import io.tidemark.sql.bind.scalar.FunctionCalls;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.DropFunctionsContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionDefinitionContext;
@@ -29,6 +30,7 @@ final class FunctionBinder {
 
   static SqlFunction bind(CreateFunctionContext create, String sql, Binding binding) {
     ViewBinder.allowOnlyDiscard(create.withOptions(), "function");
+    FunctionCalls.requireCallable(DefinitionBinder.userName(create.qualifiedName()));
     FunctionDefinitionContext definition = create.functionDefinition();
     FunctionBody body = FunctionBody.of(definition);
     List<Column> parameters = parametersOf(definition.parameters());

@@ -124,6 +124,7 @@ final class TableElements {
         new QueryBinder(binding)
             .expressions(Scope.ROOT.nest(Namespace.EMPTY), Clause.plain("DEFAULT expressions"))
             .bind(written);
+    binding.inputs().refuseCalls("DEFAULT");
     if (Subqueries.occurIn(value)) {
       throw SqlException.unsupported("a subquery in DEFAULT");
     }

@@ -64,6 +64,7 @@ final class WatermarkBinder {
         new QueryBinder(binding)
             .expressions(Scope.ROOT.nest(names), Clause.plain("WATERMARK"))
             .bind(clauses.getFirst().expression());
+    binding.inputs().refuseCalls("WATERMARK");
     Map<String, String> options = new LinkedHashMap<>(source.options());
     options.putAll(Watermark.storedForm(column, delayMicros(value, time, binding)));
     return source.with(options, source.paused());
