@@ -20,5 +20,29 @@ Three nodes and the broker shared four CPUs of a machine with a load of 50 to 10
 
 The monitors' own threads had 1,649 samples, twice as many as the coordinators.
 
-**Not tried.** A barrier is encoded anew each time that it is sent again, and could be encoded once.
-Sources on the same brokers could share one monitor thread and its requests, in place of 450 threads that each ask five times a second.
+## Sharing threads and requests
+
+Topics on the same brokers now have one monitor thread, and at most one fetch thread for each core. Monitors begin their rounds together, and `SharedQuestions` puts all questions of a kind into one request.
+
+Each reader keeps its own connection for fetches. One fetch for all quiet topics would have to be sent again whenever any of them got a record, and one slow topic would delay the rest. That was not built.
+
+These are single runs of the same transaction, on four CPUs that the broker shares. The machine's load was 60 to 110.
+
+| With | Done after | Elections | The other view's worst age |
+| --- | --- | --- | --- |
+| Shared threads, and polls only of sources that have news | 21 s | 1 | 15 s |
+| Results and repeated commands that are decoded once, and no election while a voter is busy | 15 s | 0 | 4.5 s |
+| Graphs that are loaded once | 15 s | 0 | 5.2 s |
+
+**The goal of 2 s is missed.** No step stands out any more. The compilers and the broker take about half of the CPUs, and commits stop for 3 to 4 s while the whole catalog is worked out again, logged, sent and decoded.
+
+Planning still shares Raft's thread. Raft's clock instead stands still while the voter that it waits for says from another thread that it is computing, for 10 s at most.
+The price is that a leader which dies just after such a spell is replaced up to a second later.
+
+## Idle topics
+
+With 500 topics a node has 53 threads, as with five, where release 0.3.0 had 555. But a busy source beside them reads 5.1 million events a second, against 12.4 million beside five. That is 41%, where the release
+kept 28% on six CPUs and **the goal is 90%**. An earlier run gave 3.6 million, and one with 450 topics and a longer warm-up 8.1 million.
+
+Every epoch still plans, opens, reports and commits every source, which takes about half a core. The broker takes as much again to answer the monitors.
+The next step is to leave a source out of plans and commits while nothing about it changes.
