@@ -104,24 +104,29 @@ class StrayFoldersTest {
     assertThat(named.count(3)).isEmpty();
   }
 
-  @Test
-  void replicasThatDifferOnlyAtAPinStopTheUpgrade() {
-    Payments emptied = stoppedWithIdsFrom(100, Shape.small(4), StrayFoldersTest::pinAndDelete);
-    Payments other = stoppedWithIdsFrom(200, Shape.small(4), StrayFoldersTest::pinAndDelete);
-    SimulatedDisk.Image right = emptied.disk(3).copy();
-    emptied.disk(3).restore(other.disk(3).copy());
+  /** Shard 0 differs anyway, by its record of writes. One of four workers lacks that shard. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5, 6})
+  void aStrayThatDiffersOnlyAtAPinServesNothing(int stray) {
+    Payments emptied = stoppedWithIdsFrom(100, Shape.small(7), StrayFoldersTest::pinAndDelete);
+    Payments other = stoppedWithIdsFrom(200, Shape.small(7), StrayFoldersTest::pinAndDelete);
+    SimulatedDisk.Image right = emptied.disk(stray).copy();
+    emptied.disk(stray).restore(other.disk(stray).copy());
 
-    emptied.start(3, 0, 1, 2);
-    assertThat(emptied.count(0)).isEmpty();
+    emptied.start(6, 5, 4, 3, 2, 1, 0);
+    assertThat(emptied.count(stray)).isEmpty();
 
-    emptied.kill(3);
-    emptied.disk(3).restore(right);
-    emptied.start(3);
-    assertThat(emptied.count(0)).contains(0);
+    emptied.kill(stray);
+    emptied.disk(stray).restore(right);
+    emptied.start(stray);
+    assertThat(emptied.count(stray)).contains(0);
   }
 
   private static void pinAndDelete(Payments cluster) {
     Session session = cluster.session(0);
+    cluster.outcome(
+        session.define(
+            "CREATE MATERIALIZED VIEW paid AS SELECT id, count(*) FROM payments GROUP BY id"));
     cluster.outcome(session.latest().thenCompose(session::pin));
     cluster.outcome(session.write("DELETE FROM payments WHERE id > $1", 0));
     cluster.simulation.runFor(Duration.ofSeconds(10));
