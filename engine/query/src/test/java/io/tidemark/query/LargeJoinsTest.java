@@ -102,6 +102,18 @@ class LargeJoinsTest {
     assertThat(client.access.pointRequests).isLessThan(200);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"failing", "(SELECT id, 1 / (id - 777) AS q FROM buyers)"})
+  void aJoinThatHasSentRowsGoesOnPastAFailedRowThatItDoesNotNeed(String right) {
+    String sql = "SELECT t.id, q FROM t LEFT JOIN %s f ON f.id = %s";
+    String spared = sql.formatted(right, "t.id + 1000");
+    assertThat(client.query(spared)).hasSize(60_000).isEqualTo(new Client(DATABASE).query(spared));
+    assertThat(Client.failureOf(() -> client.query(sql.formatted(right, "60001 - t.id"))))
+        .isEqualTo(SqlState.DIVISION_BY_ZERO);
+    client.access.deliverAll();
+    assertThat(client.memory.usedBytes()).isZero();
+  }
+
   @Test
   void aFailedRowThatNoKeyAsksForFailsNoPlan() {
     String sql = "SELECT count(q) FROM t JOIN failing f ON f.id = t.id + %d";

@@ -7,6 +7,7 @@ import io.tidemark.plan.Rels;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Futures;
+import io.tidemark.query.operator.LookupThenScan;
 import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -126,7 +127,7 @@ final class CountedPlans {
         hasRows |= step instanceof Step.Rows;
         return step;
       } catch (SqlException e) {
-        if (hasRows || factory.equals(guessed) || !isOfRow(e)) {
+        if (hasRows || factory.equals(guessed) || !LookupThenScan.isOfRow(e)) {
           throw e;
         }
         // The query must not begin to fail as its relations grow, for a row that it never needed.
@@ -134,10 +135,6 @@ final class CountedPlans {
         choice = CompletableFuture.completedFuture(guessed);
         return OperatorContext.YIELD;
       }
-    }
-
-    private static boolean isOfRow(SqlException error) {
-      return error.origin() == SqlException.Origin.VIEW || error.state().code().startsWith("2");
     }
   }
 }
