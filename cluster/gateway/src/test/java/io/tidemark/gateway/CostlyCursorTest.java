@@ -12,6 +12,31 @@ import org.junit.jupiter.api.Test;
 
 class CostlyCursorTest {
   @Test
+  void aStepThatMayWaitForTheDiskLeavesTheLoopHoweverQuickItIs() {
+    CompletableFuture<Thread> reader = new CompletableFuture<>();
+    Cursor spilled =
+        new Cursor() {
+          @Override
+          public Step next() {
+            reader.complete(Thread.currentThread());
+            return Step.DONE;
+          }
+
+          @Override
+          public boolean mayBlock() {
+            return true;
+          }
+
+          @Override
+          public void close() {}
+        };
+    try (Cursor cursor = CostlyCursor.open(new FakeCluster().newest(), () -> spilled)) {
+      var _ = cursor.next();
+      assertThat(reader.join()).isNotSameAs(Thread.currentThread());
+    }
+  }
+
+  @Test
   void workThatAddsUpLeavesTheLoopAlthoughNoStepIsLong() {
     FakeCluster cluster = new FakeCluster();
     List<Thread> threads = new ArrayList<>();

@@ -8,12 +8,17 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Cursor extends AutoCloseable {
   /**
-   * Does a bounded amount of work, and never blocks.
+   * Does a bounded amount of work, and blocks only if {@link #mayBlock} has said so.
    *
    * @throws SqlException if the query fails. Only {@link #close} may follow.
    * @throws WorkLimit.Reached if the thread's limit is. Nothing is lost, and the next call goes on.
    */
   Step next();
+
+  /** Returns whether the next step may wait for a temporary file, which no event loop may do. */
+  default boolean mayBlock() {
+    return false;
+  }
 
   /** Returns the whole result if this cursor only repeats one that an earlier run has left. */
   default @Nullable SharedResult shared() {

@@ -9,6 +9,8 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.query.spill.SpillDisk;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -108,6 +110,8 @@ class LongStringsTest {
     assertThat(client.query(count.formatted(80_000))).containsExactly("80000");
     assertThat(Client.failureOf(() -> client.query(count.formatted(160_000))))
         .isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
+    client.spillTo(new SpillDisk(new SimulatedDisk(1).root()), MEGABYTE);
+    assertThat(client.query(count.formatted(210_000))).containsExactly("210000");
   }
 
   private void assertSmallBatches(String query, int expectedRows) {

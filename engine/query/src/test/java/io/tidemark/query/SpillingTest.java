@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.query.spill.SpillDisk;
+import io.tidemark.runtime.Disk;
 import io.tidemark.types.SqlState;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -118,6 +123,54 @@ class SpillingTest {
       assertNothingIsLeft();
     }
     assertThat(mostFileBytes).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        SORT,
+        "SELECT id, lead(note, id % 7 * 900) OVER (ORDER BY price) FROM sales",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY note) FROM sales"
+      })
+  void aStepThatAnEventLoopMayTakeReadsNoFile(String sql) {
+    List<String> calls = new ArrayList<>();
+    client.spillTo(new SpillDisk(watched(Disk.class, disk.root(), calls)), PART_BYTES);
+    int writingSteps = 0;
+    try (Cursor cursor = client.open(client.prepare(sql))) {
+      for (Step step = null; !(step instanceof Step.Done); ) {
+        boolean isOnLoop = !cursor.mayBlock();
+        int before = calls.size();
+        step = cursor.next();
+        if (isOnLoop) {
+          List<String> made = calls.subList(before, calls.size());
+          assertThat(made).doesNotContain("read");
+          writingSteps += made.contains("append") ? 1 : 0;
+        }
+        if (step instanceof Step.Wait(CompletableFuture<?> ready)) {
+          client.access.deliverUntil(ready);
+        }
+      }
+      assertThat(cursor.mayBlock()).isFalse();
+    }
+    assertThat(calls).contains("read");
+    assertThat(writingSteps).as("the steps that begin a spool").isLessThanOrEqualTo(2);
+  }
+
+  /** Notes the names of the methods that are called on a disk and on its files. */
+  private static <T> T watched(Class<T> type, T target, List<String> calls) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          calls.add(method.getName());
+          Object result = method.invoke(target, arguments);
+          return result instanceof Disk.File file ? watched(Disk.File.class, file, calls) : result;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  @Test
+  void aValueCountsOnceWhateverItsWeightsAndShards() {
+    assertThat(client.query("SELECT buyer IS NULL, count(DISTINCT buyer), count(buyer) FROM repeated GROUP BY 1 ORDER BY 1"))
+        .containsExactly("f|25012|39998", "t|0|0");
   }
 
   @Test

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query on a thread that serves others too, as long as each batch of its rows takes less
- * than a slice of time. Longer work goes to a thread of its own, which stops when this is closed.
+ * than a slice of time. Longer work, and any with temporary files, goes to a thread of its own, which stops when this is closed.
  * So its timeout can fire, and nobody waits for it. It belongs to the thread that has opened it.
  */
 public final class CostlyCursor implements Cursor {
@@ -101,7 +101,7 @@ public final class CostlyCursor implements Cursor {
 
   @Override
   public Step next() {
-    if (running == null && !costly) {
+    if (running == null && !costly && !cursor.mayBlock()) {
       try {
         return step(sharedLimit());
       } catch (WorkLimit.Reached _) {

@@ -117,6 +117,11 @@ public record Restriction(String user, Catalog newest, Plan plan) {
       }
 
       @Override
+      public boolean mayBlock() {
+        return cursor.mayBlock();
+      }
+
+      @Override
       public void close() {
         cursor.close();
       }

@@ -70,6 +70,7 @@ public final class OperatorContext {
   private long usedBytes;
   private long grantedBytes;
   private boolean wasLarge;
+  private int spoolsInUse;
 
   public OperatorContext() {
     time.add(0);
@@ -143,6 +144,7 @@ public final class OperatorContext {
   public void restart() {
     endings.forEach(Runnable::run);
     usedBytes = 0;
+    spoolsInUse = 0;
     for (Reservation reservation : reservations) {
       reservation.bytes = 0;
     }
@@ -207,6 +209,21 @@ public final class OperatorContext {
     wasLarge = true;
     pages = pages == null ? memory.newPageStore() : pages;
     return pages;
+  }
+
+  /** Notes that the run's own thread will write or read a spool, and ends the turn. */
+  void beginSpoolUse() {
+    spoolsInUse++;
+    turnEnd = work;
+  }
+
+  void endSpoolUse() {
+    spoolsInUse--;
+  }
+
+  /** Returns whether the run's own thread may have to wait for the disk. */
+  public boolean usesSpools() {
+    return spoolsInUse > 0;
   }
 
   /** Returns this run's way to make bulk reads. */

@@ -82,7 +82,7 @@ final class PartitionRows implements PagedRows {
     if (spool == null) {
       return new Page(buffer.batch(), 0);
     }
-    List<Spool.Page> pages = spool.finish().pages();
+    List<Spool.Page> pages = spool.written().pages();
     if (starts.length == 0) {
       starts = new int[pages.size()];
       Arrays.setAll(starts, i -> i == 0 ? 0 : starts[i - 1] + pages.get(i - 1).rows());

@@ -107,6 +107,7 @@ final class Spool {
     private Writer(OperatorContext execution, long pageBytes) {
       this.execution = execution;
       this.pageBytes = pageBytes;
+      execution.beginSpoolUse();
     }
 
     void add(Batch batch) {
@@ -123,7 +124,14 @@ final class Spool {
       execution.spend(batch.size());
     }
 
+    /** Returns the spool, which from now on only the workspace's threads may read. */
     Spool finish() {
+      execution.endSpoolUse();
+      return written();
+    }
+
+    /** Returns the spool with all rows so far, for the writer's thread to read. */
+    Spool written() {
       flush();
       return Spool.this;
     }

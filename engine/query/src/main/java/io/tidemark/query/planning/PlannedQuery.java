@@ -287,6 +287,11 @@ public final class PlannedQuery implements PreparedQuery {
     }
 
     @Override
+    public boolean mayBlock() {
+      return tree != null && tree.execution().usesSpools();
+    }
+
+    @Override
     public void close() {
       if (tree == null) {
         return;

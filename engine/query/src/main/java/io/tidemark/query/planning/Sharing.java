@@ -178,6 +178,11 @@ final class Sharing {
     }
 
     @Override
+    public boolean mayBlock() {
+      return run.mayBlock();
+    }
+
+    @Override
     public void close() {
       run.close();
     }
