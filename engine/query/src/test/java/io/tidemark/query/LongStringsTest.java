@@ -2,15 +2,15 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
+import io.tidemark.query.spill.SpillDisk;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
-import io.tidemark.fakes.SimulatedDisk;
-import io.tidemark.query.spill.SpillDisk;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.List;

@@ -169,7 +169,9 @@ class SpillingTest {
 
   @Test
   void aValueCountsOnceWhateverItsWeightsAndShards() {
-    assertThat(client.query("SELECT buyer IS NULL, count(DISTINCT buyer), count(buyer) FROM repeated GROUP BY 1 ORDER BY 1"))
+    assertThat(
+            client.query(
+                "SELECT buyer IS NULL, count(DISTINCT buyer), count(buyer) FROM repeated GROUP BY 1 ORDER BY 1"))
         .containsExactly("f|25012|39998", "t|0|0");
   }
 

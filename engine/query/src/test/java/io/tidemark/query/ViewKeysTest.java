@@ -16,6 +16,8 @@ class ViewKeysTest {
       CREATE MATERIALIZED VIEW b AS SELECT k, sum(id) AS s FROM t WHERE id % 2 > 0 GROUP BY k;
       CREATE MATERIALIZED VIEW c AS SELECT id::bigint AS k, max(k) AS m FROM t GROUP BY 1;
       CREATE MATERIALIZED VIEW pairs AS SELECT k, id % 2 AS j, count(*) AS n FROM t GROUP BY 1, 2;
+      CREATE MATERIALIZED VIEW top AS SELECT m AS k, k AS id
+        FROM (SELECT *, row_number() OVER (PARTITION BY m ORDER BY k) AS r FROM c) x WHERE r <= 2;
       """;
 
   @ParameterizedTest
@@ -37,6 +39,11 @@ class ViewKeysTest {
           SELECT a.k, m FROM a JOIN c ON a.k = c.k | k = 5
           SELECT c.k, n FROM c JOIN a ON a.k = c.m | k = 17
           SELECT c.k, n FROM a JOIN c ON a.k = c.m | k = 17
+          SELECT k, id, n FROM top JOIN a USING (k) | k = 5
+          SELECT k, id, n FROM a JOIN top USING (k) | k = 5
+          SELECT k, id, n FROM top LEFT JOIN a USING (k) | k = 3
+          SELECT top.k, id, m FROM top JOIN c ON c.k = id | id = 5
+          SELECT k, id FROM top WHERE NOT EXISTS (SELECT FROM a WHERE a.k = top.k) | k = 3
           SELECT k::text, n FROM a | k = '5'
           SELECT coalesce(k, -1) AS k, n FROM a | k = -1
           SELECT id::bigint, k FROM t | id = 5

@@ -24,8 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a query on a thread that serves others too, as long as each batch of its rows takes less
- * than a slice of time. Longer work, and any with temporary files, goes to a thread of its own, which stops when this is closed.
- * So its timeout can fire, and nobody waits for it. It belongs to the thread that has opened it.
+ * than a slice of time. Longer work, and any with temporary files, goes to a thread of its own,
+ * which stops when this is closed. So its timeout can fire, and nobody waits for it. It belongs to
+ * the thread that has opened it.
  */
 public final class CostlyCursor implements Cursor {
   private static final Clock CLOCK = new SystemClock();

@@ -10,6 +10,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -153,7 +154,7 @@ public record IdentifyingColumns(Function<RelationId, Traits> ofRelation) {
   private static List<Key> ofJoin(Rel.Join join, List<Key> left, List<Key> right) {
     Rel.JoinKind kind = join.kind();
     if (kind == Rel.JoinKind.SEMI || kind == Rel.JoinKind.ANTI) {
-      return left;
+      return preferring(join.leftKeys(), left);
     }
     int width = join.left().types().size();
     List<Key> keys = new ArrayList<>();
@@ -173,8 +174,15 @@ public record IdentifyingColumns(Function<RelationId, Traits> ofRelation) {
           (kind == Rel.JoinKind.FULL ? ofLeft.optional() : ofLeft)
               .with(kind == Rel.JoinKind.INNER ? ofRight : ofRight.optional()));
     }
+    List<Integer> columns = joined.stream().flatMap(value -> value.always.stream()).toList();
+    boolean keepsPlace = keys.stream().anyMatch(key -> key.isWithin(columns));
     unlessEmpty(new Key(joined)).forEach(keys::add);
-    return keys;
+    return keepsPlace ? preferring(columns, keys) : keys;
+  }
+
+  /** Rows that are joined by one of their keys, such as a ranking's partition, keep that one. */
+  private static List<Key> preferring(List<Integer> joined, List<Key> keys) {
+    return keys.stream().sorted(Comparator.comparing(key -> !key.isWithin(joined))).toList();
   }
 
   /** Returns a column together with the others that are known to carry its value. */
