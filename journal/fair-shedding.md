@@ -19,10 +19,13 @@ Since allowances cover a burst that is spread over many sessions, shedding also 
 
 ## What failed
 
-`AdmissionTest`'s fake clock showed both of these.
+`AdmissionTest`'s fake clock showed these.
 
 - Statements were sorted only as they arrived, so 316 ordinary ones that the spike's start found waiting were refused. The queue is now sorted at that moment.
 - All sessions joined a spike together, and so earned their next statement together. Each such wave of 800 held ordinary statements up for 40 ms. Each session now starts at another fraction of a statement.
+- A loop that could answer twice its usual rate, but not three times, filled the first queue, which nothing sheds. Ten seconds into a sixfold spike on pooled connections, ordinary statements
+  still waited 0.55 to 5 s. While that queue is late, it now takes only sessions that have half of their first allowance left, and they wait 1 to 5 ms. The longest wait at the spike's start fell from 1.0 to 3.3 s to 0.1 to 0.7 s.
+  Asking for half of the *whole* allowance, the even share included, had most ordinary sessions refused once, since they begin with less.
 
 ## Runs
 

@@ -92,6 +92,27 @@ class AdmissionTest {
     assertThat(spiking.slowestNanos).isLessThan(30 * MILLI);
   }
 
+  @ParameterizedTest
+  @CsvSource({"NONE, 6000", "NONE, 11000", "BEHIND, 4000"})
+  void allowancesThatTheLoopCannotAffordDoNotMakeEveryoneWait(Pressure pressure, int usual) {
+    answerNanos = 30 * MICRO;
+    refusalNanos = MICRO;
+    Pool ordinary = new Pool(1000);
+    Pool spiking = new Pool(usual);
+    run(90 * SECOND, ordinary, spiking);
+    spiking.perSecond *= 6;
+    cluster.pressure = pressure;
+    run(10 * SECOND, ordinary, spiking);
+    ordinary.slowestNanos = 0;
+    spiking.slowestNanos = 0;
+
+    run(20 * SECOND, ordinary, spiking);
+
+    assertThat(ordinary.refusals).isZero();
+    assertThat(ordinary.slowestNanos).isLessThan(10 * MILLI);
+    assertThat(spiking.slowestNanos).isLessThan(30 * MILLI);
+  }
+
   @Test
   void aQuietSessionThatBeginsDuringASpikeIsRefusedOnlyOnce() {
     answerNanos = 30 * MICRO;
@@ -276,6 +297,11 @@ class AdmissionTest {
     assertThat(refused).isEqualTo(10);
   }
 
+  /** Here each statement has a connection of its own, and so no allowance. */
+  Habit nextSession() {
+    return new Habit();
+  }
+
   private void longStep() {
     nanos += MILLI;
     cpuNanos += MILLI;
@@ -297,7 +323,7 @@ class AdmissionTest {
   }
 
   private void arrive(int count) {
-    Stream.generate(() -> new Statement(new Habit(), null)).limit(count).forEach(arriving::add);
+    Stream.generate(() -> new Statement(nextSession(), null)).limit(count).forEach(arriving::add);
   }
 
   private void runFor(long durationNanos) {

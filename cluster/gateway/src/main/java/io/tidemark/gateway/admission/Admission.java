@@ -110,8 +110,9 @@ public final class Admission {
   private void sort(Group group, long nowNanos) {
     List<Applicant> usual = new ArrayList<>();
     List<Applicant> others = new ArrayList<>();
-    group.statements.forEachRemaining(
-        statement -> (demand.favours(statement.habit(), nowNanos) ? usual : others).add(statement));
+    boolean scarce = isLate(favoured.peek(), nowNanos);
+    group.statements.forEachRemaining(statement ->
+        (demand.favours(statement.habit(), scarce, nowNanos) ? usual : others).add(statement));
     if (!usual.isEmpty()) {
       favoured.add(new Group(group.sinceNanos, usual.iterator()));
     }

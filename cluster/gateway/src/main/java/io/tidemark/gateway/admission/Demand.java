@@ -80,8 +80,10 @@ final class Demand {
   /**
    * Counts a session's new statement, and returns whether it goes ahead of a spike. Each session is
    * allowed twice its own usual rate, and an even share of the loop's.
+   *
+   * @param scarce whether the loop fails to keep up with all of those allowances
    */
-  boolean favours(Habit session, long nowNanos) {
+  boolean favours(Habit session, boolean scarce, long nowNanos) {
     if (!isSpike()) {
       sessions = 0;
       session.learn(calmNanos);
@@ -91,7 +93,7 @@ final class Demand {
     if (!session.hasJoined(spikes)) {
       session.join(spikes, sessions++, calmNanos, nowNanos);
     }
-    return session.covers(usualPerSecond / sessions, nowNanos);
+    return session.covers(usualPerSecond / sessions, scarce, nowNanos);
   }
 
   /**

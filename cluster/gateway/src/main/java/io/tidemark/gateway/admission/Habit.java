@@ -46,14 +46,18 @@ public final class Habit {
     filledNanos = nowNanos;
   }
 
-  /** Counts a statement in a spike, and returns whether the session's allowance covers it. */
-  boolean covers(double extraPerSecond, long nowNanos) {
+  /**
+   * Counts a statement in a spike, and returns whether the session's allowance covers it.
+   *
+   * @param scarce whether it does so only while half of what the session began with is left
+   */
+  boolean covers(double extraPerSecond, boolean scarce, long nowNanos) {
     double perSecond = Demand.SPIKE_FACTOR * usualPerSecond + extraPerSecond;
     double earned = perSecond * (nowNanos - filledNanos) / Demand.SECOND_NANOS;
     tokens = Math.min(tokens + earned, burstAt(perSecond));
     filledNanos = nowNanos;
-    boolean covered = tokens >= 1;
-    tokens -= covered ? 1 : 0;
+    boolean covered = tokens >= (scarce ? burstAt(usualPerSecond) : 1);
+    tokens -= tokens >= 1 ? 1 : 0;
     return covered;
   }
 
