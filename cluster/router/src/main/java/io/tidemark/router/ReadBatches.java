@@ -153,8 +153,11 @@ final class ReadBatches {
       } else if (now - overdueNanos > 0 && !passedOn.get()) {
         shunned.put(worker, now);
         Gathering again = new Gathering(sinceNanos);
-        passOn(again::add);
-        again.send();
+        // This batch lets go of the epoch before the next ones exist.
+        try (var _ = lease.hold(reads.stamp().epoch())) {
+          passOn(again::add);
+          again.send();
+        }
       }
     }
 
