@@ -3,7 +3,7 @@
 **Problem.** With [packed groups](packed-groups.md) the main job took 0.88 of release 0.3.0's CPU time, and the aim is 0.6. Half of it was in the lanes.
 The machine code of their loops had 100 to 160 instructions a row, and Kafka's records took 700 on their way to the JSON decoder.
 
-**Today.** Decoding takes 0.58 of its former time, and the write path 0.88. No format has changed. **This alone does not reach the aim.**
+**Today.** Decoding takes 0.58 of its former time, the write path 0.88, and the whole job 0.84 to 0.92. No format has changed. **This alone does not reach the aim.**
 
 ## How it was measured
 
@@ -21,6 +21,20 @@ buyers, in epochs of 200,000 events. Its totals count two followers. A change's 
 | The same with the dashboards, while their tables fill | 2,970 | 2,640 | | |
 | The same for two rankings and a join of wide rows | 4,840 | 4,560 | | |
 | The same at 100,000 events a second | 3,930 | 3,470 | | |
+
+### At the full load
+
+The main job ran on 8 cores of an AMD EPYC (family 25), for 10 s after 32 s of warm-up, at c6777a13 and with these changes alone, in turn. All answers were right.
+The host disturbed the second pair, which never became fresh. Its second run was catching up in long epochs, which flatters it.
+
+| | before | after |
+| --- | --- | --- |
+| CPU seconds per million events | 2.57, 3.70, 2.37 | 2.17, 1.79, 2.19 |
+| Freshness p99, ms | 337, 12,759, 290 | 240, 8,187, 272 |
+| Queries' p99, ms | 6.7, 400, 6.2 | 6.2, 15.7, 5.9 |
+| Queries' p99.9, ms | 9.5, 502, 9.3 | 9.7, 37, 9.9 |
+
+Memory and the bytes written were the same in the other two pairs.
 
 ## What each change gains
 
@@ -47,6 +61,7 @@ A reader whose fetches bring under 128 KB now makes one in each epoch, not two. 
 | Batches of 256 or 512 probes, or of 768 events | Within 3%. |
 | The JVM's own limits on inlining and loops, no polls in loops, no spills to vector registers | Within the noise. |
 | One search after another through the branches, without jumps | 165 ns a key, which was all that fetching the leaves saved. |
+| Putting off a small store's saves of its manifest until they free some room | A full disk then kept 7 MB that it has to free. Dropped. |
 | `O_DIRECT` for segments | Written, and dropped unmeasured. The page cache was only a tenth of a checkpoint on this kernel, and a restart would read the disk. |
 
 I expected a third of the instructions in the store's loops, and got 0.7. With 14 registers, a quarter of what is left moves values to the stack and back.
