@@ -182,6 +182,7 @@ The [bugs](bugs.md) have a short page each.
 | --- | --- |
 | [Credentials, users and TLS](security.md) | All nodes share one certificate, and users live in the catalog. |
 | [Rights to read](rights-to-read.md) | A new user reads nothing, and every run of a plan is checked against the newest grants. |
+| [Costs and incidents](costs-and-incidents.md) | Workers' totals come with their reports on storage, and the leader logs incidents. |
 | [The console](console.md) | Each run of the query box stands by itself, and Netty serves the port. |
 | [The launcher](launcher.md) | Each version of the sources is built in its own copy, and a node's size picks its JVM options. |
 | [Warming up](warm-up.md) | A new cluster's nodes compile their code on a scratch cluster before they serve. |

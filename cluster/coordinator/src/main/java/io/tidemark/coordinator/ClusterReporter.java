@@ -1,8 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.coordinator.epochs.Backpressure;
-import io.tidemark.coordinator.epochs.InputQuota;
 import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.LeavingNodes;
@@ -11,31 +8,24 @@ import io.tidemark.coordinator.reads.Announcer;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.ReadableEpochs;
-import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.ClusterReport.NodeReport;
-import io.tidemark.protocol.ClusterReport.SourceReport;
+import io.tidemark.protocol.CostReport;
 import io.tidemark.protocol.NodeRelease;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.ShardPlacement;
-import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
-import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +39,7 @@ final class ClusterReporter {
   private final GatewayLeases gateways;
   private final Map<NodeId, Heard> peers = new HashMap<>();
 
-  private final SortedMap<NodeId, ToCoordinator.StorageStatus> storage = new TreeMap<>();
+  private final WorkerUsage usage;
 
   private record Heard(ToCoordinator.CoordinatorStatus status, long atNanos) {}
 
@@ -59,15 +49,20 @@ final class ClusterReporter {
 
     this.workers = workers;
     this.gateways = gateways;
+    usage = new WorkerUsage(workers);
   }
 
   void accept(NodeId coordinator, ToCoordinator.CoordinatorStatus status) {
     peers.put(coordinator, new Heard(status, clock.nanos()));
   }
 
-  void accept(NodeId worker, ToCoordinator.StorageStatus status) {
-    storage.put(worker, status);
+  void accept(NodeId worker, ToCoordinator.StorageStatus status, Catalog catalog) {
+    usage.accept(worker, status, catalog);
     workers.accept(worker, status);
+  }
+
+  CostReport costs(Catalog catalog) {
+    return usage.costs(catalog);
   }
 
   ClusterReport report(
@@ -98,11 +93,11 @@ final class ClusterReporter {
             .toList(),
         SourceWatch.sourcesOf(state.history().newestCatalog()).stream()
             .filter(source -> !source.building())
-            .map(source -> source(source, state, leader.watch()))
+            .map(new SourceReporter(state, leader.watch(), workers)::report)
             .toList(),
         progress(state.placement(), leader.stragglers()),
         leader.decisions(),
-        storage(state.history().newestCatalog()),
+        usage.storage(state.history().newestCatalog()),
         pins(state.history()),
         leader.meter().report(announcer.servedCatalog()),
         leader.sinks().report(),
@@ -126,39 +121,6 @@ final class ClusterReporter {
               weights.getOrDefault(node, 0));
         })
         .toList();
-  }
-
-  private List<ClusterReport.Stored> storage(Catalog catalog) {
-    List<ClusterReport.Stored> rows = new ArrayList<>();
-    storage.forEach((node, status) -> {
-      for (ToCoordinator.Bytes bytes :
-          workers.isUp(node) ? status.bytes() : List.<ToCoordinator.Bytes>of()) {
-        RelationId id = bytes.relation();
-        String name =
-            id == null || id.value() == 0
-                ? null
-                : catalog
-                    .find(id)
-                    .or(() -> heirOf(id, catalog))
-                    .map(Relation::name)
-                    .orElse("(dropped)");
-        rows.add(
-            new ClusterReport.Stored(
-                node, name, bytes.purpose(), bytes.memoryBytes(), bytes.diskBytes()));
-      }
-    });
-    return rows;
-  }
-
-  /** Finds the view that has kept tables of an earlier version. */
-  private static Optional<Relation.View> heirOf(RelationId version, Catalog catalog) {
-    return catalog
-        .views()
-        .filter(view ->
-            view.inheritance() != null
-                && view.inheritance().kept().stream()
-                    .anyMatch(kept -> kept.tables().owner().equals(version)))
-        .findAny();
   }
 
   private List<ClusterReport.Held> pins(ReadableEpochs history) {
@@ -232,46 +194,5 @@ final class ClusterReporter {
     }
     return new NodeReport(
         node, roles, state, node.equals(self), led, inSync, detail, isDown ? null : release);
-  }
-
-  private SourceReport source(Relation.Source source, ClusterState state, SourceWatch watch) {
-    SourceProgress progress = state.history().latest().sources().get(source.id());
-    String stopped = state.whyStopped(source.id());
-    if (stopped == null) {
-      stopped =
-          new BlockedInputs(state.history().newestCatalog(), state.history().latest().errors())
-              .why(source.id());
-    }
-    if (stopped != null) {
-      return new SourceReport(source.name(), "stopped", null, stopped);
-    }
-    return switch (watch.finding(source.id())) {
-      case SourceMonitor.Unreachable(String reason, _) ->
-          new SourceReport(source.name(), "unreachable", null, reason);
-      case SourceMonitor.Found found -> {
-        long lag = found.eventsAfter(progress == null ? found.starts() : progress.offsets());
-        String obstacle = source.paused() ? null : watch.obstacle(source.id());
-        yield obstacle != null
-            ? new SourceReport(source.name(), "unreachable", lag, obstacle)
-            : new SourceReport(
-                source.name(), source.paused() ? "paused" : "running", lag, whyHeld(source, state));
-      }
-    };
-  }
-
-  private @Nullable String whyHeld(Relation.Source source, ClusterState state) {
-    Catalog catalog = state.history().newestCatalog();
-    if (Backpressure.forQuota(InputQuota.of(state, workers), catalog, state.history().latest())
-        .holds(source.id())) {
-      return "it waits, since a view that is behind has too much stored input";
-    }
-    return Backpressure.forDisk(workers.diskHogs(), catalog, state.history().latest())
-            .holds(source.id())
-        ? "it waits, since a disk is nearly full and this grows fast: "
-            + workers.diskHogs().stream()
-                .flatMap(id -> catalog.find(id).stream())
-                .map(Relation::name)
-                .collect(Collectors.joining(", "))
-        : null;
   }
 }

@@ -294,7 +294,8 @@ public final class Coordinator {
         }
         actOnStatuses();
       }
-      case ToCoordinator.StorageStatus status -> reporter.accept(from, status);
+      case ToCoordinator.StorageStatus status ->
+          reporter.accept(from, status, state.history().newestCatalog());
       case ToCoordinator.ViewFailed report -> {
         if (leader != null) {
           leader.viewFailed(report);
@@ -425,7 +426,7 @@ public final class Coordinator {
         reviewLead();
         return;
       }
-      if (leader == null) {
+      if (leader == null || record instanceof CommitLogRecord.Observed) {
         return;
       }
       if (!(record instanceof CommitLogRecord.Commit)) {

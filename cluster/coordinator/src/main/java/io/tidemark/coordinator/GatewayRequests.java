@@ -87,9 +87,11 @@ record GatewayRequests(
     if (command instanceof Command.Administer order) {
       leader.membershipManager().submit(gateway, id, order);
     } else if (command instanceof Command.Report) {
-      Outcome report =
-          new Outcome.Done(Codec.encode(reporter.report(state, leader, register, announcer)));
-      network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, report));
+      answer(gateway, id, reporter.report(state, leader, register, announcer));
+    } else if (command instanceof Command.ReportCosts) {
+      answer(gateway, id, reporter.costs(state.history().newestCatalog()));
+    } else if (command instanceof Command.ReportLastDay) {
+      answer(gateway, id, leader.lastDay());
     } else if (command instanceof Command.Pin
         && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
@@ -105,5 +107,12 @@ record GatewayRequests(
         leader.append(new CommitLogRecord.Administered(gateway, id, null, refusal));
       }
     }
+  }
+
+  private void answer(NodeId gateway, RequestId id, Object report) {
+    network.send(
+        gateway,
+        Channel.GATEWAY,
+        new ToGateway.Settled(id, new Outcome.Done(Codec.encode(report))));
   }
 }

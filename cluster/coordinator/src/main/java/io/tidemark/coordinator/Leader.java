@@ -30,6 +30,7 @@ import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RequestId;
@@ -108,6 +109,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final long startedNanos;
   private final PinTimers pinTimers;
   private final WriteTimers writeTimers;
+  private final CommitGaps gaps;
+  private final IncidentRecorder incidents;
 
   private Phase phase = new Recovering("this coordinator has taken the lead");
   private Stamp proposed;
@@ -170,6 +173,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     reach = new WorkerReach(clock, workers, register);
     rehearsals = new EarlyWarmUps(platform.network(), state, workers);
     proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
+    gaps = new CommitGaps(platform, state, workers, register.agreedWallMillis());
+    incidents =
+        new IncidentRecorder(clock, state, new SourceReporter(state, watch, workers), gaps, this);
     gateways.inherit(state.history());
     watch.follow(state.history().newestCatalog());
   }
@@ -212,6 +218,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     return new Decisions(pacing, readers, stalls, placementManager.trust()).list(state, workers);
   }
 
+  LastDay lastDay() {
+    return incidents.lastDay();
+  }
+
   BackfillMeter meter() {
     return meter;
   }
@@ -242,6 +252,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Does whatever is due. */
   void step() {
+    if (incidents.isDue()) {
+      incidents.look(driver().filter(_ -> !replicas().lacksReplicas()).orElse(null));
+    }
     if (!(phase instanceof Placing) && clock.nanos() - checkedNanos >= checkNanos()) {
       checkedNanos = clock.nanos();
       notifier.check();
@@ -423,6 +436,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     loggedObstacle = obstacle;
     if (obstacle != null && state.placement().version() > 0) {
+      gaps.noteRecovery(obstacle);
       // While commits wait, no further notice would tell a replica that it is behind.
       notifier.committed();
     }
@@ -486,6 +500,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   }
 
   private void recover(String reason) {
+    gaps.noteRecovery(reason);
     phase = new Recovering(reason);
     Placement next = placementManager.recover(state.placement(), proposed);
     if (next != null) {

@@ -36,6 +36,12 @@ public sealed interface Command {
   /** Changes which nodes the cluster uses. The result comes once that has been carried out. */
   record Administer(NodeVerb verb, List<NodeId> nodes) implements Command {}
 
-  /** Asks the leader for the {@link ClusterReport}. This alone is not logged. */
+  /** Asks the leader for the {@link ClusterReport}. No request for a report is logged. */
   record Report() implements Command {}
+
+  /** Asks the leader for the {@link CostReport}. */
+  record ReportCosts() implements Command {}
+
+  /** Asks the leader for the {@link LastDay}. */
+  record ReportLastDay() implements Command {}
 }

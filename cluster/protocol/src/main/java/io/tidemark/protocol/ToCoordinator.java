@@ -3,6 +3,7 @@ package io.tidemark.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -118,8 +119,13 @@ public sealed interface ToCoordinator {
   record BackedUp(long id, List<BackupPiece> pieces, List<Integer> outrun, @Nullable String error)
       implements ToCoordinator {}
 
-  /** What holds each byte on a worker, sent every few seconds. */
-  record StorageStatus(List<Bytes> bytes) implements ToCoordinator {}
+  /**
+   * What holds each byte on a worker, and what its views have done, sent every few seconds.
+   *
+   * @param startedMillis when its process began to count the work
+   */
+  record StorageStatus(List<Bytes> bytes, long startedMillis, SortedMap<RelationId, ViewWork> work)
+      implements ToCoordinator {}
 
   /** Bytes held for one purpose, and for one relation unless all share them. */
   record Bytes(@Nullable RelationId relation, String purpose, long memoryBytes, long diskBytes) {}

@@ -8,6 +8,8 @@ import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.CostReport;
+import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ServingReplicas;
@@ -274,6 +276,14 @@ public final class ClusterClient implements Cluster {
 
   CompletableFuture<ClusterReport> report() {
     return commands.run(new Command.Report(), ClusterReport.class, Outcomes.NO_LEADER);
+  }
+
+  CompletableFuture<CostReport> costs() {
+    return commands.run(new Command.ReportCosts(), CostReport.class, Outcomes.NO_LEADER);
+  }
+
+  CompletableFuture<LastDay> lastDay() {
+    return commands.run(new Command.ReportLastDay(), LastDay.class, Outcomes.NO_LEADER);
   }
 
   private EpochSnapshot snapshotOf(EpochFeed.Heard heard) {

@@ -161,6 +161,15 @@ final class EpochSnapshot implements Snapshot {
           .report()
           .thenApply(report -> SystemRows.sources(report, heard.epoch(), catalog()));
     }
+    if (table.id().equals(SystemRelations.VIEW_COSTS.id())) {
+      return client.costs().thenApply(SystemRows::viewCosts);
+    }
+    if (table.id().equals(SystemRelations.INCIDENTS.id())) {
+      return client.lastDay().thenApply(SystemRows::incidents);
+    }
+    if (table.id().equals(SystemRelations.FRESHNESS.id())) {
+      return client.lastDay().thenApply(SystemRows::freshness);
+    }
     if (table.id().equals(SystemRelations.SESSIONS.id())) {
       return client.sessions().rows();
     }

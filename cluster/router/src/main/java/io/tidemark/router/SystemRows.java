@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.CostReport;
+import io.tidemark.protocol.Incident;
+import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -108,6 +112,44 @@ final class SystemRows {
                     held.memoryBytes(),
                     held.diskBytes())));
     return batch(SystemRelations.STORAGE, rows);
+  }
+
+  static Batch viewCosts(CostReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (CostReport.View view : report.views()) {
+      ViewWork work = view.work();
+      rows.add(
+          row(
+              view.name(),
+              work.nanos() / 1e9,
+              work.rowsIn(),
+              work.rowsOut(),
+              view.memoryBytes(),
+              view.diskBytes()));
+    }
+    return batch(SystemRelations.VIEW_COSTS, rows);
+  }
+
+  static Batch incidents(LastDay day) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (Incident incident : day.incidents()) {
+      Long ended = incident.endedMillis();
+      rows.add(
+          row(
+              incident.startedMillis() * 1000,
+              ended == null ? null : ended * 1000,
+              incident.topic().kind().label(),
+              incident.topic().subject(),
+              incident.cause().text()));
+    }
+    return batch(SystemRelations.INCIDENTS, rows);
+  }
+
+  static Batch freshness(LastDay day) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    day.staleness()
+        .forEach((minute, worst) -> rows.add(row(minute * 1000, new Interval(0, 0, worst * 1000))));
+    return batch(SystemRelations.FRESHNESS, rows);
   }
 
   private static Batch pins(ClusterReport report) {

@@ -34,6 +34,7 @@ import io.tidemark.worker.backup.BackupUploads;
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;
+import io.tidemark.worker.context.WorkTotals;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.epochs.PipelineWarmUp;
 import io.tidemark.worker.exchange.DataMessage;
@@ -88,6 +89,7 @@ public final class Worker {
   private final Utilisation utilisation;
   private final CoordinatorLink uplink;
   private final StatusReports reports;
+  private final WorkTotals totals = new WorkTotals();
   private final Shippers shippers;
   private final BackupUploads backups;
   private final Feeds feeds;
@@ -159,7 +161,8 @@ public final class Worker {
     worker.keeper.open();
     platform.offerProbe(worker.control, worker::obstacle);
     worker.control.execute(() -> worker.ticker.within(TICK));
-    worker.reports.start(worker.transferLoop, worker.keeper::store);
+    worker.reports.start(
+        worker.transferLoop, worker.keeper::store, () -> worker.totals.report(worker.committed));
     return worker;
   }
 
@@ -371,6 +374,7 @@ public final class Worker {
             platform.memory(),
             open,
             lanes,
+            totals,
             newScope(next),
             reports::changed);
     Generation entering =

@@ -4,8 +4,8 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ThrottledViews;
-import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.plan.Watermark;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -80,7 +80,7 @@ public interface Dataflow {
   record Parcel(int stage, int shard, byte[] rows) {}
 
   /** What a flush yields. */
-  record Output(List<Parcel> parcels, List<ViewError> errors, Map<RelationId, ViewCost> costs) {}
+  record Output(List<Parcel> parcels, List<ViewError> errors, Map<RelationId, ViewWork> costs) {}
 
   /**
    * What operators may know of their epoch.

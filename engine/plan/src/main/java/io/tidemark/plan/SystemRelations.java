@@ -219,6 +219,37 @@ public final class SystemRelations {
               new Column("skipped_rows", SqlType.BIGINT),
               new Column("late_events", SqlType.BIGINT)));
 
+  public static final Relation.Virtual VIEW_COSTS =
+      new Relation.Virtual(
+          new RelationId(24),
+          "tidemark.view_costs",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("cpu_seconds", SqlType.DOUBLE),
+              new Column("rows_in", SqlType.BIGINT),
+              new Column("rows_out", SqlType.BIGINT),
+              new Column("memory_bytes", SqlType.BIGINT),
+              new Column("disk_bytes", SqlType.BIGINT)));
+
+  public static final Relation.Virtual INCIDENTS =
+      new Relation.Virtual(
+          new RelationId(25),
+          "tidemark.incidents",
+          List.of(
+              new Column("started_at", SqlType.TIMESTAMPTZ),
+              new Column("ended_at", SqlType.TIMESTAMPTZ),
+              new Column("kind", SqlType.TEXT),
+              new Column("subject", SqlType.TEXT),
+              new Column("cause", SqlType.TEXT)));
+
+  public static final Relation.Virtual FRESHNESS =
+      new Relation.Virtual(
+          new RelationId(26),
+          "tidemark.freshness",
+          List.of(
+              new Column("started_at", SqlType.TIMESTAMPTZ),
+              new Column("staleness", SqlType.INTERVAL)));
+
   public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
@@ -240,6 +271,9 @@ public final class SystemRelations {
           SOURCE_GAPS,
           FAILURES,
           SESSIONS,
+          VIEW_COSTS,
+          INCIDENTS,
+          FRESHNESS,
           LateEvents.OF_ALL_SOURCES,
           SkippedRows.OF_ALL_VIEWS);
 

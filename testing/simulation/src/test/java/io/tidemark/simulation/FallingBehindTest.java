@@ -67,6 +67,10 @@ class FallingBehindTest {
     assertThat(await(session().query("TABLE counted", meanwhile)))
         .containsExactly(Long.toString(events));
     assertThat(await(session().query("TABLE pairs", before))).containsExactly("0");
+    assertThat(query("SELECT DISTINCT subject FROM tidemark.incidents WHERE kind = 'behind'"))
+        .containsExactly("pairs");
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(query("SELECT subject FROM tidemark.incidents WHERE ended_at IS NULL")).isEmpty();
   }
 
   @Test

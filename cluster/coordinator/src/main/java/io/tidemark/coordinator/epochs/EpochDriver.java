@@ -152,6 +152,11 @@ public final class EpochDriver {
     return whyRollBack;
   }
 
+  /** Returns the view or source that took the most time in the last epoch. */
+  public Optional<RelationId> costliest() {
+    return planner.costliest();
+  }
+
   public boolean hasBegun() {
     return !epochs.isEmpty();
   }

@@ -33,6 +33,7 @@ import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +76,7 @@ final class EpochPlanner {
   private Backpressure backpressure = new Backpressure(Set.of());
   private Set<RelationId> bystanders = Set.of();
   private long reviewedNanos;
+  private Map<RelationId, ViewCost> lastCosts = Map.of();
   private List<EpochPlan.Feed> lastFeeds = List.of();
 
   /**
@@ -125,6 +127,7 @@ final class EpochPlanner {
     Map<RelationId, ViewCost> costs = new HashMap<>();
     sealed.results.forEach(
         result -> result.costs().forEach((id, cost) -> costs.merge(id, cost, ViewCost::plus)));
+    lastCosts = costs;
     long tookNanos = Math.max(0, sealed.workNanos - timings.overhead().toNanos());
     // Epochs that take longer than they stay open queue up, and each gathers more than the last.
     boolean isSlow = sealed.workNanos > timings.longestEpoch().toNanos();
@@ -136,6 +139,12 @@ final class EpochPlanner {
         .filter(_ -> isSlow)
         .findFirst()
         .map(view -> "%s holds all views up".formatted(catalog.get(view).name()));
+  }
+
+  Optional<RelationId> costliest() {
+    return lastCosts.entrySet().stream()
+        .max(Comparator.comparingLong(cost -> cost.getValue().nanos()))
+        .map(Map.Entry::getKey);
   }
 
   /** Returns whether the catalog has changed since the last plan. */

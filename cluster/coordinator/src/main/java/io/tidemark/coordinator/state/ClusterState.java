@@ -8,6 +8,7 @@ import io.tidemark.plan.Defect;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
@@ -24,6 +25,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -51,6 +53,7 @@ public final class ClusterState {
   private List<NodeId> workersAhead;
   private List<ReplicaDigest> digests;
   private StateFormat format;
+  private LastDay lastDay;
 
   /** A snapshot of the log. */
   @Stored("coordinator-snapshot")
@@ -65,7 +68,8 @@ public final class ClusterState {
       SortedMap<NodeId, SortedMap<Long, Receipts>> receipts,
       @JsonProperty("rules") LogFormat logFormat,
       StateFormat stateFormat,
-      List<ReplicaDigest> digests) {}
+      List<ReplicaDigest> digests,
+      @Nullable LastDay lastDay) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -78,6 +82,7 @@ public final class ClusterState {
     workersAhead = image.workersAhead();
     digests = image.digests();
     format = image.stateFormat();
+    lastDay = Objects.requireNonNullElse(image.lastDay(), LastDay.EMPTY);
     receipts = new ReceiptBook(image.receipts());
     stoppedSources = image.stoppedSources();
     builds = image.builds();
@@ -92,6 +97,7 @@ public final class ClusterState {
     workersAhead = other.workersAhead;
     digests = other.digests;
     format = other.format;
+    lastDay = other.lastDay;
     receipts = other.receipts.copy();
     stoppedSources = new TreeMap<>(other.stoppedSources);
     builds = new TreeMap<>(other.builds);
@@ -116,7 +122,8 @@ public final class ClusterState {
             new TreeMap<>(),
             LogFormat.REQUESTS_OF_0_2,
             StateFormat.UNMIGRATED,
-            List.of()));
+            List.of(),
+            LastDay.EMPTY));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -137,7 +144,8 @@ public final class ClusterState {
             receipts.receipts(),
             logFormat,
             format,
-            digests));
+            digests,
+            lastDay));
   }
 
   public ReadableEpochs history() {
@@ -146,6 +154,10 @@ public final class ClusterState {
 
   public StateFormat format() {
     return format;
+  }
+
+  public LastDay lastDay() {
+    return lastDay;
   }
 
   public Placement placement() {
@@ -262,6 +274,7 @@ public final class ClusterState {
           CommitLogRecord.FinishBuild _,
           CommitLogRecord.SuspendView _ ->
           throw new InvariantViolation(record + " was logged as it came");
+      case CommitLogRecord.Observed(LastDay news, long now) -> lastDay = lastDay.plus(news, now);
       case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }
@@ -346,7 +359,12 @@ public final class ClusterState {
           yield LoggedOutcomes.done(
               new ToGateway.Update(found, List.of(), history.catalogOf(found), List.of()));
         }
-        case Command.Define _, Command.Cancel _, Command.Report _, Command.Administer _ ->
+        case Command.Define _,
+            Command.Cancel _,
+            Command.Report _,
+            Command.ReportCosts _,
+            Command.ReportLastDay _,
+            Command.Administer _ ->
             throw new InvariantViolation(request.command() + " was logged as it came");
       };
     } catch (RuntimeException e) {

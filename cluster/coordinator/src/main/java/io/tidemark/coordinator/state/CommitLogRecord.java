@@ -7,6 +7,7 @@ import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ReplicaDigest;
@@ -151,6 +152,9 @@ public sealed interface CommitLogRecord {
 
   /** Tells later leaders how much of their time the pins have had, by their serials. */
   record AgePins(SortedMap<Long, Long> seconds) implements CommitLogRecord {}
+
+  /** Adds to the incidents and the freshness of the last day. Nothing else depends on them. */
+  record Observed(LastDay news, long nowMillis) implements CommitLogRecord {}
 
   /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
   record ExpirePin(long epoch, long serial) implements CommitLogRecord {}

@@ -3,6 +3,7 @@ package io.tidemark.server.http;
 import static io.tidemark.plan.SystemRelations.BACKUPS;
 import static io.tidemark.plan.SystemRelations.BUILDS;
 import static io.tidemark.plan.SystemRelations.DECISIONS;
+import static io.tidemark.plan.SystemRelations.INCIDENTS;
 import static io.tidemark.plan.SystemRelations.NODES;
 import static io.tidemark.plan.SystemRelations.PINS;
 import static io.tidemark.plan.SystemRelations.PROGRESS;
@@ -11,6 +12,7 @@ import static io.tidemark.plan.SystemRelations.SINKS;
 import static io.tidemark.plan.SystemRelations.SOURCES;
 import static io.tidemark.plan.SystemRelations.SOURCE_OFFSETS;
 import static io.tidemark.plan.SystemRelations.STORAGE;
+import static io.tidemark.plan.SystemRelations.VIEW_COSTS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -149,6 +151,34 @@ final class ClusterMetrics {
               "disk_bytes",
               "node",
               "purpose"),
+          new Sum(
+              "view_cpu_seconds",
+              "CPU time that a view's operators have taken.",
+              VIEW_COSTS,
+              "cpu_seconds",
+              "name"),
+          new Sum("view_rows_in", "Rows that a view has read.", VIEW_COSTS, "rows_in", "name"),
+          new Sum("view_rows_out", "Rows that a view has written.", VIEW_COSTS, "rows_out", "name"),
+          new Sum(
+              "view_memory_bytes",
+              "Memory that all copies of a view's state hold.",
+              VIEW_COSTS,
+              "memory_bytes",
+              "name"),
+          new Sum(
+              "view_disk_bytes",
+              "Files that all copies of a view's state hold.",
+              VIEW_COSTS,
+              "disk_bytes",
+              "name"),
+          new Sum("incidents", "Incidents of the last day.", INCIDENTS, null, "kind"),
+          new Sum(
+              "open_incidents",
+              "1 for each incident that has not ended.",
+              INCIDENTS,
+              null,
+              List.of("kind", "subject"),
+              "ended_at"),
           new Sum("pins", "Older epochs that are kept.", PINS, null, "holder"),
           new Sum(
               "build_progress", "A new view's progress, from 0 to 1.", BUILDS, "progress", "name"));
@@ -210,14 +240,30 @@ final class ClusterMetrics {
    * A column's sum for each combination of labels. Each value of a text column counts as 1.
    *
    * @param column null to count rows
+   * @param unless a column that must be NULL for a row to count
    */
   private record Sum(
-      String name, String help, Relation.Virtual table, @Nullable String column, String... labels) {
+      String name,
+      String help,
+      Relation.Virtual table,
+      @Nullable String column,
+      List<String> labels,
+      @Nullable String unless) {
+    Sum(
+        String name,
+        String help,
+        Relation.Virtual table,
+        @Nullable String column,
+        String... labels) {
+      this(name, help, table, column, List.of(labels), null);
+    }
+
     GaugeSnapshot over(Batch rows) {
       Map<Labels, Double> sums = new HashMap<>();
       Vector values = column == null ? null : vector(rows, column);
       for (int row = 0; row < rows.size(); row++) {
-        if (values == null || !values.isNull(row)) {
+        if ((values == null || !values.isNull(row))
+            && (unless == null || vector(rows, unless).isNull(row))) {
           sums.merge(labelsOf(rows, row), values == null ? 1 : number(values, row), Double::sum);
         }
       }

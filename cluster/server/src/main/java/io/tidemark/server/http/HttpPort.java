@@ -71,6 +71,7 @@ public final class HttpPort implements AutoCloseable {
           HttpReply.text(HTTP_NOT_FOUND, "only gateways have the console");
       case "GET /" -> Console.file("index.html", "text/html");
       case "GET /console.js" -> Console.file("console.js", "text/javascript");
+      case "GET /plot.js" -> Console.file("plot.js", "text/javascript");
       case "GET /graph.js" -> Console.file("graph.js", "text/javascript");
       case "GET /console.css" -> Console.file("console.css", "text/css");
       case "POST /overview" -> requireNonNull(console).run(Console.Call.OVERVIEW, request);

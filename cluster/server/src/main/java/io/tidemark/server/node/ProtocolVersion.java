@@ -5,7 +5,9 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CostReport;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -54,6 +56,8 @@ public final class ProtocolVersion {
           CommitLogRecord.class,
           PlacementChange.Difference.class,
           ClusterReport.class,
+          CostReport.class,
+          LastDay.class,
           Fragment.class,
           Statement.Write.class);
 

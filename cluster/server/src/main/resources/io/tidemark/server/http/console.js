@@ -1,8 +1,10 @@
 // Polls the system tables. Whatever comes from the cluster enters the page only as textContent.
 
 import {drawGraph, seconds, STALE_SECONDS} from './graph.js';
+import {drawDay, PERIOD_SECONDS} from './plot.js';
 
 const REFRESH_MILLIS = 1000;
+const HISTORY_MILLIS = 5000;
 const OUTDATED_MILLIS = 2500;
 const TIMEOUT_MILLIS = 6000;
 const RATE_SAMPLES = 5;
@@ -25,12 +27,27 @@ const OVERVIEW = `
   SELECT name, state, age, oldest_time, newest_time, error FROM tidemark.backups;
   SELECT name, round(100 * progress) AS percent, events_left, time_left FROM tidemark.builds;
   SELECT epoch, holder FROM tidemark.pins;
-  SELECT name, failing_rows FROM tidemark.failures WHERE failing_rows > 0;
+  SELECT name, state, suspended, rejected_events, failing_rows, skipped_rows
+    FROM tidemark.relations LEFT JOIN tidemark.failures USING (name)
+    WHERE state <> 'live' OR rejected_events > 0 OR failing_rows > 0 OR skipped_rows > 0;
   COMMIT`;
+const LAST_DAY = `
+  SELECT extract(epoch FROM now());
+  SELECT floor(extract(epoch FROM started_at) / ${PERIOD_SECONDS}) * ${PERIOD_SECONDS} AS time,
+         max(extract(epoch FROM staleness)) AS staleness
+    FROM tidemark.freshness GROUP BY 1;
+  SELECT extract(epoch FROM started_at) AS started, extract(epoch FROM ended_at) AS ended, kind, subject, cause
+    FROM tidemark.incidents ORDER BY ended_at IS NOT NULL, started_at DESC`;
+const COSTS = `
+  SELECT name, round(100 * cpu_seconds / nullif(sum(cpu_seconds) OVER (), 0)) AS cpu_percent,
+         round(cpu_seconds::numeric, 2) AS cpu_seconds, rows_in, rows_out, memory_bytes, disk_bytes
+    FROM tidemark.view_costs costs ORDER BY costs.cpu_seconds DESC, name LIMIT 20`;
 
 const byId = id => document.getElementById(id);
+const sleep = millis => new Promise(resolve => setTimeout(resolve, millis));
+const fails = ({state, failing_rows}) => state === 'failing' || failing_rows > 0;
 const FIGURES = ['epoch', 'staleness', 'rate', 'lag', 'holder'];
-const TABLES = ['nodes', 'sources', 'sinks', 'backups', 'builds', 'pins'];
+const TABLES = ['nodes', 'sources', 'sinks', 'backups', 'builds', 'pins', 'incidents', 'costs'];
 
 /** The current login, and all that is remembered for it. It is null while nobody is logged in. */
 let session = null;
@@ -45,6 +62,10 @@ async function run(path, sql, {user, password}, signal) {
   }
 }
 
+function poll(mine, sql) {
+  return run('overview', sql, mine, AbortSignal.any([mine.ended.signal, AbortSignal.timeout(TIMEOUT_MILLIS)]));
+}
+
 function element(tag, text = '', className = '') {
   return Object.assign(document.createElement(tag), {textContent: text, className});
 }
@@ -57,6 +78,10 @@ function table({columns, rows}, nullText) {
     body.insertRow().append(...row.map(value => value === null ? element('td', nullText, 'note') : element('td', value)));
   }
   return all;
+}
+
+function showTable(id, result) {
+  byId(id).replaceChildren(result.rows.length ? table(result, '') : element('p', 'None', 'note'));
 }
 
 function objects({columns, rows}) {
@@ -79,13 +104,19 @@ function eventsWaiting(sources) {
     : sources.reduce((sum, source) => sum + Number(source.lag_events), 0).toLocaleString();
 }
 
-function stalest(views) {
+function stalest(views, failing) {
   const ages = views.map(view => view.staleness).filter(age => age !== null);
   if (!ages.length) {
     return views.length ? 'unknown' : 'no views';
   }
   const unknown = views.length - ages.length;
-  return seconds(Math.max(...ages)) + (unknown ? `, ${unknown} unknown` : '');
+  return seconds(Math.max(...ages)) + (unknown ? `, ${unknown} unknown` : '') + (failing ? `, ${failing} failing` : '');
+}
+
+function flawOf({state, rejected_events, failing_rows, skipped_rows}) {
+  return state !== 'live' ? state
+    : rejected_events > 0 ? `${rejected_events} rejected`
+    : failing_rows > 0 ? `${failing_rows} failing` : `${skipped_rows} skipped`;
 }
 
 function troublesOf(nodes, sources, sinks, backups, relations, failures) {
@@ -96,9 +127,12 @@ function troublesOf(nodes, sources, sinks, backups, relations, failures) {
     ...sources.filter(({error}) => error !== null).map(({name, state, error}) => `Source ${name} is ${state}: ${error}`),
     ...sinks.filter(({error}) => error !== null).map(({name, state, error}) => `Sink ${name} is ${state}: ${error}`),
     ...backups.filter(({error}) => error !== null).map(({name, state, error}) => `Backup ${name} is ${state}: ${error}`),
-    ...relations.filter(({suspended}) => suspended !== null).map(({name, suspended}) => `${name} is suspended: ${suspended}`),
-    ...relations.filter(({state}) => state === 'behind').map(({name}) => `${name} is behind, and cannot be read until it has caught up`),
-    ...failures.map(({name, failing_rows}) => `${name} fails for ${failing_rows} of its rows`),
+    ...failures.filter(({suspended}) => suspended !== null).map(({name, suspended}) => `${name} is suspended: ${suspended}`),
+    ...failures.filter(({state}) => state === 'behind').map(({name}) => `${name} is behind, and cannot be read until it has caught up`),
+    ...failures.filter(fails)
+      .map(({name, failing_rows}) => failing_rows > 0 ? `${name} fails for ${failing_rows} of its rows` : `${name} is failing; a query on it says why`),
+    ...failures.filter(({skipped_rows}) => skipped_rows > 0).map(({name, skipped_rows}) => `${name} skips ${skipped_rows} of its rows`),
+    ...failures.filter(({rejected_events}) => rejected_events > 0).map(({name, rejected_events}) => `Source ${name} has rejected ${rejected_events} of its events`),
     ...stale.length ? [`These views trail by more than ${STALE_SECONDS} s: ${stale.join(', ')}`] : [],
   ];
 }
@@ -107,18 +141,54 @@ function showOverview([now, relations, dependencies, holders, nodes, sources, si
   const views = objects(relations).filter(({kind}) => kind === 'materialized view');
   const figures = {
     epoch: objects(now)[0].epoch,
-    staleness: stalest(views),
+    staleness: stalest(views, objects(failures).filter(fails).length),
     rate: eventsPerSecond(objects(now)[0]),
     lag: eventsWaiting(objects(sources)),
     holder: objects(holders).slice(0, 1).map(describeHolder)[0] ?? 'nobody',
   };
   Object.entries(figures).forEach(([id, text]) => byId(id).textContent = text);
-  drawGraph(byId('graph'), objects(relations), objects(dependencies));
+  const flaws = new Map(objects(failures).map(failure => [failure.name, flawOf(failure)]));
+  drawGraph(byId('graph'), objects(relations).map(relation => ({...relation, flaw: flaws.get(relation.name)})), objects(dependencies));
   for (const [id, result] of Object.entries({nodes, sources, sinks, backups, builds, pins})) {
-    byId(id).replaceChildren(result.rows.length ? table(result, '') : element('p', 'None', 'note'));
+    showTable(id, result);
   }
   session.troubles = troublesOf(objects(nodes), objects(sources), objects(sinks), objects(backups), objects(relations), objects(failures));
   session.shownAt = Date.now();
+}
+
+function showLastDay({results, error}) {
+  byId('dayTrouble').textContent = error ?? '';
+  if (error) {
+    byId('day').replaceChildren();
+    byId('incidents').replaceChildren(element('p', 'Unknown', 'error'));
+    return;
+  }
+  const [now, periods, incidents] = results;
+  drawDay(byId('day'), Number(now.rows[0][0]), objects(periods), objects(incidents));
+  showTable('incidents', {
+    columns: ['started (UTC)', 'lasted', 'kind', 'subject', 'cause'],
+    rows: incidents.rows.map(([started, ended, ...rest]) =>
+      [new Date(started * 1000).toISOString().slice(0, 19).replace('T', ' '), ended === null ? 'goes on' : seconds(ended - started), ...rest]),
+  });
+}
+
+function showCosts({results, error}) {
+  if (error) {
+    byId('costs').replaceChildren(element('p', error, 'error'));
+  } else {
+    showTable('costs', results[0]);
+  }
+}
+
+/** Renews one part of the page until the session ends. A grant that it lacks hides no other part. */
+async function follow(mine, sql, show) {
+  while (session === mine) {
+    const answer = await poll(mine, sql);
+    if (session === mine) {
+      show(answer);
+    }
+    await sleep(HISTORY_MILLIS);
+  }
 }
 
 function showTroubles(lines) {
@@ -156,7 +226,7 @@ function logOut(reason) {
   }
   session?.ended.abort();
   session = null;
-  [...FIGURES, ...TABLES, 'graph', 'results', 'who'].forEach(id => byId(id).replaceChildren());
+  [...FIGURES, ...TABLES, 'graph', 'day', 'dayTrouble', 'results', 'who'].forEach(id => byId(id).replaceChildren());
   renew('sql');
   showRunning(false);
   showLogin(true);
@@ -173,8 +243,7 @@ async function logIn(user, password) {
   session?.ended.abort();
   const mine = session = {user, password, ended: new AbortController(), samples: [], troubles: []};
   while (session === mine) {
-    const signal = AbortSignal.any([mine.ended.signal, AbortSignal.timeout(TIMEOUT_MILLIS)]);
-    const {results, node, sqlstate, error} = await run('overview', OVERVIEW, mine, signal);
+    const {results, node, sqlstate, error} = await poll(mine, OVERVIEW);
     if (session !== mine) {
       return;
     }
@@ -192,11 +261,15 @@ async function logIn(user, password) {
         showOverview(results.filter(result => result.columns));
       }
       byId('who').textContent = `${user} on ${node}`;
+      if (!mine.accepted) {
+        follow(mine, LAST_DAY, showLastDay);
+        follow(mine, COSTS, showCosts);
+      }
       mine.accepted = true;
       showLogin(false);
     }
     showState();
-    await new Promise(resolve => setTimeout(resolve, REFRESH_MILLIS));
+    await sleep(REFRESH_MILLIS);
   }
 }
 

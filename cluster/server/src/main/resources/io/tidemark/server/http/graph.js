@@ -7,7 +7,7 @@ const MARGIN = 10;
 const NAME_LENGTH = 26;
 export const STALE_SECONDS = 2;
 
-function add(parent, tag, attributes = {}, text = '') {
+export function add(parent, tag, attributes = {}, text = '') {
   const element = document.createElementNS(parent.namespaceURI, tag);
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
   element.textContent = text;
@@ -50,15 +50,15 @@ function arrange(relations, dependencies) {
   return columns;
 }
 
-function drawBox(svg, {relation: {name, kind, staleness, suspended, state}, left, top}) {
-  const box = add(svg, 'g', {transform: `translate(${left},${top})`, class: suspended || state === 'behind' || staleness > STALE_SECONDS ? 'stale' : ''});
+function drawBox(svg, {relation: {name, kind, staleness, flaw}, left, top}) {
+  const box = add(svg, 'g', {transform: `translate(${left},${top})`, class: flaw || staleness > STALE_SECONDS ? 'stale' : ''});
   add(box, 'title', {}, name);
   add(box, 'rect', {width: WIDTH, height: HEIGHT});
   add(box, 'text', {x: 10, y: 18}, name.length > NAME_LENGTH ? `${name.slice(0, NAME_LENGTH - 1)}…` : name);
-  add(box, 'text', {x: 10, y: 35, class: 'note'}, suspended || state === 'behind' ? `${kind}, ${state}` : staleness === null ? kind : `${kind}, ${seconds(staleness)}`);
+  add(box, 'text', {x: 10, y: 35, class: 'note'}, flaw ? `${kind}, ${flaw}` : staleness === null ? kind : `${kind}, ${seconds(staleness)}`);
 }
 
-/** Each of the relations comes after its inputs. */
+/** Each of the relations comes after its inputs, and has a `flaw` unless it is healthy. */
 export function drawGraph(svg, relations, dependencies) {
   const columns = arrange(relations, dependencies);
   const slots = columns.flat();

@@ -12,6 +12,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Applies GRANT and REVOKE to a catalog. */
@@ -78,11 +79,17 @@ final class OldRightsChanges {
                 : Stream.of(named(catalog, name)));
   }
 
+  /** A logged grant on all system tables must not reach those that later releases have added. */
   private static Stream<Relation> inSchema(Catalog catalog, String schema) {
-    return (schema.equals("public") ? catalog.userRelations() : SystemRelations.ALL)
+    return (schema.equals("public") ? catalog.userRelations() : systemRelationsOf030())
         .stream()
             .filter(
                 relation -> !relation.building() && ObjectKind.of(relation) != ObjectKind.INDEX);
+  }
+
+  private static List<Relation> systemRelationsOf030() {
+    Set<Integer> ids = Set.of(1, 2, 3, 4, 5, 20, 21, 22, 23, 30, 40, 41, 42, 43, 50, 51, 60, 71);
+    return SystemRelations.ALL.stream().filter(table -> ids.contains(table.id().value())).toList();
   }
 
   private static Relation named(Catalog catalog, String name) {

@@ -14,6 +14,7 @@ public record WorkerContext(
     NodeMemory memory,
     Store store,
     List<Lane> lanes,
+    WorkTotals totals,
     GenerationScope scope,
     Runnable statusChanged)
     implements ReplicaContext {

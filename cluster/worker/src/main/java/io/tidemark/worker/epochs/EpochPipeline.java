@@ -361,7 +361,12 @@ public final class EpochPipeline {
       epoch.exchange.add(epoch.stage, output.parcels());
     }
     epoch.errors.addAll(output.errors());
-    output.costs().forEach((id, cost) -> epoch.costs.merge(id, cost, ViewCost::plus));
+    output
+        .costs()
+        .forEach((id, work) -> {
+          epoch.costs.merge(id, work.cost(), ViewCost::plus);
+          context.totals().add(id, work);
+        });
   }
 
   /** Takes the last of a lane's output for a stage, and ends the stage with its last part. */

@@ -1,5 +1,6 @@
 package io.tidemark.worker.status;
 
+import io.tidemark.plan.ViewWork;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
@@ -12,10 +13,12 @@ import io.tidemark.runtime.Ticker;
 import io.tidemark.storage.Store;
 import io.tidemark.storage.Usage;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +45,11 @@ public final class StatusReports {
   private final Utilisation utilisation;
   private final Supplier<Standing> standing;
   private final Ticker beats;
+  private final long startedMillis;
   private Duration heartbeat = WAITING;
   private Duration storagePause = Duration.ofSeconds(2);
   private List<Long> storageTotals = List.of();
-  private ToCoordinator.@Nullable StorageStatus storage;
+  private @Nullable List<ToCoordinator.Bytes> storage;
   private ToWorker.Progress progress = ToWorker.Progress.NONE;
   private long sealedEpoch;
   private long sequence;
@@ -84,13 +88,15 @@ public final class StatusReports {
     this.settings = settings;
     this.utilisation = utilisation;
     this.standing = standing;
+    startedMillis = clock.wallMillis();
     beats = new Ticker(control, clock, this::beat);
   }
 
   /** Starts the regular reports. Those on storage visit every table, so they run aside. */
-  public void start(Loop aside, Supplier<@Nullable Store> store) {
+  public void start(
+      Loop aside, Supplier<@Nullable Store> store, Supplier<SortedMap<RelationId, ViewWork>> work) {
     control.execute(() -> beats.within(Duration.ZERO));
-    control.schedule(storagePause, () -> reportStorage(aside, store));
+    control.schedule(storagePause, () -> reportStorage(aside, store, work));
   }
 
   /** Reports now, because something may wait for it. */
@@ -176,25 +182,28 @@ public final class StatusReports {
         store != null && store.isReserveLow());
   }
 
-  private void reportStorage(Loop aside, Supplier<@Nullable Store> store) {
+  private void reportStorage(
+      Loop aside, Supplier<@Nullable Store> store, Supplier<SortedMap<RelationId, ViewWork>> work) {
     aside.execute(() -> {
       Store open = store.get();
-      ToCoordinator.StorageStatus report = open == null ? null : storageIfChanged(open);
+      List<ToCoordinator.Bytes> bytes = open == null ? null : storageIfChanged(open);
       control.execute(() -> {
-        int rows = report == null ? 0 : report.bytes().size();
-        if (report != null) {
+        int rows = 0;
+        if (bytes != null) {
+          var report = new ToCoordinator.StorageStatus(bytes, startedMillis, work.get());
+          rows = Math.max(bytes.size(), report.work().size());
           uplink.send(new ToWorker.Report(report, false, progress));
         }
         control.schedule(
             storagePause.multipliedBy(
                 Math.clamp(rows / ROWS_PER_STORAGE_PAUSE, 1, MOST_STORAGE_PAUSES)),
-            () -> reportStorage(aside, store));
+            () -> reportStorage(aside, store, work));
       });
     });
   }
 
   /** Repeats the last report while the store's totals stand still. It belongs to the loop aside. */
-  private ToCoordinator.StorageStatus storageIfChanged(Store store) {
+  private List<ToCoordinator.Bytes> storageIfChanged(Store store) {
     Usage usage = store.usage();
     List<Long> totals =
         List.of(
@@ -210,15 +219,14 @@ public final class StatusReports {
     return storage;
   }
 
-  private static ToCoordinator.StorageStatus storageOf(Store store) {
-    return new ToCoordinator.StorageStatus(
-        store.holdings().stream()
-            .map(held ->
-                new ToCoordinator.Bytes(
-                    held.relation(),
-                    held.purpose().name().toLowerCase(Locale.ROOT).replace('_', ' '),
-                    held.memoryBytes(),
-                    held.diskBytes()))
-            .toList());
+  private static List<ToCoordinator.Bytes> storageOf(Store store) {
+    return store.holdings().stream()
+        .map(held ->
+            new ToCoordinator.Bytes(
+                held.relation(),
+                held.purpose().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                held.memoryBytes(),
+                held.diskBytes()))
+        .toList();
   }
 }

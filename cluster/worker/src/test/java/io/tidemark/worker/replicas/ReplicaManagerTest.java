@@ -19,6 +19,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.context.GenerationScope;
 import io.tidemark.worker.context.Lane;
+import io.tidemark.worker.context.WorkTotals;
 import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.status.Utilisation;
 import java.time.Duration;
@@ -81,6 +82,7 @@ class ReplicaManagerTest {
         platform.memory(),
         Stores.open(platform, STORE_BYTES),
         List.of(new Lane(loop, null, null)),
+        new WorkTotals(),
         new GenerationScope(
             loop, new Utilisation(platform.clock()), Assertions::fail, Assertions::fail),
         () -> {});

@@ -170,4 +170,9 @@ final class ActiveRoutes {
     picked.gather(from, rows, rows.length);
     return picked;
   }
+
+  /** Counts rows that the node has written to its table, whether or not anyone listens. */
+  void countWritten(int rows) {
+    wiring.meter.countOutput(rows);
+  }
 }

@@ -47,6 +47,7 @@ final class AppendingRunner implements NodeRunner {
     Counts.append(counter, count);
     turn.state().put(node.counter(), counterKey, counter);
     turn.state().put(node.table(), keys, chunks);
+    activeRoutes.countWritten(inputs.getFirst().size());
     if (activeRoutes.isListening()) {
       activeRoutes.publish(format, keys, chunks);
     }

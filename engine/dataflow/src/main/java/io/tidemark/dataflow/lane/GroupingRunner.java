@@ -67,6 +67,7 @@ final class GroupingRunner implements NodeRunner {
       table.addEmptyKey();
     }
     ValueChanges changes = table.size() == 0 ? edited : fold(state, rows != null && isEditable);
+    activeRoutes.countWritten(changes.keys().size);
     if (open != null) {
       open.run(turn, changes, reader, activeRoutes);
     } else {

@@ -87,6 +87,7 @@ final class SinkRunner implements NodeRunner {
     }
     RelationId origin = progress == null ? view.id() : progress.origin();
     outbox.append(origin, turn.epoch().number(), inputs.getFirst(), turn.state());
+    activeRoutes.countWritten(inputs.getFirst().size());
     if (progress != null && turn.isLast()) {
       outbox.tidy(progress, turn.state());
     }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs a short top-N for each partition, whose lists may be its view's table. */
 final class SmallTopNRunner implements NodeRunner {
   private interface Lists {
-    void process(Records input, ShardWriter state, @Nullable Consumer<Batch> output);
+    /** Returns how many lists have changed. */
+    int process(Records input, ShardWriter state, @Nullable Consumer<Batch> output);
   }
 
   private final Lists lists;
@@ -83,9 +84,11 @@ final class SmallTopNRunner implements NodeRunner {
 
   @Override
   public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
-    lists.process(
-        inputs.getFirst(),
-        turn.state(),
-        activeRoutes.isListening() ? rows -> publish(rows, task, activeRoutes) : null);
+    int changed =
+        lists.process(
+            inputs.getFirst(),
+            turn.state(),
+            activeRoutes.isListening() ? rows -> publish(rows, task, activeRoutes) : null);
+    activeRoutes.countWritten(changed);
   }
 }

@@ -31,6 +31,7 @@ final class StoringRunner implements NodeRunner {
     if (records.size() > 0) {
       rows.sum(records.keys, records.values);
       rows.addSumsTo(turn.state(), table, lenient);
+      activeRoutes.countWritten(rows.summedRows().size);
       if (activeRoutes.isListening()) {
         activeRoutes.publish(reader, rows.summedRows(), rows.summedCounts());
       }

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
@@ -34,8 +34,9 @@ final class ViewMeter {
   private final long[] nanosByTask;
 
   private final long[] rowsByTask;
+  private final long[] writtenByTask;
   private final BitSet charged = new BitSet();
-  private Map<RelationId, ViewCost> costs = new HashMap<>();
+  private Map<RelationId, ViewWork> costs = new HashMap<>();
   private long unchargedNanos;
   private long sampledNanos;
   private long sampledCpuNanos;
@@ -51,6 +52,7 @@ final class ViewMeter {
     culprits = schedule.tasks().stream().map(schedule::culpritFor).toList();
     nanosByTask = new long[schedule.tasks().size()];
     rowsByTask = new long[nanosByTask.length];
+    writtenByTask = new long[nanosByTask.length];
     this.clockNanos = clockNanos;
     this.accounts = accounts;
   }
@@ -104,6 +106,13 @@ final class ViewMeter {
     charged.set(task.number());
   }
 
+  /** Counts rows that the task at work has written, if its table is a view's own. */
+  void countOutput(int rows) {
+    if (current != null && current.isStored() && SkippedRows.viewOf(current.view()).isEmpty()) {
+      writtenByTask[current.number()] += rows;
+    }
+  }
+
   /** Works as {@link Dataflow#read} does. */
   int read(RelationId source, IntSupplier poll) {
     charge(null);
@@ -112,23 +121,24 @@ final class ViewMeter {
     if (events > 0) {
       charge(null);
       long nanos = unchargedNanos - before;
-      costs.merge(source, new ViewCost(nanos, 0), ViewCost::plus);
+      costs.merge(source, new ViewWork(nanos, 0, 0), ViewWork::plus);
     }
     return events;
   }
 
   /** Returns what each view and source has cost since the last call. */
-  Map<RelationId, ViewCost> takeCosts() {
-    Map<RelationId, ViewCost> taken = costs;
+  Map<RelationId, ViewWork> takeCosts() {
+    Map<RelationId, ViewWork> taken = costs;
     costs = new HashMap<>();
     for (int task = charged.nextSetBit(0); task >= 0; task = charged.nextSetBit(task + 1)) {
       RelationId view = schedule.tasks().get(task).view();
       taken.merge(
           SkippedRows.viewOf(view).orElse(view),
-          new ViewCost(nanosByTask[task], rowsByTask[task]),
-          ViewCost::plus);
+          new ViewWork(nanosByTask[task], rowsByTask[task], writtenByTask[task]),
+          ViewWork::plus);
       nanosByTask[task] = 0;
       rowsByTask[task] = 0;
+      writtenByTask[task] = 0;
     }
     charged.clear();
     return taken;

@@ -61,12 +61,12 @@ public final class ListedTopN {
   }
 
   /**
-   * Takes all of an epoch's changes of some partitions.
+   * Takes all of an epoch's changes of some partitions, and returns how many lists it has written.
    *
    * @param input rows whose key is all their columns in the order of the ranking
    * @param output gets the changes of the output, which are not worked out if it is null
    */
-  public void process(Records input, ShardWriter state, @Nullable Consumer<Batch> output) {
+  public int process(Records input, ShardWriter state, @Nullable Consumer<Batch> output) {
     changes.load(input);
     if (reserve != null) {
       reserve.apply(changes, state);
@@ -95,6 +95,7 @@ public final class ListedTopN {
     if (output != null) {
       leadingRows.emit(output);
     }
+    return changedKeys.size;
   }
 
   /** Fills a partition's list again from the losers, whatever changes it has missed. */

@@ -45,7 +45,7 @@ public final class SingleLeader {
   }
 
   /** As {@link ListedTopN#process}. */
-  public void process(Records input, ShardWriter state, @Nullable Consumer<Batch> output) {
+  public int process(Records input, ShardWriter state, @Nullable Consumer<Batch> output) {
     changes.load(input);
     lists.clear();
     changed.clear();
@@ -60,6 +60,7 @@ public final class SingleLeader {
     if (output != null && emitted.size > 0) {
       output.accept(new Batch(format.decode(emitted, rows, emitted.size), emitted.size, weights));
     }
+    return changed.size();
   }
 
   private int bestChangeOf(int partition) {

@@ -55,6 +55,15 @@ record ConsolePage(ChromeDriver browser) implements AutoCloseable {
     return browser.findElement(By.id(id));
   }
 
+  /** Returns the texts of some elements, read at one moment since the page keeps replacing them. */
+  List<String> texts(String selector) {
+    Object found =
+        browser.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map(each => each.textContent)",
+            selector);
+    return ((List<?>) found).stream().map(String::valueOf).toList();
+  }
+
   void awaitText(String id, String text) throws InterruptedException {
     while (!element(id).getText().contains(text)) {
       Thread.sleep(100);

@@ -15,6 +15,10 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -108,6 +112,13 @@ class ConsoleTest {
     page.query("TABLE tidemark.rejected_events");
     page.awaitText("results", "42501");
     assertThat(page.element("nodes").getText()).doesNotContain("node3");
+    page.awaitText("costs", "permission denied");
+    page.awaitText("dayTrouble", "permission denied");
+    page.query("TABLE tidemark.incidents");
+    page.awaitText("results", "42501");
+
+    administer("GRANT SELECT ON tidemark.view_costs TO seller");
+    page.awaitText("costs", "cpu_seconds");
   }
 
   @Test
@@ -304,12 +315,76 @@ class ConsoleTest {
     administer(
         "CREATE TABLE lots (units INTEGER)",
         "CREATE MATERIALIZED VIEW shares AS SELECT 1 / units AS share FROM lots",
+        "CREATE MATERIALIZED VIEW top_lot AS SELECT units FROM lots ORDER BY 1 / units LIMIT 1",
+        "CREATE MATERIALIZED VIEW top_count AS SELECT count(*) FROM top_lot",
         "INSERT INTO lots VALUES (0)");
     try {
       open("reader", "pässword");
       page.awaitText("trouble", "shares fails for 1 of its rows");
+      page.awaitText("trouble", "top_count is failing");
+      page.awaitText("staleness", "3 failing");
+      assertThat(page.texts("#graph .stale title")).contains("shares", "top_lot", "top_count");
     } finally {
       administer("DROP TABLE lots CASCADE");
+    }
+  }
+
+  @Test
+  void aSourceThatRejectsItsEventsIsListedAsTrouble() throws Exception {
+    try (KafkaBroker broker = KafkaBroker.start(dir.resolve("garbled"))) {
+      broker.createTopic("garbled", 1);
+      try (var producer =
+          new KafkaProducer<>(
+              Map.<String, Object>of("bootstrap.servers", broker.address()),
+              new StringSerializer(),
+              new StringSerializer())) {
+        producer.send(new ProducerRecord<>("garbled", "not JSON")).get();
+      }
+      administer(
+          "CREATE SOURCE garbled (n BIGINT) WITH (connector = 'kafka', brokers = '%s', topic = 'garbled', format = 'json')"
+              .formatted(broker.address()),
+          "CREATE MATERIALIZED VIEW garbled_sum AS SELECT sum(n) FROM garbled");
+      open("reader", "pässword");
+
+      page.awaitText("trouble", "Source garbled has rejected 1 of its events");
+      assertThat(page.texts("#graph .stale title")).contains("garbled");
+    } finally {
+      administer("DROP SOURCE IF EXISTS garbled CASCADE");
+    }
+  }
+
+  @Test
+  void aStaleSpellIsPlottedWithItsCauseAndViewsAreRankedByCost() throws Exception {
+    administer(
+        "CREATE SOURCE rested (item_id BIGINT) WITH (connector = 'marketplace', stream = 'orders', rate = '500', start = '%s')"
+            .formatted(Instant.now()),
+        "CREATE MATERIALIZED VIEW cheap AS SELECT count(*) FROM rested",
+        "CREATE MATERIALIZED VIEW dear AS SELECT max(md5(repeat(item_id::text, 1000))) FROM rested");
+    try {
+      open("reader", "pässword");
+      administer("SELECT wait_for_offset('rested', 0, 20)", "ALTER SOURCE rested PAUSE");
+
+      page.awaitText("incidents", "goes on stale rested the source was paused");
+      assertThat(page.texts("#day .bar.stale")).isNotEmpty();
+      assertThat(page.texts("#day .incident"))
+          .anyMatch(text -> text.endsWith("the source was paused"));
+      while (!page.texts("#costs td:first-child").toString().matches(".*dear.*cheap.*")) {
+        Thread.sleep(100);
+      }
+      page.awaitText("costs", MARKUP);
+      assertThat(
+              get(
+                  0,
+                  "/metrics",
+                  "Bearer " + Files.readString(cluster.keys().resolve("metrics.token"))))
+          .contains(
+              "tidemark_open_incidents{kind=\"stale\",subject=\"rested\"} 1",
+              "tidemark_view_cpu_seconds{name=\"dear\"}");
+      assertThat(page.browser().findElements(By.tagName("img"))).isEmpty();
+      page.element("logout").click();
+      assertThat(page.contents()).doesNotContain("rested", "dear");
+    } finally {
+      administer("DROP SOURCE rested CASCADE");
     }
   }
 

@@ -1,0 +1,59 @@
+package io.tidemark.coordinator;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.epochs.Backpressure;
+import io.tidemark.coordinator.epochs.InputQuota;
+import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.BlockedInputs;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.ClusterReport.SourceReport;
+import io.tidemark.protocol.SourceProgress;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Says how a source stands, and what holds it up. */
+record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats workers) {
+  SourceReport report(Relation.Source source) {
+    SourceProgress progress = state.history().latest().sources().get(source.id());
+    String stopped = state.whyStopped(source.id());
+    if (stopped == null) {
+      stopped =
+          new BlockedInputs(state.history().newestCatalog(), state.history().latest().errors())
+              .why(source.id());
+    }
+    if (stopped != null) {
+      return new SourceReport(source.name(), "stopped", null, stopped);
+    }
+    return switch (watch.finding(source.id())) {
+      case SourceMonitor.Unreachable(String reason, _) ->
+          new SourceReport(source.name(), "unreachable", null, reason);
+      case SourceMonitor.Found found -> {
+        long lag = found.eventsAfter(progress == null ? found.starts() : progress.offsets());
+        String obstacle = source.paused() ? null : watch.obstacle(source.id());
+        yield obstacle != null
+            ? new SourceReport(source.name(), "unreachable", lag, obstacle)
+            : new SourceReport(
+                source.name(), source.paused() ? "paused" : "running", lag, whyHeld(source));
+      }
+    };
+  }
+
+  private @Nullable String whyHeld(Relation.Source source) {
+    Catalog catalog = state.history().newestCatalog();
+    if (Backpressure.forQuota(InputQuota.of(state, workers), catalog, state.history().latest())
+        .holds(source.id())) {
+      return "it waits, since a view that is behind has too much stored input";
+    }
+    return Backpressure.forDisk(workers.diskHogs(), catalog, state.history().latest())
+            .holds(source.id())
+        ? "it waits, since a disk is nearly full and this grows fast: "
+            + workers.diskHogs().stream()
+                .flatMap(id -> catalog.find(id).stream())
+                .map(Relation::name)
+                .collect(Collectors.joining(", "))
+        : null;
+  }
+}

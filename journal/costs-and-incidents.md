@@ -1,0 +1,40 @@
+# Costs and incidents
+
+Nobody could see which view cost what, or why the tables had been stale five minutes earlier.
+
+## Costs
+
+The lanes already charged time and input rows to each view, and each epoch's result carried both to the leader.
+
+| Option | Verdict |
+| --- | --- |
+| Add output rows to each epoch's result, and sum at the leader | Not built. It adds bytes for each view, worker and epoch, and a new leader starts from zero. |
+| Keep totals in the coordinators' log | Not built. A record of all views every few seconds is too much for figures that nothing depends on. |
+| Workers keep totals, and send them with their report on storage | Chosen. That report reaches all coordinators, and already slows to about 25 rows a second and worker. A lost one loses nothing. |
+
+Epochs' messages are as they were. An operator adds to one counter for each batch, and the control loop does one more map update for
+each view and flush. No benchmark was run for this.
+
+`rows_out` counts what is written, not what is published. A view that nothing reads never decodes its changes, and counting them
+exactly would have made it do so.
+
+Costs and the last day have requests of their own. In the cluster's report, each read of `tidemark.nodes` would have carried them.
+
+## Incidents
+
+Only the leader knows why a commit is late, and only the log outlasts it. So the leader looks ten times a second, and logs a record
+once a minute and when an incident begins, ends or is better explained. Such a record does not end a rest. Keeping the history in a
+stored table was rejected, since that needs the very commits whose absence is to be recorded.
+
+- A stall is counted from when a commit was due, or each rest would be one. A new leader counts from the last commit's time.
+  If that preceded a rest, it allows the longest rest, and so misses a short outage of a resting cluster.
+- The first symptom is rarely the cause: a commit waits for a worker before that counts as failed. Each cause has a rank, and a higher one replaces it.
+- Stale spells go by source, not by view. One outage would otherwise list every view.
+- With a plain limit on the list, one flapping view would push out the rest. The commonest subject loses its oldest instead.
+
+A first test expected a stall from killing a worker, and found none over 1 s. It now freezes the worker.
+
+## The console
+
+A source's rejections are counted for ever, so one bad event marks it for good. Marking only a count that rises was rejected:
+a page that is opened after a topic's last event was rejected would look healthy.
