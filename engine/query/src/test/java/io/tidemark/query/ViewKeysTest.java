@@ -34,6 +34,8 @@ class ViewKeysTest {
           SELECT k, m FROM a FULL JOIN b USING (k) LEFT JOIN c USING (k) | k = 3
           SELECT k, j, x.n FROM pairs x FULL JOIN pairs y USING (k, j) | k = 3 AND j = 1
           SELECT coalesce(b.k, a.k) AS k, s FROM a LEFT JOIN b ON a.k = b.k | k = 2
+          SELECT coalesce(x.k, y.k) AS k, coalesce(x.j, y.j) AS j FROM pairs x FULL JOIN pairs y ON x.k = y.k AND x.j = y.j | k = 3 AND j = 1
+          SELECT coalesce(a.k, b.k) AS k, n, s FROM a FULL JOIN b ON a.k = b.k AND n > s | k = 5
           SELECT k, n FROM a RIGHT JOIN b USING (k) | k = 3
           SELECT b.k, n FROM a JOIN b ON a.k = b.k | k = 5
           SELECT a.k, m FROM a JOIN c ON a.k = c.k | k = 5

@@ -171,7 +171,12 @@ final class PredicatePushdown {
         new LogicalNode.Join(kind, join.left(), join.right(), join.conditions());
     return switch (kind) {
       case INNER -> JoinOrder.plan(narrowed, conditions);
-      case FULL -> through(narrowed, conditions, _ -> false);
+      case FULL -> {
+        // An equality becomes a key of the join only if it is a condition of its own.
+        List<Expr> on = Exprs.conjuncts(join.conditions());
+        yield through(
+            new LogicalNode.Join(kind, join.left(), join.right(), on), conditions, _ -> false);
+      }
       case LEFT, SEMI, ANTI -> throughOneSidedJoin(narrowed, conditions, left, right);
     };
   }
