@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
+import org.apache.kafka.clients.ClientRequest;
+import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.MetadataRecoveryStrategy;
 import org.apache.kafka.clients.NetworkClient;
@@ -175,12 +179,25 @@ final class Connections implements AutoCloseable {
     lacksMemory = false;
     try {
       client().poll(Math.ceilDiv(Math.max(0, nanos), 1_000_000), Time.SYSTEM.milliseconds());
+    } catch (RuntimeException e) {
+      failThoseOfLastPoll();
+      throw e;
     } finally {
       selector().completedReceives().forEach(receive -> buffers.takeBack(receive.payload()));
       selector().clearCompletedReceives();
     }
     long nowMillis = nowMillis();
     awaited.removeIf(connection -> connection.isOver(nowMillis));
+  }
+
+  /** Kafka's client forgets all that a poll has brought if it cannot parse one of the answers. */
+  private void failThoseOfLastPoll() {
+    List.copyOf(awaited).forEach(Connection::failIfForgotten);
+    Stream.concat(
+            selector().completedReceives().stream().map(NetworkReceive::source),
+            selector().disconnected().keySet().stream())
+        .toList()
+        .forEach(client()::disconnect);
   }
 
   /** Ends the current or the next wait in {@link #poll}. Safe from any thread. */
@@ -194,7 +211,7 @@ final class Connections implements AutoCloseable {
   final class Connection {
     private final Node node;
     private final Runnable onNews;
-    private boolean inFlight;
+    private @Nullable ClientRequest inFlight;
 
     /** When the last byte of what is awaited came or was due, and how many have come. */
     private long heardMillis;
@@ -213,7 +230,7 @@ final class Connections implements AutoCloseable {
     }
 
     boolean isInFlight() {
-      return inFlight;
+      return inFlight != null;
     }
 
     boolean leadsTo(Node broker) {
@@ -222,7 +239,7 @@ final class Connections implements AutoCloseable {
 
     /** Returns whether it can take a request now, and starts to connect if need be. */
     boolean ready() {
-      if (network == null || inFlight) {
+      if (network == null || isInFlight()) {
         return false;
       }
       if (distrusted) {
@@ -276,20 +293,25 @@ final class Connections implements AutoCloseable {
       long wallMillis = Time.SYSTEM.milliseconds();
       RequestCompletionHandler noting =
           response -> {
-            inFlight = false;
+            inFlight = null;
             awaited.remove(this);
             oversizedBytes = response.hasResponse() ? 0 : Math.max(oversizedBytes, refusedBytes);
             onNews.run();
             handler.onComplete(response);
           };
-      client()
-          .send(
-              client()
-                  .newClientRequest(
-                      node.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting),
-              wallMillis);
-      inFlight = true;
+      ClientRequest sent = client().newClientRequest(node.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting);
+      client().send(sent, wallMillis);
+      inFlight = sent;
       expectIn(waitMillis);
+    }
+
+    private void failIfForgotten() {
+      ClientRequest sent = inFlight;
+      if (sent != null && !client().hasInFlightRequests(node.idString())) {
+        sent.callback().onComplete(new ClientResponse(
+            sent.makeHeader(sent.requestBuilder().latestAllowedVersion()), sent.callback(), sent.destination(), sent.createdTimeMs(), Time.SYSTEM.milliseconds(),
+            /* disconnected= */ true, /* versionMismatch= */ null, /* authenticationException= */ null, /* responseBody= */ null));
+      }
     }
 
     private void expectIn(int millis) {
@@ -325,15 +347,15 @@ final class Connections implements AutoCloseable {
     }
 
     private boolean isOver(long nowMillis) {
-      if (inFlight && nowMillis < heardMillis) {
+      if (isInFlight() && nowMillis < heardMillis) {
         return false;
       }
       KafkaChannel channel = selector().channel(node.idString());
-      int bytes =
-          channel == null || channel.currentReceive() == null
-              ? 0
-              : channel.currentReceive().bytesRead();
-      if (bytes != heardBytes || (lacksMemory && bytes > 0)) {
+      NetworkReceive answer = channel == null ? null : channel.currentReceive();
+      int bytes = answer == null ? 0 : answer.bytesRead();
+      // One that has its memory must time out, since the others may be waiting for just that.
+      boolean waitsForMemory = lacksMemory && answer != null && bytes > 0 && !answer.memoryAllocated();
+      if (bytes != heardBytes || waitsForMemory) {
         heardBytes = bytes;
         heardMillis = nowMillis;
       } else if (nowMillis - heardMillis > TIMEOUT_MILLIS
