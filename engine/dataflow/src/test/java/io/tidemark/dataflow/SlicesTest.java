@@ -72,6 +72,21 @@ class SlicesTest {
     }
   }
 
+  @Test
+  void aReplacementWithShardBySpreadsANarrowView() {
+    Stream.of("first", "second", "v").forEach(name -> view(name, SLICE));
+    assertThat(spreadOf("v")).isEqualTo(BAND);
+
+    engine
+        .replace(
+            "CREATE OR REPLACE MATERIALIZED VIEW v WITH (shard_by = 'all_columns') AS " + SLICE)
+        .publish();
+    insert();
+
+    assertThat(spreadOf("v")).isEqualTo(SHARDS);
+    assertThat(engine.read("v")).hasSize(50).isEqualTo(engine.read("first"));
+  }
+
   private void view(String name, String query) {
     engine.create("CREATE MATERIALIZED VIEW %s AS %s".formatted(name, query)).publish();
   }

@@ -299,7 +299,10 @@ final class Connections implements AutoCloseable {
             onNews.run();
             handler.onComplete(response);
           };
-      ClientRequest sent = client().newClientRequest(node.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting);
+      ClientRequest sent =
+          client()
+              .newClientRequest(
+                  node.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting);
       client().send(sent, wallMillis);
       inFlight = sent;
       expectIn(waitMillis);
@@ -308,9 +311,18 @@ final class Connections implements AutoCloseable {
     private void failIfForgotten() {
       ClientRequest sent = inFlight;
       if (sent != null && !client().hasInFlightRequests(node.idString())) {
-        sent.callback().onComplete(new ClientResponse(
-            sent.makeHeader(sent.requestBuilder().latestAllowedVersion()), sent.callback(), sent.destination(), sent.createdTimeMs(), Time.SYSTEM.milliseconds(),
-            /* disconnected= */ true, /* versionMismatch= */ null, /* authenticationException= */ null, /* responseBody= */ null));
+        sent.callback()
+            .onComplete(
+                new ClientResponse(
+                    sent.makeHeader(sent.requestBuilder().latestAllowedVersion()),
+                    sent.callback(),
+                    sent.destination(),
+                    sent.createdTimeMs(),
+                    Time.SYSTEM.milliseconds(),
+                    /* disconnected= */ true,
+                    /* versionMismatch= */ null,
+                    /* authenticationException= */ null,
+                    /* responseBody= */ null));
       }
     }
 
@@ -354,7 +366,8 @@ final class Connections implements AutoCloseable {
       NetworkReceive answer = channel == null ? null : channel.currentReceive();
       int bytes = answer == null ? 0 : answer.bytesRead();
       // One that has its memory must time out, since the others may be waiting for just that.
-      boolean waitsForMemory = lacksMemory && answer != null && bytes > 0 && !answer.memoryAllocated();
+      boolean waitsForMemory =
+          lacksMemory && answer != null && bytes > 0 && !answer.memoryAllocated();
       if (bytes != heardBytes || waitsForMemory) {
         heardBytes = bytes;
         heardMillis = nowMillis;

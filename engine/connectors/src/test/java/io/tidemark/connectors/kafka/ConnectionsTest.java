@@ -28,8 +28,7 @@ class ConnectionsTest {
   private static final int ALL_MEMORY = 1 << 20;
 
   private final ReceiveBuffers buffers = new ReceiveBuffers(ALL_MEMORY);
-  private final Connections connections =
-      connectionsWith(Map.of());
+  private final Connections connections = connectionsWith(Map.of());
   private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final List<AutoCloseable> opened = new ArrayList<>(List.of(connections, server));
 
@@ -64,7 +63,8 @@ class ConnectionsTest {
     BrokerFront front = new BrokerFront(broker.address());
     opened.addAll(List.of(front, broker, surroundings));
     Node sound = UnusualBrokersTest.source(front, "").seeds().getFirst();
-    List<Connection> others = Stream.generate(() -> connections.to(sound, () -> {})).limit(20).toList();
+    List<Connection> others =
+        Stream.generate(() -> connections.to(sound, () -> {})).limit(20).toList();
 
     // A poll takes its answers in no fixed order, and not all may have come by then.
     for (int round = 0; round < 5; round++) {
@@ -72,7 +72,9 @@ class ConnectionsTest {
       Semaphore answers = new Semaphore(0);
       AtomicInteger handled = new AtomicInteger();
       front.change = (_, _) -> answers.acquireUninterruptibly();
-      others.forEach(other -> other.send(TopicQuestions.METADATA.request(List.of("t")), 0, _ -> handled.incrementAndGet()));
+      others.forEach(other ->
+          other.send(
+              TopicQuestions.METADATA.request(List.of("t")), 0, _ -> handled.incrementAndGet()));
       pollUntil(() -> answers.getQueueLength() == others.size());
       front.change = (_, _) -> {};
       Connection garbled = answeredWith(new byte[] {0, 0, 0, 1, 0});
@@ -98,7 +100,8 @@ class ConnectionsTest {
   }
 
   private Connections connectionsWith(Map<String, String> login) {
-    return new Connections(buffers, new Addresses(Runnable::run), new BrokerLogin(new SourceOptions(login)));
+    return new Connections(
+        buffers, new Addresses(Runnable::run), new BrokerLogin(new SourceOptions(login)));
   }
 
   private Node serverNode() {
@@ -106,8 +109,7 @@ class ConnectionsTest {
   }
 
   private Connection answeredWith(byte[] bytes) throws IOException {
-    Connection connection =
-        connections.to(serverNode(), () -> {});
+    Connection connection = connections.to(serverNode(), () -> {});
     assertThat(connection.ready()).isFalse();
     Socket socket = server.accept();
     opened.add(socket);

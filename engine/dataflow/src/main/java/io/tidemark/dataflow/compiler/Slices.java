@@ -23,6 +23,9 @@ import java.util.Optional;
 record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
   /** Returns the band of the aggregate at a position of a view, if it is to have only one. */
   Optional<Distribution> bandOf(Relation.View view, OperatorNode.Grouping grouping, int position) {
+    if (view.options().containsKey(ViewOptions.SHARD_BY)) {
+      return Optional.empty();
+    }
     KeptState state = view.inheritance();
     KeptState.Kept kept = state == null ? null : state.of(position).orElse(null);
     if (state != null && kept != null) {
@@ -35,7 +38,6 @@ record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
     boolean suits =
         bands > 1
             && band.shardKeyLength() > 0
-            && !view.options().containsKey(ViewOptions.SHARD_BY)
             && grouping.input().edges().stream().allMatch(edge -> isSlice(edge, view, bands))
             // The views over an earlier version may have state that relies on where its groups lie.
             && nodesOf(catalog.find(view.name()))
