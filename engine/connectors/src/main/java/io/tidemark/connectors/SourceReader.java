@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;
@@ -114,9 +115,16 @@ public interface SourceReader extends AutoCloseable {
     return SourceFailure.Kind.OTHER;
   }
 
+  /** See {@link SourceFailure#event}. */
+  default @Nullable EventOffset failedEvent() {
+    return null;
+  }
+
   /** Returns the failure with its kind, or null. */
   default @Nullable SourceFailure typedFailure() {
-    return failure().map(message -> new SourceFailure(failureKind(), message)).orElse(null);
+    return failure()
+        .map(message -> new SourceFailure(failureKind(), message, failedEvent()))
+        .orElse(null);
   }
 
   /** Returns why some partition waits although it has events. It goes on once that has passed. */
@@ -189,6 +197,11 @@ public interface SourceReader extends AutoCloseable {
     /** Returns what the source made of an event when it first read it, which a replay keeps to. */
     default RejectedOffsets.Verdict verdictOn(int partition, long offset) {
       return RejectedOffsets.Verdict.UNKNOWN;
+    }
+
+    /** Returns whether it gets only events that the source has read before. */
+    default boolean isReplay() {
+      return false;
     }
 
     void rejected(int partition, long offset, String reason, byte[] payload);

@@ -275,7 +275,10 @@ public final class CatalogChanges {
 
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
     Relation.Source source = (Relation.Source) require(catalog, pause.name(), ObjectKind.SOURCE);
-    return catalog.updating(source.with(source.options(), pause.paused()));
+    EventOffset reject = pause.reject();
+    return catalog.updating(
+        source.with(
+            reject == null ? source.options() : reject.listedIn(source.options()), pause.paused()));
   }
 
   private static Catalog reconnect(Catalog catalog, Statement.ReconnectSource change) {

@@ -1,11 +1,14 @@
 package io.tidemark.plan;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Why a source cannot be read any further.
  *
  * @param message only for display
+ * @param event the one event that is in the way, if the source could go on by rejecting it
  */
-public record SourceFailure(Kind kind, String message) {
+public record SourceFailure(Kind kind, String message, @Nullable EventOffset event) {
   private static final String SEPARATOR = "\037";
 
   /**
@@ -24,6 +27,10 @@ public record SourceFailure(Kind kind, String message) {
     TRUNCATED
   }
 
+  public SourceFailure(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
   /** Reads what {@link #toStored} wrote, or a bare message. */
   public static SourceFailure fromStored(String stored) {
     if (!stored.startsWith(SEPARATOR)) {
@@ -31,11 +38,13 @@ public record SourceFailure(Kind kind, String message) {
           stored.contains(UNTYPED_RECORDS_GONE) ? Kind.RECORDS_GONE : Kind.OTHER, stored);
     }
     String[] parts = stored.split(SEPARATOR, 3);
-    return new SourceFailure(Kind.valueOf(parts[1]), parts[2]);
+    String[] head = parts[1].split(" ", 2);
+    return new SourceFailure(
+        Kind.valueOf(head[0]), parts[2], head.length == 1 ? null : EventOffset.parse(head[1]));
   }
 
   /** Returns it as the one string that the log, its snapshots and backups have for it. */
   public String toStored() {
-    return SEPARATOR + kind.name() + SEPARATOR + message;
+    return SEPARATOR + kind.name() + (event == null ? "" : " " + event) + SEPARATOR + message;
   }
 }

@@ -244,10 +244,12 @@ public sealed interface Statement {
    * ALTER SOURCE with PAUSE or RESUME.
    *
    * @param skipsGaps whether it resumes past events that the log has lost
+   * @param reject the event at which it has stopped, if it is to go on without that
    */
-  record PauseSource(String name, boolean paused, boolean skipsGaps) implements Ddl {
+  record PauseSource(String name, boolean paused, boolean skipsGaps, @Nullable EventOffset reject)
+      implements Ddl {
     public PauseSource(String name, boolean paused) {
-      this(name, paused, false);
+      this(name, paused, false, null);
     }
   }
 

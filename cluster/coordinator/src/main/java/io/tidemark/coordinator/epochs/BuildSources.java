@@ -5,6 +5,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
@@ -49,17 +50,18 @@ final class BuildSources {
       long[] own = progress.offsets().get(id);
       SourceProgress live = epoch.sources().get(id);
       boolean isFirstReader = !catalog.hasPublishedReader(id);
-      String stopped = state.whyStopped(id);
-      if (stopped != null && (own != null || isFirstReader)) {
-        return Optional.of("source %s has stopped: %s".formatted(source.name(), stopped));
+      SourceFailure stopped = state.failureOf(id);
+      // A source that waits before one event has its history, like one that is paused.
+      if (stopped != null && (isFirstReader || (own != null && stopped.event() == null))) {
+        return Optional.of("source %s has stopped: %s".formatted(source.name(), stopped.message()));
       }
-      if (source.paused()
+      if ((source.paused() || stopped != null)
           && own != null
           && live != null
           && !Offsets.behind(live.offsets(), own).isEmpty()) {
         return Optional.of(
-            "source %s is paused, and events that it has not read are gone; resume it first"
-                .formatted(source.name()));
+            "source %s %s, and events that it has not read are gone; resume it first"
+                .formatted(source.name(), source.paused() ? "is paused" : "has stopped"));
       }
       // Another first view may have had the source go on without them.
       if (Upserts.feed(source)

@@ -489,7 +489,11 @@ public final class EpochDriver {
                   catalog.get(reading.source()).name(),
                   catalog.get(reading.view()).name(),
                   failure.message()));
-    } else if (state.whyStopped(reading.source()) == null) {
+    } else if (state.whyStopped(reading.source()) == null
+        // An epoch from before a RESUME still reports the failure that this has dealt with.
+        && catalog
+            .find(reading.source())
+            .equals(state.history().newestCatalog().find(reading.source()))) {
       commits.append(new CommitLogRecord.StopSource(reading.source(), failure));
     }
   }

@@ -4,6 +4,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.SourceGaps;
@@ -128,6 +129,9 @@ public final class Resumptions {
   }
 
   private Verdict decide(Statement.PauseSource resume, Relation.Source source, long sinceMillis) {
+    if (resume.reject() != null) {
+      return reject(source, resume.reject());
+    }
     SourceProgress progress = state.history().latest().sources().get(source.id());
     if (!resume.skipsGaps() && missesRecords(state.failureOf(source.id()))) {
       // A longer retention would let the trial pass, but brings no delete back.
@@ -170,6 +174,16 @@ public final class Resumptions {
               .formatted(source.name(), gone));
     }
     return state.whyStopped(source.id()) == null ? GO_ON : tryReading(source, progress, found);
+  }
+
+  /** Makes no trial, which bad events in two partitions would each fail for the other. */
+  private Verdict reject(Relation.Source source, EventOffset event) {
+    SourceFailure failure = state.failureOf(source.id());
+    return failure != null && event.equals(failure.event())
+        ? GO_ON
+        : new Refuse(
+            "source %s has not stopped at the event %s%s"
+                .formatted(source.name(), event, failure == null ? "" : ": " + failure.message()));
   }
 
   /**

@@ -106,7 +106,8 @@ final class CatalogKeeper {
     draft.define(after);
     draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
-      if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
+      if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _, _)
+          && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {
           after.find(name).ifPresent(named -> draft.stoppedSources().remove(named.id()));

@@ -138,7 +138,8 @@ final class OldCatalogKeeper {
     draft.define(after);
     draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
-      if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _) && !paused) {
+      if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _, _)
+          && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {
           after.find(name).ifPresent(named -> draft.stoppedSources().remove(named.id()));

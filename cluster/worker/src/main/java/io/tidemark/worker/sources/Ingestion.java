@@ -71,6 +71,11 @@ record Ingestion(
   }
 
   @Override
+  public boolean isReplay() {
+    return role instanceof Replaying;
+  }
+
+  @Override
   public void rejected(int partition, long offset, String reason, byte[] payload) {
     switch (role) {
       case Replaying(RejectionLedger ledger, SequencedSet<RelationId> readers) ->

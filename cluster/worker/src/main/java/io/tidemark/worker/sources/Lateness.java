@@ -240,6 +240,11 @@ final class Lateness {
     }
 
     @Override
+    public boolean isReplay() {
+      return target.isReplay();
+    }
+
+    @Override
     public void rejected(int partition, long offset, String reason, byte[] payload) {
       target.rejected(partition, offset, reason, payload);
     }

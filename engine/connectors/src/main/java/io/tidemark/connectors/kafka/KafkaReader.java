@@ -4,6 +4,7 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Sink;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads some partitions of a topic. Its link's thread fetches batches, and the lanes that poll take
@@ -31,6 +33,7 @@ final class KafkaReader implements SourceReader {
   private final AtomicBoolean closed = new AtomicBoolean();
   private final FetchBudget budget;
   private final Supplier<RecordDecoder> decoders;
+  private final ErrorPolicy errors;
 
   /** By lane, so that a slicer's arrays stay in one core's cache. */
   private final Map<Thread, Slicer> slicers = new ConcurrentHashMap<>();
@@ -38,9 +41,11 @@ final class KafkaReader implements SourceReader {
   KafkaReader(
       TopicLink link,
       Supplier<RecordDecoder> decoders,
+      ErrorPolicy errors,
       FetchBudget budget,
       SourceType.Surroundings surroundings) {
     this.decoders = decoders;
+    this.errors = errors;
     this.budget = budget;
     Clock clock = surroundings.clock();
     topic = link.topic();
@@ -108,7 +113,7 @@ final class KafkaReader implements SourceReader {
       return 0;
     }
     Slicer slicer =
-        slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders.get()));
+        slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders, errors));
     try {
       slicer.positions.begin(sink);
       int count = decode(slicer, maxEvents, sink);
@@ -182,6 +187,11 @@ final class KafkaReader implements SourceReader {
   @Override
   public SourceFailure.Kind failureKind() {
     return partitions.failure().map(cause -> cause.kind).orElse(SourceFailure.Kind.OTHER);
+  }
+
+  @Override
+  public @Nullable EventOffset failedEvent() {
+    return partitions.failure().map(cause -> cause.event).orElse(null);
   }
 
   @Override

@@ -80,6 +80,7 @@ public record KafkaSource(
     return new KafkaReader(
         new TopicLink(this, LinkThreads.Job.FETCH, surroundings),
         decoders,
+        format.errors,
         FetchBudget.of(surroundings),
         surroundings);
   }

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
@@ -11,39 +13,51 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds, to the rows of another decoder, the columns that hold a record's key and its place in the
- * log.
+ * Adds, to the rows of another decoder, the columns that hold a record's key, time, headers and
+ * place in the log.
  */
 final class RecordColumns implements RecordDecoder {
   /** What a column may hold. Each is named by an option, such as {@code offset_column}. */
   enum Part {
-    KEY(null),
-    PARTITION(SqlType.INTEGER),
-    OFFSET(SqlType.BIGINT);
+    KEY,
+    PARTITION(SqlType.INTEGER, SqlType.BIGINT),
+    OFFSET(SqlType.BIGINT),
+    TIMESTAMP(SqlType.TIMESTAMPTZ),
+    HEADERS(SqlType.JSONB);
 
+    /** Empty if the column may have any. */
     @SuppressWarnings("ImmutableEnumChecker")
-    private final @Nullable SqlType type;
+    private final List<SqlType> types;
 
-    Part(@Nullable SqlType type) {
-      this.type = type;
+    Part(SqlType... types) {
+      this.types = List.of(types);
     }
   }
+
+  private static final long END_OF_9999_MILLIS =
+      Instant.parse("9999-12-31T23:59:59.999Z").toEpochMilli();
 
   private final Map<Integer, Part> parts;
   private final @Nullable Column keyColumn;
@@ -52,6 +66,10 @@ final class RecordColumns implements RecordDecoder {
   private final boolean upserts;
   private final LongVector partitions = new LongVector();
   private final LongVector offsets = new LongVector();
+
+  // Null unless a column holds them.
+  private final @Nullable LongVector times;
+  private final @Nullable Vector headers;
 
   /**
    * Of the records since the last flush. The other decoder may reject one long after it took it.
@@ -68,6 +86,8 @@ final class RecordColumns implements RecordDecoder {
     this.upserts = upserts;
     this.parts = parts;
     this.fields = fields;
+    times = parts.containsValue(Part.TIMESTAMP) ? new LongVector() : null;
+    headers = parts.containsValue(Part.HEADERS) ? Vector.of(SqlType.JSONB) : null;
     keyColumn =
         parts.keySet().stream()
             .filter(column -> parts.get(column) == Part.KEY)
@@ -92,9 +112,9 @@ final class RecordColumns implements RecordDecoder {
             if (column < 0 || primaryKey.contains(column) || parts.put(column, part) != null) {
               throw options.invalid(option, "a column of its own, outside the primary key");
             }
-            if (part.type != null
-                && !List.of(part.type, SqlType.BIGINT).contains(columns.get(column).type())) {
-              throw options.invalid(option, "a column of type " + TypeNames.of(part.type));
+            if (!part.types.isEmpty() && !part.types.contains(columns.get(column).type())) {
+              throw options.invalid(
+                  option, "a column of type " + TypeNames.of(part.types.getFirst()));
             }
           });
     }
@@ -117,8 +137,10 @@ final class RecordColumns implements RecordDecoder {
       if (keyColumn != null) {
         var _ = keys.add(record.bytes, 0, -1, false);
       }
-      partitions.add(partition);
-      offsets.add(record.offset);
+      if (headers != null) {
+        headers.addNull();
+      }
+      addPlace(partition, record);
       fields.addUnread(partition, record);
     }
   }
@@ -140,16 +162,42 @@ final class RecordColumns implements RecordDecoder {
 
   @Override
   public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
-    String problem = keyColumn == null ? null : addKey(record, keys);
+    String problem = addKeyAndHeaders(record);
     if (problem != null) {
       settle(partition, record, sink);
       sink.rejected(partition, record.offset, problem, record.copyOfValue());
       addUnread(partition, record);
       return;
     }
+    addPlace(partition, record);
+    fields.add(partition, record, new Noting(sink));
+  }
+
+  /** Returns null, or adds nothing and returns why some part of the record cannot be read. */
+  private @Nullable String addKeyAndHeaders(RecordCursor record) {
+    if (times != null && record.timeMillis > END_OF_9999_MILLIS) {
+      return "the record's time of %d ms lies after the year 9999".formatted(record.timeMillis);
+    }
+    String problem = keyColumn == null ? null : addKey(record, keys);
+    if (problem == null && headers != null) {
+      try {
+        TextFormat.parse(SqlType.JSONB, HeadersJson.of(record.inLog()), headers);
+      } catch (SqlException e) {
+        keys.keepFirst(offsets.size);
+        return e.getMessage();
+      }
+    }
+    return problem;
+  }
+
+  private void addPlace(int partition, RecordCursor record) {
     partitions.add(partition);
     offsets.add(record.offset);
-    fields.add(partition, record, new Noting(sink));
+    if (times != null && record.timeMillis >= 0 && record.timeMillis <= END_OF_9999_MILLIS) {
+      times.add(TimeUnit.MILLISECONDS.toMicros(record.timeMillis));
+    } else if (times != null) {
+      times.addNull();
+    }
   }
 
   @Override
@@ -163,8 +211,9 @@ final class RecordColumns implements RecordDecoder {
       fields.flush(rows -> receiver.accept(withParts(rows)));
     } finally {
       keys.clear();
-      partitions.clear();
-      offsets.clear();
+      Stream.of(partitions, offsets, times, headers)
+          .filter(Objects::nonNull)
+          .forEach(Vector::clear);
       rejected.clear();
     }
   }
@@ -204,12 +253,14 @@ final class RecordColumns implements RecordDecoder {
     List<Vector> all = new ArrayList<>(Arrays.asList(rows.columns()));
     parts.forEach((column, part) -> {
       Vector values =
-          part == Part.KEY && keyColumn != null ? Vector.of(keyColumn.type()) : new LongVector();
+          Vector.of(part == Part.KEY ? requireNonNull(keyColumn).type() : part.types.getFirst());
       values.gather(
           switch (part) {
             case KEY -> keys.column(0);
             case PARTITION -> partitions;
             case OFFSET -> offsets;
+            case TIMESTAMP -> requireNonNull(times);
+            case HEADERS -> requireNonNull(headers);
           },
           kept,
           kept.length);

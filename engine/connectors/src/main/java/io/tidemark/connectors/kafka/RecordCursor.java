@@ -123,8 +123,12 @@ final class RecordCursor {
   }
 
   /** The headers lie between the record's value and the next record, after their number. */
+  int headerBytes() {
+    return at - valueStart - Math.max(0, valueLength);
+  }
+
   boolean hasHeaders() {
-    return at - valueStart - Math.max(0, valueLength) > 1;
+    return headerBytes() > 1;
   }
 
   /** Returns the value of the last header of a name, or null if there is none. */
@@ -167,6 +171,11 @@ final class RecordCursor {
     ByteBuffer part = in.slice(in.position(), length);
     in.position(in.position() + length);
     return part;
+  }
+
+  /** Returns the record as it is in the log, which alone has headers. */
+  RecordCursor inLog() {
+    return original == null ? this : original;
   }
 
   /** Returns a hash of the key's bytes as they are in the log. */

@@ -72,6 +72,11 @@ final class RowPositions implements SourceReader.Sink {
   }
 
   @Override
+  public boolean isReplay() {
+    return requireNonNull(sink).isReplay();
+  }
+
+  @Override
   public void rejected(int partition, long offset, String reason, byte[] payload) {
     rejected.add(new SourceReader.Position(partition, offset));
     requireNonNull(sink).rejected(partition, offset, reason, payload);

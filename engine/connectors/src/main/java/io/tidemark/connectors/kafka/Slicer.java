@@ -2,11 +2,13 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.json.JsonDecoder;
+import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets.Verdict;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -71,6 +73,8 @@ final class Slicer {
 
   private final FetchBudget budget;
   private final RecordDecoder decoder;
+  private final TrialDecoder trial;
+  private final ErrorPolicy errors;
   private final byte[] window = new byte[WINDOW_BYTES];
   private final RecordCursor record = new RecordCursor();
 
@@ -89,9 +93,11 @@ final class Slicer {
   /** The part of those that the record at the window's start has. */
   private long grantedToFirst;
 
-  Slicer(FetchBudget budget, RecordDecoder decoder) {
+  Slicer(FetchBudget budget, Supplier<RecordDecoder> decoders, ErrorPolicy errors) {
     this.budget = budget;
-    this.decoder = decoder;
+    this.errors = errors;
+    decoder = decoders.get();
+    trial = new TrialDecoder(decoders);
   }
 
   RecordDecoder decoder() {
@@ -146,8 +152,7 @@ final class Slicer {
     int partition = order.partition().index;
     record.writtenAfterMillis = order.writtenAfterMillis();
     if (oversizedBytes > 0) {
-      String reason = "the record has %d bytes, and the limit is 16 MiB".formatted(oversizedBytes);
-      sink.rejected(partition, lastOffset, reason, new byte[0]);
+      sink.rejected(partition, lastOffset, whyOversized(oversizedBytes), new byte[0]);
       if (oversizedKey != null) {
         decoder.addUnread(partition, oversizedKey);
       }
@@ -164,6 +169,8 @@ final class Slicer {
         record.wholeSinceMillis = holes.wholeSinceMillis(partition, record.offset);
         if (verdict == Verdict.REJECTED) {
           sink.rejected(partition, record.offset, "the source has rejected it before", new byte[0]);
+        } else if (!record.wasCounted && errors.names(partition, record.offset)) {
+          rejectAsTold(partition, sink);
         } else {
           decoder.add(partition, record, sink);
         }
@@ -208,6 +215,11 @@ final class Slicer {
         }
       }
       if (size > LARGEST_RECORD_BYTES) {
+        int partition = order.partition().index;
+        if (stopsAtErrors() && !errors.names(partition, record.offset)) {
+          stopIfNext(order, cannotBeRead(partition, whyOversized(size)));
+          return End.WAIT;
+        }
         oversizedBytes = size;
         oversizedKey = OversizedRecord.pass(record, open);
         if (oversizedKey != null && !decoder.isReadyFor(oversizedKey)) {
@@ -255,10 +267,16 @@ final class Slicer {
     run.find(record, verdict == Verdict.REJECTED ? 0 : most, order.horizonMillis(), maxBytes);
     int plain = JsonDecoder.countPlain(window, run.valueStarts, run.valueEnds, run.size);
     int alike = 0;
-    while (alike < plain && positions.verdictOn(partition, run.firstOffset + alike) == verdict) {
+    while (alike < plain
+        && positions.verdictOn(partition, run.firstOffset + alike) == verdict
+        && !errors.names(partition, run.firstOffset + alike)) {
       alike++;
     }
     run.size = alike;
+    if (stopsAtErrors()) {
+      alike = trial.countReadable(partition, window, run);
+      run.size = alike;
+    }
     if (alike > 0) {
       runWasCounted = verdict == Verdict.ACCEPTED;
       count = alike;
@@ -276,7 +294,7 @@ final class Slicer {
     return verdict == Verdict.REJECTED
         || (decoder.isReadyFor(record)
             && hasRoom()
-            && (verdict == Verdict.ACCEPTED || !endsAtStop()));
+            && (verdict == Verdict.ACCEPTED || mayPass(order)));
   }
 
   /** Weighs the record at hand. One that its decoder makes large needs a slice and a grant. */
@@ -298,13 +316,58 @@ final class Slicer {
     return grantedToFirst > 0;
   }
 
-  /** Lets the records before one that stops the source be read, and then stops it. */
-  private boolean endsAtStop() throws UnreadableLog {
-    String reason = decoder.reasonToStop(record);
-    if (reason != null && count == 0) {
-      throw new UnreadableLog("the event at offset " + record.offset + " " + reason);
+  /** Returns whether the record at hand, which has no verdict yet, lets the source go on. */
+  private boolean mayPass(Order order) throws UnreadableLog {
+    int partition = order.partition().index;
+    if (errors.names(partition, record.offset)) {
+      return true;
     }
-    return reason != null;
+    String reason = decoder.reasonToStop(record);
+    if (reason == null && stopsAtErrors()) {
+      if (!trial.isReadyFor(record)) {
+        return false;
+      }
+      TrialDecoder.Rejection rejection = trial.rejectionOf(partition, record);
+      reason = rejection == null ? null : cannotBeRead(partition, rejection.reason());
+    }
+    if (reason != null) {
+      stopIfNext(order, reason);
+    }
+    return reason == null;
+  }
+
+  /** A replay meets only bad events that the source has passed, though it may not list them all. */
+  private boolean stopsAtErrors() {
+    return errors.stops() && !positions.isReplay();
+  }
+
+  /** Stops the source once the partition's position has come right up to the record at hand. */
+  private void stopIfNext(Order order, String reason) throws UnreadableLog {
+    if (record.offset == order.position()) {
+      throw new UnreadableLog(new EventOffset(order.partition().index, record.offset), reason);
+    }
+  }
+
+  private String cannotBeRead(int partition, String reason) {
+    return "cannot be read: %s; RESUME WITH (reject = '%s') goes on without it"
+        .formatted(reason, new EventOffset(partition, record.offset));
+  }
+
+  private static String whyOversized(int size) {
+    return "the record has %d bytes, and the limit is 16 MiB".formatted(size);
+  }
+
+  /** It is rejected even if it could be read by now, since it may have been sent again. */
+  private void rejectAsTold(int partition, SourceReader.Sink sink) {
+    TrialDecoder.Rejection own =
+        trial.isReadyFor(record) ? trial.rejectionOf(partition, record) : null;
+    decoder.settle(partition, record, sink);
+    sink.rejected(
+        partition,
+        record.offset,
+        own == null ? "RESUME has told the source to reject it" : own.reason(),
+        own == null ? record.copyOfValue() : own.payload());
+    decoder.addUnread(partition, record);
   }
 
   private void note(int size) {

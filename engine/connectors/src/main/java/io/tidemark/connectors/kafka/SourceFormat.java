@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How a source's records become rows. */
 final class SourceFormat {
+  final ErrorPolicy errors;
+
   private final List<Column> columns;
   private final Map<Integer, RecordColumns.Part> parts;
 
@@ -73,6 +75,7 @@ final class SourceFormat {
       throw SqlException.unsupported("format = '" + format + "'");
     }
     this.columns = columns;
+    errors = ErrorPolicy.of(options);
     parts = RecordColumns.parts(columns, primaryKey, options);
     fields =
         IntStream.range(0, columns.size())

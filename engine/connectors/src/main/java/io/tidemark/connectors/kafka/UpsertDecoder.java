@@ -91,7 +91,7 @@ final class UpsertDecoder implements RecordDecoder {
         record.valueStart,
         record.valueStart + record.valueLength,
         contextOf(record),
-        inLog(record).header(OPERATION_HEADER));
+        record.inLog().header(OPERATION_HEADER));
   }
 
   @Override
@@ -104,11 +104,7 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   private static boolean changesKey(RecordCursor record) {
-    return inLog(record).header(OLD_KEY_HEADER) != null;
-  }
-
-  private static RecordCursor inLog(RecordCursor record) {
-    return record.original == null ? record : record.original;
+    return record.inLog().header(OLD_KEY_HEADER) != null;
   }
 
   @Override
@@ -240,7 +236,7 @@ final class UpsertDecoder implements RecordDecoder {
                 record.valueStart,
                 record.valueStart + record.valueLength,
                 changesKey(record),
-                inLog(record).header(OPERATION_HEADER)))
+                record.inLog().header(OPERATION_HEADER)))
         : fields.ofChange(() -> changes.unsentValues(changesKey(record)));
   }
 
@@ -264,7 +260,7 @@ final class UpsertDecoder implements RecordDecoder {
 
   private static @Nullable ChangePosition flattenedPositionOf(RecordCursor record) {
     FlattenedPosition flattened = new FlattenedPosition();
-    var _ = inLog(record).forEachHeader(flattened::addHeader);
+    var _ = record.inLog().forEachHeader(flattened::addHeader);
     if (record.valueLength >= 0 && (flattened.hasFields() || record.valueHas('_', '_'))) {
       flattened.addValue(record.bytes, record.valueStart, record.valueStart + record.valueLength);
     }

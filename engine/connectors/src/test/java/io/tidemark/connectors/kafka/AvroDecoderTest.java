@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
@@ -200,7 +201,7 @@ class AvroDecoderTest {
   private List<String> slices(DefaultRecordBatch batch) throws Exception {
     FetchBudget budget = new FetchBudget(new MemoryPool(2 << 20));
     PartitionBuffer partition = new PartitionBuffer(this, budget, "log", 0, 0);
-    Slicer slicer = new Slicer(budget, decoder());
+    Slicer slicer = new Slicer(budget, this::decoder, new ErrorPolicy(false, Set.of()));
     List<String> results = new ArrayList<>();
     for (long position = 0; position <= batch.lastOffset(); position += slicer.count) {
       Slicer.Order order =

@@ -115,6 +115,7 @@ class FetchingTest implements SourceReader.Sink {
               decoders.incrementAndGet();
               return source.format().decoders(wanted, surroundings.clock()).get();
             },
+            source.format().errors,
             budget,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {

@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
+import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.ReadingOption;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -58,7 +59,7 @@ final class DefinitionBinder {
   private static final Pattern CONNECTION_OPTION =
       Pattern.compile(
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
-              + "|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
+              + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after");
 
   private static final List<String> SYSTEM_SCHEMAS =
@@ -135,9 +136,7 @@ final class DefinitionBinder {
               outsideSystemSchemas(rename.name().getText()));
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
-      case AlterSourceContext alter ->
-          new Statement.PauseSource(
-              userName(alter.qualifiedName()), alter.pause != null, skipsGaps(alter.withOptions()));
+      case AlterSourceContext alter -> pauseOrResume(alter);
       case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
       case ResumeViewContext resume ->
           Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
@@ -171,13 +170,21 @@ final class DefinitionBinder {
         .widened(elements.columns(), elements.defaults());
   }
 
-  private static boolean skipsGaps(@Nullable WithOptionsContext with) {
-    if (with != null
-        && !Options.of(with).equals(Map.of(ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
-      throw Errors.of(
-          SqlState.INVALID_PARAMETER_VALUE, "the only option of RESUME is history = 'available'");
+  private static Statement pauseOrResume(AlterSourceContext alter) {
+    String name = userName(alter.qualifiedName());
+    if (alter.withOptions() == null) {
+      return new Statement.PauseSource(name, alter.pause != null);
     }
-    return with != null;
+    Map<String, String> options = Options.of(alter.withOptions());
+    String reject = options.get("reject");
+    if (reject != null && options.size() == 1) {
+      return new Statement.PauseSource(name, false, false, EventOffset.parse(reject));
+    } else if (options.equals(Map.of(ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
+      return new Statement.PauseSource(name, false, true, null);
+    }
+    throw Errors.of(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "the only option of RESUME is history = 'available' or reject = 'PARTITION:OFFSET'");
   }
 
   private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {

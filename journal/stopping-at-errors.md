@@ -1,0 +1,29 @@
+# Stopping at an event that cannot be read
+
+## Problem
+
+A rejected payment makes every total wrong until somebody looks at `tidemark.rejected_events`. `on_error = 'stop'` has to hold the
+partition's offset before such an event. But a lane moves a partition past a slice first and decodes the slice afterwards, so that
+other lanes can cut the next ones meanwhile. By the time a rejection is known, later events may have reached the views.
+
+## Options
+
+Only the last was built.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Roll the epoch back, and read again with a limit | No cost while all is well | Every view of the cluster loses its open epochs, and the limit has to survive a change of leader. |
+| Decode before the partition moves, and take rows back | One decoding | Every decoder and wrapper needs a way to undo rows, which only this option would ever test. |
+| Decode on trial while cutting, with a second decoder | It holds for every format, and uses the existing way to stop | Two decodings, and the first is serial within a partition. |
+
+## What else had to be decided
+
+- **A replay never stops.** It reads only what the source has passed. The list of rejections names at most 64 runs, so a replay
+  that went by the list alone would stop at an old bad event, and could not be resumed.
+- **`reject` must name the event of the stop,** which the failure carries. A slip of the finger then rejects no good event.
+- **That `RESUME` makes no trial fetch.** With a bad event at the head of two partitions, each trial would fail for the other's.
+- **A named event is rejected even if it could be read by then,** since its producer may have sent it again.
+- **The position comes right up to the event first.** It used to stay before a transaction's marker. The trial of a plain `RESUME` reads
+  one offset, so it passed, and the source stopped again.
+- **A failure counts only if the source is still as its epoch knew it.** Open epochs go on reporting a stop, and undid a quick `RESUME`.
+- **Views can be built while the source waits.** Otherwise a widening that needs history could never remove the cause.
