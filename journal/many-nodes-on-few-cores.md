@@ -4,6 +4,7 @@
 nodes on 16 cores were never fresh at the full load.
 
 **Today.** The 200 nodes are fresh, with a p99 of 0.8 s, on 16 cores. **The goals of 8 cores and of a query p99 of 20 ms are missed.**
+The 16 nodes became fresh in one run, but **missed all three of their goals.**
 
 ## 200 nodes
 
@@ -15,6 +16,9 @@ Three runs on 32 quiet cores, each of 15 s after 40 s of warm-up, with every ans
 | Freshness p99 | 804 ms | 796 ms | 800 ms | 1 s |
 | Cores | **16.3** | **16.3** | **15.9** | 8 |
 | Query p99 | **41 ms** | **44 ms** | **39 ms** | 20 ms |
+
+A later run, of 2c457aff, which has cheaper point reads and the relays' joined parcels, took 14.1 cores. Its query p99 was 36 ms, and its
+freshness p99 **1,068 ms**. In the first three the cores went to these threads:
 
 | Threads | Cores | Times a second that they get a CPU |
 | --- | --- | --- |
@@ -60,6 +64,16 @@ step left is fewer reads that cross the network, which [serving nodes](serving-n
 They were never fresh because of their first half minute. A node with one lane skipped the warm-up. Cold queries then took all 16 cores, and
 each gateway lowered the priority of its lane and of its compiler, which the queries needed most. Under 2,000 events a second committed for 20 s.
 After a minute the same cluster took 4.5 million a second. With a warm-up, the lag peaked at 13 s instead of 32 s, in one run each.
+
+A node with one lane now also keeps its priorities. One run each on the quiet machine, both with a warm-up and right answers:
+
+| | Lowered priorities (its host disturbed this run more) | Kept | Goal |
+| --- | --- | --- | --- |
+| Fresh after | Never, in 55 s, and once the leader left workers out | **31 s** | 10 s |
+| Freshness p99 | 12.5 s | **657 ms** | 500 ms |
+| Query p99 | 78 ms | **38 ms** | 10 ms |
+
+Of the second run's 14.4 cores, queries took 5.6, lanes 3.4, and the compilers still 2.1.
 
 ## What would break next at 1,000 workers
 

@@ -115,7 +115,9 @@ public final class Node implements AutoCloseable {
           .flatMap(Gateway::onlyLoop)
           .ifPresent(loop -> platform.network().readOn(Channel.ANSWERS, loop));
       // A single lane leaves queries most of a CPU anyway, and all nodes wait if it starves.
- if (config.lanes() > 1) { gateway.ifPresent(sql -> sql.whenCrowded(platform::yieldToQueries)); }
+      if (config.lanes() > 1) {
+        gateway.ifPresent(sql -> sql.whenCrowded(platform::yieldToQueries));
+      }
       HttpPort.Sql sql =
           client
               .map(cluster -> new HttpPort.Sql(config.name(), cluster, config.sqlAddress()))
