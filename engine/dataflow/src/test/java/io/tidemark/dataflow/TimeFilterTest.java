@@ -166,7 +166,7 @@ class TimeFilterTest {
         "SELECT now()",
         "SELECT k, now() - ts AS age FROM events",
         "SELECT count(*), current_date FROM events",
-        "SELECT count(*) FILTER (WHERE ts > now()) FROM events",
+        "SELECT count(*) FILTER (WHERE ts > least(now(), ts)) FROM events",
         "SELECT k FROM events WHERE CASE WHEN ts > now() THEN k ELSE 0 END = 1",
         "SELECT k FROM events WHERE ts > now() - INTERVAL '1 month'",
         "SELECT k FROM events WHERE ts > now() - k * INTERVAL '1 day'",

@@ -125,8 +125,10 @@ class WiderColumnsTest {
     send(10, LARGE, 1, "1.00", "b");
     assertExact("v", mean);
     assertExact("stock", stock);
-    define("v", all);
-    assertExact("v", all);
+    // Without this condition the guard on the hidden groups would go, which always needs history.
+    String again = all.replace("GROUP BY", "AND k <> 2 GROUP BY");
+    define("v", again);
+    assertExact("v", again);
   }
 
   @Test
