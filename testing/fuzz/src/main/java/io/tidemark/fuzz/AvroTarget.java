@@ -3,7 +3,7 @@ package io.tidemark.fuzz;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.Utf8;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -50,7 +50,7 @@ final class AvroTarget {
     AvroToJson json = new AvroToJson(List.of());
     try {
       json.add(SCHEMA, input, 0, input.length, null);
-    } catch (UnreadableAvro refusal) {
+    } catch (UnreadableRecord refusal) {
       return;
     }
     // The JSON decoder rejects such an event.

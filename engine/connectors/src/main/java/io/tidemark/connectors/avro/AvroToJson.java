@@ -1,5 +1,7 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.registry.JsonTexts;
+import io.tidemark.connectors.registry.UnreadableRecord;
 import static io.tidemark.connectors.avro.AvroBytes.MAX_INT_BYTES;
 import static io.tidemark.connectors.avro.AvroBytes.check;
 import static io.tidemark.connectors.avro.AvroBytes.forEachItem;
@@ -50,16 +52,7 @@ import tools.jackson.core.json.JsonFactory;
  * place, since Avro's own reader allocates whatever length a damaged record claims.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
-public final class AvroToJson {
-  private static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
-  private static final int MAX_DEPTH = 100;
-  public static final int MAX_BYTES = 32 << 20;
-
-  /** Nulls and empty records take no bytes, so a few bytes could stand for any amount of JSON. */
-  private static final int MAX_GROWTH = 256;
-
-  private static final int FREE_BYTES = 256 << 10;
-  private static final int MEASURED_BYTES = 2 << 10;
+public final class AvroToJson extends JsonTexts {
   private static final int MEASURED_NAMES_BYTES = 8 << 10;
   private static final int MAX_DECIMAL_BYTES = 1024;
   private static final int MAX_BITS = 1 << 16;
@@ -80,13 +73,6 @@ public final class AvroToJson {
   private boolean keepsNulls;
   private final Map<Schema, LogicalType> logicalTypes = new WeakHashMap<>();
   private final Map<Schema, Integer> namesBytes = new WeakHashMap<>();
-
-  private Text text = new Text();
-
-  /** The size that the texts must not reach while the current value is added. */
-  private long limit;
-
-  private JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), text);
 
   public AvroToJson(List<Column> columns) {
     this(columns, DecodingRules.DEFAULT);
@@ -113,55 +99,29 @@ public final class AvroToJson {
     return fields.doubtsAbout(value);
   }
 
-  public int size() {
-    return text.size();
-  }
-
-  /** Returns the texts so far, at the start of an array. */
-  public byte[] bytes() {
-    return text.array();
-  }
-
-  public void clear() {
-    if (text.array().length > MAX_BYTES / 8) {
-      text = new Text();
-      json = JSON.createGenerator(ObjectWriteContext.empty(), text);
-    }
-    text.reset();
-  }
-
-  /** Takes back all text beyond this size. */
-  public void keepFirst(int size) {
-    var _ = text.takeBack(size);
-  }
-
-  public void addAsItIs(byte[] bytes, int start, int length) {
-    text.write(bytes, start, length);
-  }
-
   /**
    * Adds the value that takes exactly these bytes.
    *
    * @param whole the type of the one column that the value feeds, unless it is a row
    */
   public void add(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
-      throws UnreadableAvro {
+      throws UnreadableRecord {
     addAs(Role.ROW, schema, bytes, start, end, whole);
   }
 
   /** Like {@link #add}, for a record's key. */
   public void addKey(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
-      throws UnreadableAvro {
+      throws UnreadableRecord {
     addAs(Role.KEY, schema, bytes, start, end, whole);
   }
 
   private void addAs(
       Role role, Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
-      throws UnreadableAvro {
+      throws UnreadableRecord {
     ambiguity = null;
     fieldWithDefault = null;
     keepsNulls = false;
-    limit = Math.min(MAX_BYTES, FREE_BYTES + (long) MAX_GROWTH * (end - start)) + text.size();
+    beginValue(end - start);
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
       write(schema, in, 0, whole == null ? Kind.UNKNOWN : RecordFields.kindOf(whole), role);
@@ -172,8 +132,8 @@ public final class AvroToJson {
         | ArithmeticException
         | DateTimeException
         | JacksonException e) {
-      json = JSON.createGenerator(ObjectWriteContext.empty(), text);
-      throw new UnreadableAvro(
+      abandonValue();
+      throw new UnreadableRecord(
           "it does not fit its schema %s: %s"
               .formatted(
                   schema.getName(), e.getMessage() == null ? "it ends early" : e.getMessage()));
@@ -182,7 +142,7 @@ public final class AvroToJson {
 
   /** Adds a value of the schema "bytes", which Confluent's serializer writes without a length. */
   public void addBareBytes(Schema schema, byte[] bytes, int start, int end, @Nullable SqlType whole)
-      throws UnreadableAvro {
+      throws UnreadableRecord {
     ByteBuffer sized = ByteBuffer.allocate(MAX_INT_BYTES + end - start);
     ByteUtils.writeVarint(end - start, sized);
     add(schema, sized.put(bytes, start, end - start).array(), 0, sized.position(), whole);
@@ -245,19 +205,18 @@ public final class AvroToJson {
 
   /** Returns how many bytes {@link #add} would write for a row, without keeping any. */
   int measure(Schema schema, byte[] bytes, int start, int end) {
-    int before = text.size();
-    text.countsOnly = true;
+    int before = beginCounting();
     try {
       add(schema, bytes, start, end, null);
-    } catch (UnreadableAvro _) {
+    } catch (UnreadableRecord _) {
       // What it writes until then takes memory too.
     }
-    return text.takeBack(before);
+    return takeBack(before);
   }
 
   /** Writes one value for a kind of column, which is {@code UNKNOWN} if it feeds none directly. */
   private void write(Schema schema, ByteBuffer in, int depth, Kind column, Role role) {
-    check(depth < MAX_DEPTH && text.size() < limit, "it is too deep or too large");
+    checkRoom(depth);
     switch (schema.getType()) {
       case NULL -> json.writeNull();
       case BOOLEAN -> {
@@ -452,28 +411,4 @@ public final class AvroToJson {
     json.writeNumber(new BigDecimal(new BigInteger(digits), scale).toPlainString());
   }
 
-  private static final class Text extends ByteArrayOutputStream {
-    boolean countsOnly;
-
-    @Override
-    public synchronized void write(byte[] bytes, int start, int length) {
-      if (countsOnly) {
-        count += length;
-      } else {
-        super.write(bytes, start, length);
-      }
-    }
-
-    /** Stops counting, and returns how many bytes there were beyond this size. */
-    int takeBack(int size) {
-      int counted = count - size;
-      count = size;
-      countsOnly = false;
-      return counted;
-    }
-
-    byte[] array() {
-      return buf;
-    }
-  }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.avro.ColumnAliases.Alias;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;

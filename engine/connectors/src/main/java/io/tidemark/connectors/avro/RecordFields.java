@@ -1,5 +1,6 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.registry.SchemaLookups;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.decoding.ArrayFields;

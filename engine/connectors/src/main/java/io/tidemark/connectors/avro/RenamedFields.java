@@ -1,5 +1,7 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.registry.SchemaRegistry;
+import io.tidemark.connectors.registry.SchemaSearch;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.plan.OtherFields;
@@ -104,7 +106,7 @@ public final class RenamedFields {
       // A wrong login or URL must not pass for a registry without such a subject.
       var _ = registry.probe().join();
       Set<String> prefixes = new TreeSet<>(Set.of(""));
-      for (JsonNode context : bodyIfServed(registry, "/contexts")) {
+      for (JsonNode context : registry.bodyIfServed("/contexts")) {
         prefixes.add(SchemaSearch.prefixOf(context.stringValue(".")));
       }
       if (!inAnyContext && prefixes.size() > 1) {
@@ -129,7 +131,7 @@ public final class RenamedFields {
   /** Returns, by each alias in a subject's latest schema, the name of its field there. */
   static Map<String, String> newNames(SchemaRegistry registry, String owner) {
     Map<String, String> names = new HashMap<>();
-    JsonNode latest = bodyIfServed(registry, SchemaSearch.versionsOf(owner) + "latest");
+    JsonNode latest = registry.bodyIfServed(SchemaSearch.versionsOf(owner) + "latest");
     if (latest.path("schemaType").asString("AVRO").equals("AVRO")) {
       for (JsonNode field :
           NamedTypes.JSON.readTree(latest.path("schema").stringValue("{}")).path("fields")) {
@@ -141,13 +143,4 @@ public final class RenamedFields {
     return names;
   }
 
-  private static JsonNode bodyIfServed(SchemaRegistry registry, String path) {
-    try {
-      return registry.bodyUnlessRefused(path);
-    } catch (CompletionException _) {
-      // A proxy may drop the calls that consumers do not make. In an outage, this one fails too.
-      var _ = registry.probe().join();
-      return MissingNode.getInstance();
-    }
-  }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.connectors.avro.UnreadableAvro;
+import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
@@ -447,7 +447,7 @@ final class ConnectJson {
       throw new UnreadableEvent(
           "Kafka Connect writes a time as a whole number and bytes in base64, and this is "
               + Wrappers.quoted(value.text()));
-    } catch (UnreadableAvro e) {
+    } catch (UnreadableRecord e) {
       throw new UnreadableEvent(String.valueOf(e.getMessage()));
     }
   }

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.connectors.avro.Framed;
+import io.tidemark.connectors.registry.Framed;
 
 /** The zero and the schema's id that a registry's serializer puts before a JSON text. */
 public final class RegistryHeader {

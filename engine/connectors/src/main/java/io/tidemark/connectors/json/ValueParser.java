@@ -81,7 +81,7 @@ public record ValueParser(
    * counted. A newer source has counted only plausible values, so any other means that its options
    * have changed, and do not fit the event.
    */
-  ValueParser of(String column, boolean wasCounted) {
+  public ValueParser of(String column, boolean wasCounted) {
     return new ValueParser(
         rules,
         defaults,
@@ -93,7 +93,7 @@ public record ValueParser(
   }
 
   /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */
-  static boolean takesJson(SqlType type) {
+  public static boolean takesJson(SqlType type) {
     return switch (type.kind()) {
       case JSON, JSONB, ARRAY -> true;
       default -> false;
@@ -101,7 +101,7 @@ public record ValueParser(
   }
 
   /** Appends one value, or throws a {@link SqlException} and appends nothing. */
-  void parse(SqlType type, byte[] text, int from, int length, Vector into) {
+  public void parse(SqlType type, byte[] text, int from, int length, Vector into) {
     if (takesJson(type)) {
       parseNested(type, text, from, length, into);
       return;

@@ -59,8 +59,8 @@ final class OversizedRecord {
     var _ = part(0); // The value.
     Header[] headers = {};
     for (long count = number(); count > 0; count--) {
-      byte[] name = part(AvroDecoder.KEY_HEADER.remaining());
-      if (name != null && AvroDecoder.KEY_HEADER.equals(ByteBuffer.wrap(name))) {
+      byte[] name = part(RewritingDecoder.KEY_HEADER.remaining());
+      if (name != null && RewritingDecoder.KEY_HEADER.equals(ByteBuffer.wrap(name))) {
         String text = new String(name, StandardCharsets.US_ASCII);
         headers = new Header[] {new RecordHeader(text, part(mostKeptBytes))};
       } else {

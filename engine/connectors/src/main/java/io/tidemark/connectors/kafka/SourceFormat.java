@@ -1,14 +1,18 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.avro.AvroLanguage;
+import io.tidemark.connectors.protobuf.MessageRows;
+import io.tidemark.connectors.protobuf.ProtobufLanguage;
+import io.tidemark.connectors.protobuf.ProtobufToJson;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.ColumnAliases;
 import io.tidemark.connectors.avro.LateRenames;
-import io.tidemark.connectors.avro.RegistryMonitor;
-import io.tidemark.connectors.avro.SchemaLookups;
-import io.tidemark.connectors.avro.SchemaRegistry;
-import io.tidemark.connectors.avro.Schemas;
+import io.tidemark.connectors.registry.RegistryMonitor;
+import io.tidemark.connectors.registry.SchemaLookups;
+import io.tidemark.connectors.registry.SchemaRegistry;
+import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.json.ChangeEvents;
@@ -46,6 +50,11 @@ final class SourceFormat {
 
   private final List<Integer> primaryKey;
   private final @Nullable SchemaRegistry registry;
+  private final boolean isProtobuf;
+
+  /** The type that Protobuf values must have, or null for any. */
+  private final @Nullable String messageName;
+
   private final boolean debezium;
   private final boolean stopsAtTruncate;
   private final ValueParser parser;
@@ -62,16 +71,16 @@ final class SourceFormat {
    */
   private final boolean keysHaveLengths;
 
-  /** Whether the key is decoded as Avro for the primary key, and for {@code key_column}. */
-  private final boolean avroPrimaryKey;
+  /** Whether the key is decoded by its schema for the primary key, and for {@code key_column}. */
+  private final boolean framedPrimaryKey;
 
-  private final boolean avroKeyColumn;
+  private final boolean framedKeyColumn;
 
   SourceFormat(Relation.Source source, SourceOptions options) {
     List<Column> columns = source.columns();
     List<Integer> primaryKey = source.primaryKey();
     String format = options.text("format");
-    if (!format.equals("json") && !format.equals("avro")) {
+    if (!List.of("json", "avro", "protobuf").contains(format)) {
       throw SqlException.unsupported("format = '" + format + "'");
     }
     this.columns = columns;
@@ -84,6 +93,11 @@ final class SourceFormat {
             .toList();
     this.primaryKey = primaryKey.stream().map(fields::indexOf).toList();
     debezium = options.optionalText("envelope").orElse("").equals("debezium");
+    isProtobuf = format.equals("protobuf");
+    if (isProtobuf && debezium) {
+      throw SqlException.unsupported("envelope = 'debezium' with format = 'protobuf'");
+    }
+    messageName = isProtobuf ? options.optionalText("message").map(name -> name.replaceFirst("^\\.", "")).orElse(null) : null;
     // Ignoring keeps the source running; no other gain was measured. It is off because the
     // truncated rows then stay.
     // Turn it on if they are meant to. See journal/wrapped-events.md.
@@ -117,18 +131,18 @@ final class SourceFormat {
         DecodingRules.of(options, columns, keyColumns, !primaryKey.isEmpty(), debezium, keyVersion);
     // A source of an earlier release goes on reading the events that it has always read.
     parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
-    registry = format.equals("avro") ? new SchemaRegistry(options, rules.rejectsAmbiguous()) : null;
+    registry = format.equals("json") ? null : new SchemaRegistry(options, rules.rejectsAmbiguous());
     aliases =
-        registry == null || primaryKey.isEmpty()
+        !format.equals("avro") || primaryKey.isEmpty()
             ? ColumnAliases.NONE
             : ColumnAliases.of(source, options);
     firstKeyVersion = keyVersion == 1;
     keysHaveLengths = keyVersion < 3;
-    boolean avroKeys =
-        registry != null && options.choice("key_format", "avro", "text").equals("avro");
-    avroPrimaryKey = avroKeys && !primaryKey.isEmpty();
-    avroKeyColumn =
-        avroKeys
+    boolean framedKeys =
+        registry != null && options.choice("key_format", format, "text").equals(format);
+    framedPrimaryKey = framedKeys && !primaryKey.isEmpty();
+    framedKeyColumn =
+        framedKeys
             && keyColumn != null
             && !firstKeyVersion
             && (!keyColumn.type().equals(SqlType.BYTEA)
@@ -141,36 +155,38 @@ final class SourceFormat {
 
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
   Supplier<RecordDecoder> decoders(WantedColumns wanted, Clock clock) {
-    SchemaLookups lookups =
-        registry == null ? null : new SchemaLookups(registry, clock, aliases, debezium);
-    return () -> decoder(wanted, lookups);
+    List<Column> read = fields.stream().map(columns::get).toList();
+    if (registry == null) {
+      return () -> withParts(ofJson(read, wanted));
+    }
+    DecodingRules rules = parser.rules();
+    Column key = primaryKey.size() == 1 ? read.get(primaryKey.getFirst()) : keyColumn;
+    SqlType keyType = key == null || primaryKey.size() > 1 ? null : rules.spellingFor(key, true, false);
+    boolean framedKeys = framedPrimaryKey || framedKeyColumn;
+    if (isProtobuf) {
+      var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(registry));
+      return () -> withParts(primaryKey.isEmpty() && !framedKeys
+          ? new ProtobufAppender(new Schemas<>(lookups), new MessageRows(read, wanted.paths(), parser), messageName)
+          : new ProtobufDecoder(new Schemas<>(lookups), new ProtobufToJson(columns, rules), messageName, framedKeys, keyType, ofJson(read, wanted)));
+    }
+    var lookups = new SchemaLookups<>(registry, clock, new AvroLanguage(registry, aliases, debezium));
+    return () -> withParts(new AvroDecoder(new Schemas<>(lookups), new AvroToJson(columns, rules), primaryKey.isEmpty() ? null : new LateRenames(columns, rules, aliases), framedKeys, keysHaveLengths, stopsAtTruncate, rules.onDefault(), keyType, ofJson(read, wanted)));
   }
 
-  private RecordDecoder decoder(WantedColumns wanted, @Nullable SchemaLookups lookups) {
-    List<Column> read = fields.stream().map(columns::get).toList();
+  /** Returns a decoder of records that are JSON, or have been rewritten as that. */
+  private RecordDecoder ofJson(List<Column> read, WantedColumns wanted) {
     RecordDecoder decoder = primaryKey.isEmpty() ? appending(read, wanted) : upserting(read);
-    if (avroKeyColumn) {
+    if (framedKeyColumn) {
       decoder =
           new RecordColumns(
               columns, parts, KeyDecoder.Style.SPELLED, parser, !primaryKey.isEmpty(), decoder);
     }
-    if (lookups != null) {
-      Column key = primaryKey.size() == 1 ? read.get(primaryKey.getFirst()) : keyColumn;
-      SqlType keyType = key == null ? null : parser.rules().spellingFor(key, true, false);
-      decoder =
-          new AvroDecoder(
-              new Schemas(lookups),
-              new AvroToJson(columns, parser.rules()),
-              primaryKey.isEmpty() ? null : new LateRenames(columns, parser.rules(), aliases),
-              avroPrimaryKey || avroKeyColumn,
-              keysHaveLengths,
-              stopsAtTruncate,
-              parser.rules().onDefault(),
-              primaryKey.size() > 1 ? null : keyType,
-              decoder);
-    }
+    return decoder;
+  }
+
+  private RecordDecoder withParts(RecordDecoder decoder) {
     KeyDecoder.Style style = firstKeyVersion ? KeyDecoder.Style.VERBATIM : KeyDecoder.Style.ANY;
-    return parts.isEmpty() || avroKeyColumn
+    return parts.isEmpty() || framedKeyColumn
         ? decoder
         : new RecordColumns(columns, parts, style, parser, !primaryKey.isEmpty(), decoder);
   }
@@ -192,7 +208,7 @@ final class SourceFormat {
     KeyDecoder.Style style;
     if (debezium && registry == null) {
       style = KeyDecoder.Style.DEBEZIUM;
-    } else if (avroPrimaryKey) {
+    } else if (framedPrimaryKey) {
       style = KeyDecoder.Style.SPELLED;
     } else {
       style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;

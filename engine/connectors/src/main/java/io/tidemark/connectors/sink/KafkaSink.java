@@ -3,7 +3,7 @@ package io.tidemark.connectors.sink;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.connectors.avro.SchemaRegistry;
+import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.connectors.kafka.BrokerLogin;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.plan.Sink;

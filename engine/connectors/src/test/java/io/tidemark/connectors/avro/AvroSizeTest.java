@@ -1,5 +1,6 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.registry.UnreadableRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +13,7 @@ class AvroSizeTest {
   private static final Schema NULLS = Schema.createArray(Schema.create(Schema.Type.NULL));
 
   @Test
-  void aValueIsMeasuredWithoutBeingKept() throws UnreadableAvro {
+  void aValueIsMeasuredWithoutBeingKept() throws UnreadableRecord {
     AvroToJson text = new AvroToJson(List.of());
     byte[] manyNulls = {-128, -128, 1, 0};
     int measured = text.measure(NULLS, manyNulls, 0, manyNulls.length);
@@ -22,7 +23,7 @@ class AvroSizeTest {
   }
 
   @Test
-  void aTinyValueWeighsWhatItComesTo() throws UnreadableAvro {
+  void aTinyValueWeighsWhatItComesTo() throws UnreadableRecord {
     Schema nested = Schema.create(Schema.Type.NULL);
     for (int level = 0; level < 12; level++) {
       nested =
@@ -40,7 +41,7 @@ class AvroSizeTest {
     assertWeighed(nested, new byte[0]);
   }
 
-  private static void assertWeighed(Schema schema, byte[] value) throws UnreadableAvro {
+  private static void assertWeighed(Schema schema, byte[] value) throws UnreadableRecord {
     AvroToJson text = new AvroToJson(List.of());
     int weight = text.weigh(schema, value, 0, value.length);
     text.add(schema, value, 0, value.length, null);

@@ -48,7 +48,7 @@ class StandardConnectorsTest {
 
   @Test
   void otherFormatsAndEnvelopesAreNotSupported() {
-    assertThat(errorOf(KAFKA + " format=protobuf")).contains("0A000", "protobuf");
+    assertThat(errorOf(KAFKA + " format=thrift")).contains("0A000", "thrift");
     assertThat(errorOf(KAFKA + " envelope=maxwell")).contains("0A000", "maxwell");
     assertThat(errorOf(KAFKA + " envelope=debezium")).contains("22023", "PRIMARY KEY");
     assertThat(errorOf(KAFKA + " envelope=upsert")).contains("22023", "PRIMARY KEY");

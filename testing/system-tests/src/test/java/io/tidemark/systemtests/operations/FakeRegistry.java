@@ -109,7 +109,8 @@ public final class FakeRegistry implements AutoCloseable {
     } else if (ofSubject != null) {
       answer(exchange, 200, Map.of("schema", ofSubject.getLast()));
     } else if (last.matches("\\d+") && Integer.parseInt(last) < schemas.size()) {
-      answer(exchange, 200, Map.of("schema", schemas.get(Integer.parseInt(last))));
+      String schema = schemas.get(Integer.parseInt(last));
+      answer(exchange, 200, schema.startsWith("syntax") ? Map.of("schema", schema, "schemaType", "PROTOBUF") : Map.of("schema", schema));
     } else {
       answer(exchange, 404, Map.of("error_code", 40403));
     }

@@ -1,23 +1,26 @@
-package io.tidemark.connectors.avro;
+package io.tidemark.connectors.registry;
 
-import io.tidemark.connectors.avro.Framed.SchemaId;
+import io.tidemark.connectors.registry.Framed.SchemaId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.avro.Schema;
 
 /**
  * The schemas that one decoder has met. What was settled for a record holds until that record has
  * been decoded.
  */
-public final class Schemas {
-  private final SchemaLookups lookups;
-  private final Map<SchemaId, Schema> schemas = new HashMap<>();
+public final class Schemas<S> {
+  private final SchemaLookups<S> lookups;
+  private final Map<SchemaId, S> schemas = new HashMap<>();
   private final Map<SchemaId, String> problems = new HashMap<>();
 
-  public Schemas(SchemaLookups lookups) {
+  public Schemas(SchemaLookups<S> lookups) {
     this.lookups = lookups;
   }
+
+  public String format() {
+ return lookups.language.name();
+ }
 
   /** Returns whether {@link #of} has an answer for these bytes, and otherwise sees to one. */
   public boolean isSettled(Framed part) {
@@ -43,15 +46,15 @@ public final class Schemas {
   }
 
   /** Returns the schema of bytes that are settled. */
-  public Schema of(Framed part) throws UnreadableAvro {
+  public S of(Framed part) throws UnreadableRecord {
     SchemaId id = part.id;
     if (id == null) {
-      throw new UnreadableAvro(
-          "it does not start with a zero and a schema's id, as Avro from a registry does, and no header names its schema");
+      throw new UnreadableRecord(
+          "it does not start with a zero and a schema's id, as %s from a registry does, and no header names its schema".formatted(format()));
     }
-    Schema schema = schemas.get(id);
+    S schema = schemas.get(id);
     if (schema == null) {
-      throw new UnreadableAvro("schema %s %s".formatted(id, problems.get(id)));
+      throw new UnreadableRecord("schema %s %s".formatted(id, problems.get(id)));
     }
     return schema;
   }

@@ -1,6 +1,7 @@
-package io.tidemark.connectors.avro;
+package io.tidemark.connectors.registry;
 
-import io.tidemark.connectors.avro.Framed.SchemaId;
+import java.util.function.Supplier;
+import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -9,8 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.apache.avro.NameValidator;
-import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * registry has given their schema. They wait also while it denies having one, since it says the
  * same to a login that has lost its rights. Safe from any thread.
  */
-public final class SchemaLookups {
-  static final int MAX_SCHEMAS = 1000;
+public final class SchemaLookups<S> {
+  public static final int MAX_SCHEMAS = 1000;
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A registry's replica may hear of a schema after the first record with it has arrived. */
@@ -32,8 +31,7 @@ public final class SchemaLookups {
 
   private final SchemaRegistry registry;
   private final Clock clock;
-  private final ColumnAliases aliases;
-  private final boolean debezium;
+  final SchemaLanguage<S> language;
   private final LinkedHashMap<SchemaId, Entry> byId = new LinkedHashMap<>(16, 0.75f, true);
 
   /** The last schema that a record waited for in vain, and when. */
@@ -42,15 +40,14 @@ public final class SchemaLookups {
   private long obstacleNanos;
 
   public SchemaLookups(
-      SchemaRegistry registry, Clock clock, ColumnAliases aliases, boolean debezium) {
-    this.aliases = aliases;
-    this.debezium = debezium;
+      SchemaRegistry registry, Clock clock, SchemaLanguage<S> language) {
+    this.language = language;
     this.registry = registry;
     this.clock = clock;
   }
 
   /** Gives a schema, or why its records are rejected. Returns false if they have to wait. */
-  synchronized boolean settle(SchemaId id, Consumer<Schema> found, Consumer<String> refused) {
+  synchronized boolean settle(SchemaId id, Consumer<S> found, Consumer<String> refused) {
     Entry entry = byId.computeIfAbsent(id, Entry::new);
     if (byId.size() > MAX_SCHEMAS) {
       byId.pollFirstEntry();
@@ -70,29 +67,30 @@ public final class SchemaLookups {
         : Optional.empty();
   }
 
-  /** Gives each field that a later schema has renamed its new name as an alias. */
-  private static void addAliases(Schema schema, Map<String, String> newNames) {
-    if (schema.getType() == Schema.Type.RECORD) {
-      for (Schema.Field field : schema.getFields()) {
-        String newName = newNames.get(field.name());
-        if (newName != null) {
-          FieldNames.addLaterName(field, newName);
-        }
-      }
-    }
-  }
+  /** A schema, or why its records are rejected. */
+  private record Answer<S>(@Nullable S schema, @Nullable String problem) {}
 
-  private void addColumnNames(Schema value) {
-    for (ColumnAliases.Alias alias : aliases.declared()) {
-      FieldNames.fieldsOfRow(value, debezium)
-          .filter(field -> field.name().equals(alias.field()))
-          .forEach(field -> FieldNames.addLaterName(field, alias.column()));
+  /** Blocks, so it has a virtual thread. */
+  private Answer<S> fetch(SchemaId id) {
+    String name = language.name();
+    SchemaSearch.Texts texts = registry.schema(id, name);
+    String isNot = "is not %s %s schema".formatted(name.matches("[AEIOU].*") ? "an" : "a", name);
+    if (!texts.format().equalsIgnoreCase(name)) {
+      return new Answer<>(null, isNot + ", but of the type " + texts.format());
+    }
+    Supplier<S> parser = language.parserOf(texts.inOrder(), texts.subject(), id.ofKey());
+    try {
+      return new Answer<>(parser.get(), null);
+    } catch (RuntimeException e) {
+      return new Answer<>(null, isNot + ": " + e.getMessage());
+    } catch (StackOverflowError _) {
+      return new Answer<>(null, "is nested too deeply");
     }
   }
 
   private final class Entry {
     private final SchemaId id;
-    private @Nullable Schema schema;
+    private @Nullable S schema;
 
     /** Why its records are rejected. */
     private @Nullable String problem;
@@ -100,7 +98,7 @@ public final class SchemaLookups {
     /** Why its records wait. */
     private @Nullable String trouble;
 
-    private @Nullable CompletableFuture<SchemaSearch.Texts> answer;
+    private @Nullable CompletableFuture<Answer<S>> answer;
     private long askAtNanos = clock.nanos();
     private int denials;
 
@@ -114,11 +112,12 @@ public final class SchemaLookups {
       }
       if (answer == null && clock.nanos() - askAtNanos >= 0) {
         problem = null;
-        answer = registry.schema(id);
+        answer = CompletableFuture.supplyAsync(() -> fetch(id), Thread::startVirtualThread);
       } else if (answer != null && answer.isDone()) {
         trouble = null;
         if (answer.state() == Future.State.SUCCESS) {
-          parse(answer.resultNow());
+          schema = answer.resultNow().schema();
+ problem = answer.resultNow().problem();
         } else {
           fail(answer.exceptionNow());
         }
@@ -142,29 +141,6 @@ public final class SchemaLookups {
                 .formatted(id);
       } else if (++denials >= DENIALS_BELIEVED) {
         problem = "is not in the registry";
-      }
-    }
-
-    private void parse(SchemaSearch.Texts texts) {
-      if (!texts.format().equals("AVRO")) {
-        problem = "is not an Avro schema, but of the type " + texts.format();
-        return;
-      }
-      Schema.Parser parser =
-          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-      try {
-        schema =
-            texts.inOrder().stream()
-                .map(NamedTypes::withPlainReferences)
-                .map(parser::parse)
-                .toList()
-                .getLast();
-        addAliases(schema, texts.newNames());
-        if (!id.ofKey()) {
-          addColumnNames(schema);
-        }
-      } catch (RuntimeException e) {
-        problem = "is not an Avro schema: " + e.getMessage();
       }
     }
   }

@@ -1,10 +1,10 @@
-package io.tidemark.connectors.avro;
+package io.tidemark.connectors.registry;
 
-import static io.tidemark.connectors.avro.SchemaRegistry.isRefusal;
+import static io.tidemark.connectors.registry.SchemaRegistry.isRefusal;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.connectors.avro.Framed.SchemaId;
+import io.tidemark.connectors.registry.Framed.SchemaId;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -15,16 +15,14 @@ import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** The calls to a registry that find one schema. They block, so they have a virtual thread. */
-final class SchemaSearch {
+public final class SchemaSearch {
   private static final int SCHEMA_NOT_FOUND = 40403;
   private static final int MAX_REFERENCES = 1000;
 
   /**
    * A schema's text, after those of all the schemas that it refers to.
-   *
-   * @param newNames by each alias in the subject's latest schema, the name of its field there
    */
-  record Texts(String format, List<String> inOrder, Map<String, String> newNames) {}
+  record Texts(String format, List<String> inOrder, String subject) {}
 
   /** The registry says that it has no such schema, as it also does if the login may not see it. */
   static final class NotFound extends RuntimeException {
@@ -46,11 +44,11 @@ final class SchemaSearch {
   }
 
   /** With {@code checksContexts}, fails if nothing tells which of several schemas has the id. */
-  Texts run(boolean checksContexts) {
+  Texts run(String wanted, boolean checksContexts) {
     JsonNode entry = id.guid() == null ? byNumber(checksContexts) : byGuid();
     String format = entry.path("schemaType").asString("AVRO");
-    if (!format.equals("AVRO")) {
-      return new Texts(format, texts, Map.of());
+    if (!format.equalsIgnoreCase(wanted)) {
+      return new Texts(format, texts, subject);
     }
     String owner = entry.path("subject").stringValue(subject);
     if (id.guid() != null && !entry.path("references").isEmpty()) {
@@ -58,7 +56,7 @@ final class SchemaSearch {
       owner = prefixOf(ids.path(0).path("context").stringValue(".")) + subject;
     }
     collect(entry, contextOf(owner));
-    return new Texts(format, texts, RenamedFields.newNames(registry, owner));
+    return new Texts(format, texts, owner);
   }
 
   private JsonNode byGuid() {
@@ -117,7 +115,7 @@ final class SchemaSearch {
   }
 
   /** Returns what a subject in a context starts with, which is nothing in the default one. */
-  static String prefixOf(String context) {
+  public static String prefixOf(String context) {
     return context.length() > 1 && context.startsWith(".") ? ":" + context + ":" : "";
   }
 
@@ -126,7 +124,7 @@ final class SchemaSearch {
     return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
   }
 
-  static String versionsOf(String subject) {
+  public static String versionsOf(String subject) {
     return "/subjects/" + encoded(subject) + "/versions/";
   }
 

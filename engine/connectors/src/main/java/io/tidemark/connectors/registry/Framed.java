@@ -1,10 +1,10 @@
-package io.tidemark.connectors.avro;
+package io.tidemark.connectors.registry;
 
 import java.nio.ByteBuffer;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** The Avro bytes of a record's key or value, and the schema that the record names for them. */
+/** The bytes of a record's key or value, and the schema that the record names for them. */
 public final class Framed {
   /** The size of the usual name of a schema: a zero, and an id of four bytes. */
   public static final int ID_PREFIX_BYTES = 1 + Integer.BYTES;
@@ -29,7 +29,11 @@ public final class Framed {
   public final int from;
   public final int end;
 
-  private Framed(@Nullable SchemaId id, int from, int end) {
+  /** What follows the schema's name in its header, if that is where the record has it. */
+  public final @Nullable ByteBuffer restOfHeader;
+
+  private Framed(@Nullable SchemaId id, int from, int end, @Nullable ByteBuffer restOfHeader) {
+ this.restOfHeader = restOfHeader;
     this.id = id;
     this.from = from;
     this.end = end;
@@ -50,7 +54,7 @@ public final class Framed {
     } else if (form == 1 && size >= GUID_PREFIX_BYTES) {
       id = new SchemaId(0, new UUID(in.getLong(), in.getLong()), isKey);
     }
-    return new Framed(id, header != null ? start : in.position(), start + length);
+    return new Framed(id, header != null ? start : in.position(), start + length, header);
   }
 
   public boolean namesSchema() {

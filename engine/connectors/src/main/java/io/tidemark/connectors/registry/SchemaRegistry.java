@@ -1,4 +1,4 @@
-package io.tidemark.connectors.avro;
+package io.tidemark.connectors.registry;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.MissingNode;
 
-/** A schema registry with Confluent's interface. Its calls never block. */
+/** A schema registry with Confluent's interface. The calls that return a future never block. */
 public final class SchemaRegistry {
   private static final String DEFAULT_CONTEXT = "/contexts/\\.$";
 
@@ -57,17 +57,17 @@ public final class SchemaRegistry {
     return rejectsUnknown;
   }
 
-  CompletableFuture<SchemaSearch.Texts> schema(Framed.SchemaId id) {
-    return CompletableFuture.supplyAsync(
-        () -> new SchemaSearch(this, topic, id).run(checksContexts), Thread::startVirtualThread);
+  /** Blocks. It follows the references only of a schema of the given format. */
+  SchemaSearch.Texts schema(Framed.SchemaId id, String format) {
+    return new SchemaSearch(this, topic, id).run(format, checksContexts);
   }
 
   /** Fails if the registry cannot be asked. */
-  CompletableFuture<?> probe() {
+  public CompletableFuture<?> probe() {
     return get("/schemas/types").thenApply(SchemaRegistry::succeeded);
   }
 
-  String trouble(Throwable failure) {
+  public String trouble(Throwable failure) {
     Throwable cause = failure.getCause() == null ? failure : failure.getCause();
     return "cannot ask the registry at %s: %s"
         .formatted(
@@ -75,7 +75,7 @@ public final class SchemaRegistry {
             cause.getMessage() == null ? cause.getClass().getSimpleName() : cause.getMessage());
   }
 
-  /** Returns the id of a schema under a subject, which gets it if need be. This one call blocks. */
+  /** Returns the id of a schema under a subject, which gets it if need be. */
   public int register(String subject, Schema schema) {
     String body = JsonMapper.shared().writeValueAsString(Map.of("schema", schema.toString()));
     try {
@@ -99,6 +99,17 @@ public final class SchemaRegistry {
 
   CompletableFuture<HttpResponse<String>> get(String path) {
     return service.send(HttpRequest.newBuilder(URI.create(url + path)));
+  }
+
+  /** Returns the answer to a call that consumers do not make, or a missing node. */
+  public JsonNode bodyIfServed(String path) {
+    try {
+      return bodyUnlessRefused(path);
+    } catch (CompletionException _) {
+      // A proxy may drop the calls that consumers do not make. In an outage, this one fails too.
+      var _ = probe().join();
+      return MissingNode.getInstance();
+    }
   }
 
   JsonNode bodyUnlessRefused(String path) {

@@ -1,4 +1,4 @@
-package io.tidemark.connectors.avro;
+package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.runtime.Clock;

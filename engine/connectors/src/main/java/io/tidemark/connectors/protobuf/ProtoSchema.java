@@ -1,0 +1,131 @@
+package io.tidemark.connectors.protobuf;
+
+import com.squareup.wire.Syntax;
+import com.squareup.wire.schema.Location;
+import com.squareup.wire.schema.internal.parser.EnumElement;
+import com.squareup.wire.schema.internal.parser.FieldElement;
+import com.squareup.wire.schema.internal.parser.GroupElement;
+import com.squareup.wire.schema.internal.parser.MessageElement;
+import com.squareup.wire.schema.internal.parser.ProtoFileElement;
+import com.squareup.wire.schema.internal.parser.ProtoParser;
+import com.squareup.wire.schema.internal.parser.TypeElement;
+import io.tidemark.connectors.protobuf.MessageType.Field;
+import io.tidemark.connectors.protobuf.MessageType.Label;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+/** The types of a schema, linked with those that it imports. */
+public final class ProtoSchema {
+  private static final List<ProtoFileElement> BUILT_IN = WellKnown.DEFINITIONS.stream().map(ProtoSchema::parse).toList();
+
+  /** The outermost messages of the schema's own text, in order. */
+  final List<MessageType> outermost = new ArrayList<>();
+
+  private final Map<String, MessageType> messages = new HashMap<>();
+  private final Map<String, Map<Integer, String>> enums = new HashMap<>();
+  private final List<FieldNumbers> versions;
+
+  /** Takes the schema's text after those that it imports, and all versions of its subject. */
+  ProtoSchema(List<String> texts, List<FieldNumbers> versions) {
+    this.versions = versions;
+    List<Runnable> definitions = new ArrayList<>();
+    for (ProtoFileElement file : Stream.concat(BUILT_IN.stream(), texts.stream().map(ProtoSchema::parse)).toList()) {
+      outermost.clear();
+      declare(file, scopeOf(file), file.getTypes(), outermost, definitions);
+    }
+    definitions.forEach(Runnable::run);
+  }
+
+  static ProtoFileElement parse(String text) {
+    return ProtoParser.Companion.parse(Location.get("schema"), text);
+  }
+
+  /** Returns what the full names of a file's types start with. */
+  static String scopeOf(ProtoFileElement file) {
+    return file.getPackageName() == null ? "" : file.getPackageName() + ".";
+  }
+
+  private void declare(ProtoFileElement file, String scope, List<TypeElement> elements, List<MessageType> into, List<Runnable> definitions) {
+    for (TypeElement element : elements) {
+      String name = scope + element.getName();
+      if (element instanceof EnumElement symbols) {
+        Map<Integer, String> names = new HashMap<>();
+        symbols.getConstants().forEach(each -> names.putIfAbsent(each.getTag(), each.getName()));
+        enums.putIfAbsent(name, names);
+      } else if (messages.containsKey(name)) {
+        // The first definition counts, so a well-known type always has the fields expected of it.
+        into.add(messages.get(name));
+      } else if (element instanceof MessageElement message) {
+        MessageType type = new MessageType(name);
+        messages.put(name, type);
+        into.add(type);
+        definitions.add(() -> define(type, message, file.getSyntax() == Syntax.PROTO_3));
+        declare(file, name + ".", message.getNestedTypes(), type.nested, definitions);
+      }
+    }
+  }
+
+  private void define(MessageType type, MessageElement message, boolean isProto3) {
+    List<Field> fields = new ArrayList<>();
+    List<GroupElement> groups = new ArrayList<>(message.getGroups());
+    message.getFields().forEach(field -> fields.add(fieldOf(type.name, field, -1, isProto3)));
+    for (int oneOf = 0; oneOf < message.getOneOfs().size(); oneOf++) {
+      groups.addAll(message.getOneOfs().get(oneOf).getGroups());
+      for (FieldElement field : message.getOneOfs().get(oneOf).getFields()) {
+        fields.add(fieldOf(type.name, field, oneOf, false));
+      }
+    }
+    for (GroupElement group : groups) {
+      fields.add(new Field(group.getName(), group.getTag(), Label.OPTIONAL, -1, FieldType.UNKNOWN, null, Map.of(), null, List.of()));
+    }
+    type.define(fields);
+  }
+
+  private Field fieldOf(String owner, FieldElement field, int oneOf, boolean mayBePlain) {
+    boolean isMap = field.getType().startsWith("map<");
+    Resolved type = isMap ? entryOf(owner, field) : resolve(owner, field.getType());
+    Label label = switch (field.getLabel()) {
+      case null -> mayBePlain && type.message == null && type.kind != FieldType.UNKNOWN ? Label.PLAIN : Label.OPTIONAL;
+      case REPEATED -> Label.REPEATED;
+      case REQUIRED -> Label.REQUIRED;
+      default -> Label.OPTIONAL;
+    };
+    List<String> otherNames = versions.stream().flatMap(version -> version.otherName(owner, field.getTag(), field.getName()).stream()).distinct().toList();
+    return new Field(field.getName(), field.getTag(), isMap ? Label.MAP : label, oneOf, type.kind, type.message, type.symbols, field.getDefaultValue(), otherNames);
+  }
+
+  private record Resolved(FieldType kind, @Nullable MessageType message, Map<Integer, String> symbols) {
+    Field asPlain(String name, int number) {
+      return new Field(name, number, Label.PLAIN, -1, kind, message, symbols, null, List.of());
+    }
+  }
+
+  private Resolved entryOf(String owner, FieldElement map) {
+    String[] parts = map.getType().split("\\s*[<,>]\\s*", -1);
+    MessageType entry = new MessageType(owner + "." + map.getName());
+    entry.define(List.of(resolve(owner, parts[1]).asPlain("key", 1), resolve(owner, parts[2]).asPlain("value", 2)));
+    return new Resolved(FieldType.MESSAGE, entry, Map.of());
+  }
+
+  /** Looks for a name from the innermost scope outwards. */
+  private Resolved resolve(String owner, String name) {
+    FieldType scalar = FieldType.scalar(name);
+    String scope = owner + ".";
+    while (scalar == FieldType.UNKNOWN) {
+      String full = name.startsWith(".") ? name.substring(1) : scope + name;
+      Map<Integer, String> symbols = enums.get(full);
+      if (symbols != null) {
+        return new Resolved(FieldType.ENUM, null, symbols);
+      } else if (messages.containsKey(full)) {
+        return new Resolved(FieldType.MESSAGE, messages.get(full), Map.of());
+      } else if (scope.isEmpty()) {
+        break;
+      }
+      scope = scope.substring(0, scope.lastIndexOf('.', scope.length() - 2) + 1);
+    }
+    return new Resolved(scalar, null, Map.of());
+  }
+}
