@@ -134,6 +134,7 @@ The [bugs](bugs.md) have a short page each.
 | [Wrapped events, and keys](wrapped-events.md) | An envelope is opened or rejected, and never read as a row of NULLs. |
 | [Values that an event does not settle](ambiguous-values.md) | A value with two readings is rejected until an option chooses. Older sources keep their keys. |
 | [Avro](avro.md) | Avro is turned into JSON, so that both formats have one set of rules. |
+| [Protobuf](protobuf.md) | Schemas are parsed from their text. Flat messages are read one field at a time, and all else by way of JSON. |
 | [Stopping at errors](stopping-at-errors.md) | A second decoder tries each event before its partition moves on. |
 | [Which record of a key wins](upsert-order.md) | The partition with the key's greatest record time owns it. |
 | [Grouping sets, percentiles and arrays](sorted-aggregates.md) | Copies of rows for the sets, and a slice of each group's sorted values for the others. |

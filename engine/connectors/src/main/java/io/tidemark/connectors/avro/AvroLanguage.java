@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+
 /** Reads Avro's schemas, and gives their fields the names that they were given later. */
-public record AvroLanguage(SchemaRegistry registry, ColumnAliases aliases, boolean debezium) implements SchemaLanguage<Schema> {
+public record AvroLanguage(SchemaRegistry registry, ColumnAliases aliases, boolean debezium)
+    implements SchemaLanguage<Schema> {
   @Override
   public String name() {
     return "Avro";
@@ -18,8 +20,10 @@ public record AvroLanguage(SchemaRegistry registry, ColumnAliases aliases, boole
   public Supplier<Schema> parserOf(List<String> texts, String subject, boolean ofKey) {
     Map<String, String> newNames = RenamedFields.newNames(registry, subject);
     return () -> {
-      Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-      Schema schema = texts.stream().map(NamedTypes::withPlainReferences).map(parser::parse).toList().getLast();
+      Schema.Parser parser =
+          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+      Schema schema =
+          texts.stream().map(NamedTypes::withPlainReferences).map(parser::parse).toList().getLast();
       addAliases(schema, newNames);
       if (!ofKey) {
         addColumnNames(schema);
@@ -47,5 +51,4 @@ public record AvroLanguage(SchemaRegistry registry, ColumnAliases aliases, boole
           .forEach(field -> FieldNames.addLaterName(field, alias.column()));
     }
   }
-
 }

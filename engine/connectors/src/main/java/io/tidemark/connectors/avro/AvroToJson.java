@@ -1,7 +1,5 @@
 package io.tidemark.connectors.avro;
 
-import io.tidemark.connectors.registry.JsonTexts;
-import io.tidemark.connectors.registry.UnreadableRecord;
 import static io.tidemark.connectors.avro.AvroBytes.MAX_INT_BYTES;
 import static io.tidemark.connectors.avro.AvroBytes.check;
 import static io.tidemark.connectors.avro.AvroBytes.forEachItem;
@@ -18,13 +16,14 @@ import io.tidemark.connectors.avro.RecordFields.Field;
 import io.tidemark.connectors.avro.RecordFields.Role;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.registry.JsonTexts;
+import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.Column;
 import io.tidemark.types.JsonParser;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Utf8;
-import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.BufferUnderflowException;
@@ -42,9 +41,6 @@ import org.apache.avro.Schema;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.json.JsonFactory;
 
 /**
  * Collects Avro values as JSON texts, with each logical type spelled for the column that it feeds:
@@ -410,5 +406,4 @@ public final class AvroToJson extends JsonTexts {
         "a decimal is too long");
     json.writeNumber(new BigDecimal(new BigInteger(digits), scale).toPlainString());
   }
-
 }

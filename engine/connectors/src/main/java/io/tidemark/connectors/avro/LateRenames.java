@@ -1,9 +1,9 @@
 package io.tidemark.connectors.avro;
 
-import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.avro.ColumnAliases.Alias;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.types.Column;
 import java.util.IdentityHashMap;
 import java.util.List;

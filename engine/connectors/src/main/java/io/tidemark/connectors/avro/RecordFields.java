@@ -1,12 +1,12 @@
 package io.tidemark.connectors.avro;
 
-import io.tidemark.connectors.registry.SchemaLookups;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.decoding.OnDoubt;
+import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;

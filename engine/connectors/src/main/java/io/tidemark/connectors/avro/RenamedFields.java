@@ -1,9 +1,9 @@
 package io.tidemark.connectors.avro;
 
-import io.tidemark.connectors.registry.SchemaRegistry;
-import io.tidemark.connectors.registry.SchemaSearch;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.registry.SchemaRegistry;
+import io.tidemark.connectors.registry.SchemaSearch;
 import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -21,7 +21,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.MissingNode;
 
 /** Asks a registry which fields have been renamed, as only a later schema tells. Calls block. */
 public final class RenamedFields {
@@ -142,5 +141,4 @@ public final class RenamedFields {
     }
     return names;
   }
-
 }

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.json.JsonValue.Envelope;
+import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.nio.ByteBuffer;

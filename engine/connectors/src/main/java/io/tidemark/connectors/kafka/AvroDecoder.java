@@ -1,28 +1,18 @@
 package io.tidemark.connectors.kafka;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.connectors.registry.Framed;
 import io.tidemark.connectors.avro.LateRenames;
 import io.tidemark.connectors.avro.SchemaDoubts;
-import io.tidemark.connectors.registry.Schemas;
-import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.JsonDecoder;
-import io.tidemark.types.Batch;
+import io.tidemark.connectors.registry.Framed;
+import io.tidemark.connectors.registry.Schemas;
+import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.SqlType;
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
-import java.util.Optional;
-import java.util.function.Consumer;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Rewrites Avro records as JSON.
- */
+/** Rewrites Avro records as JSON. */
 final class AvroDecoder extends RewritingDecoder<Schema> {
   private final boolean keysHaveLengths;
   private final boolean stopsAtTruncate;
@@ -95,7 +85,10 @@ final class AvroDecoder extends RewritingDecoder<Schema> {
 
   @Override
   @Nullable String ambiguity() {
-    String ambiguity = text.ambiguity() == null && onDefault == OnDoubt.REJECT ? text.doubtedDefault() : text.ambiguity();
+    String ambiguity =
+        text.ambiguity() == null && onDefault == OnDoubt.REJECT
+            ? text.doubtedDefault()
+            : text.ambiguity();
     return ambiguity == null || isMarkedAsDelete() ? null : ambiguity;
   }
 

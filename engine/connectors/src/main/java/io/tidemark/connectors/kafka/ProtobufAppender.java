@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.protobuf.Message;
 import io.tidemark.connectors.protobuf.MessageRows;
@@ -12,9 +14,9 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /** Makes a row of each record's Protobuf value, without rewriting it as JSON. */
-final class ProtobufAppender implements RecordDecoder {
+final class ProtobufAppender implements RecordDecoder.OfRuns {
   private final Schemas<ProtoSchema> schemas;
   private final MessageRows rows;
   private final @Nullable String messageName;
@@ -23,6 +25,10 @@ final class ProtobufAppender implements RecordDecoder {
   private @Nullable Message last;
 
   private byte[] lastPrefix = {};
+
+  // The same for the run that was counted last.
+  private @Nullable Message ofRun;
+  private int runPrefixBytes;
 
   ProtobufAppender(Schemas<ProtoSchema> schemas, MessageRows rows, @Nullable String messageName) {
     this.schemas = schemas;
@@ -55,34 +61,92 @@ final class ProtobufAppender implements RecordDecoder {
     try {
       rows.add(messageOf(record), record.bytes, record.wasCounted);
     } catch (UnreadableRecord e) {
-      byte[] payload = record.valueLength < 0 ? new byte[0] : RewritingDecoder.payloadOf(record);
+      byte[] payload =
+          record.valueLength < 0 ? new byte[0] : RewritingDecoder.payloadOf(record.copyOfValue());
       sink.rejected(partition, record.offset, requireNonNull(e.getMessage()), payload);
     }
   }
 
   @Override
+  public int countPlain(byte[] bytes, RecordRun run) {
+    ofRun = last;
+    runPrefixBytes = lastPrefix.length;
+    int most = last != null && last.suitsRuns() ? run.size : 0;
+    int count = 0;
+    while (count < most
+        && isLikeLast(bytes, run.valueStarts[count], run.valueEnds[count], run.recordEnds[count])) {
+      count++;
+    }
+    return count;
+  }
+
+  @Override
+  public void addAll(
+      int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
+    for (int from = 0; from < run.size; from += MessageRows.RUN_SIZE) {
+      Message like = requireNonNull(ofRun);
+      int size = Math.min(MessageRows.RUN_SIZE, run.size - from);
+      if (rows.addedAll(like, bytes, run.valueStarts, run.valueEnds, from, size, runPrefixBytes)) {
+        continue;
+      }
+      for (int i = from; i < from + size; i++) {
+        try {
+          rows.add(
+              like.at(run.valueStarts[i] + runPrefixBytes, run.valueEnds[i]), bytes, wereCounted);
+        } catch (UnreadableRecord e) {
+          byte[] value = Arrays.copyOfRange(bytes, run.valueStarts[i], run.valueEnds[i]);
+          sink.rejected(
+              partition,
+              run.firstOffset + i,
+              requireNonNull(e.getMessage()),
+              RewritingDecoder.payloadOf(value));
+        }
+      }
+    }
+  }
+
+  @Override
   public void flush(Consumer<Batch> receiver) {
-    // Its schema may be forgotten too.
-    last = null;
-    schemas.forgetProblems();
+    if (schemas.forgetProblems()) {
+      last = null;
+    }
     rows.flush(receiver);
   }
 
   private boolean isLikeLast(RecordCursor record) {
+    return isLikeLast(
+        record.bytes, record.valueStart, record.valueStart + record.valueLength, record.at);
+  }
+
+  private boolean isLikeLast(byte[] bytes, int start, int end, int recordEnd) {
     int length = lastPrefix.length;
-    return last != null && record.valueLength >= length && Arrays.equals(lastPrefix, 0, length, record.bytes, record.valueStart, record.valueStart + length) && !record.hasHeaders();
+    return last != null
+        && end - start >= length
+        && Arrays.equals(lastPrefix, 0, length, bytes, start, start + length)
+        && !mayNameSchema(bytes, end, recordEnd);
+  }
+
+  /** Looks among a record's headers for the doubled length and the first letter of that one. */
+  private static boolean mayNameSchema(byte[] bytes, int from, int end) {
+    for (int at = from + 1; at < end; at++) {
+      if (bytes[at] == '_' && bytes[at - 1] == 2 * RewritingDecoder.VALUE_HEADER.remaining()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Message messageOf(RecordCursor record) throws UnreadableRecord {
     if (isLikeLast(record)) {
-      return requireNonNull(last).at(record.valueStart + lastPrefix.length, record.valueStart + record.valueLength);
+      return requireNonNull(last)
+          .at(record.valueStart + lastPrefix.length, record.valueStart + record.valueLength);
     }
     Framed value = RewritingDecoder.valueOf(record);
     if (value == null) {
       throw new UnreadableRecord("the record has no value");
     }
     Message message = Message.of(schemas.of(value), record.bytes, value, messageName);
-    if (!record.hasHeaders()) {
+    if (value.restOfHeader == null) {
       last = message;
       lastPrefix = Arrays.copyOfRange(record.bytes, record.valueStart, message.from);
     }

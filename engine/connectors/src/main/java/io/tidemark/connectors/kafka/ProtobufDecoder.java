@@ -8,12 +8,19 @@ import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.SqlType;
 import org.jspecify.annotations.Nullable;
+
 /** Rewrites Protobuf records as JSON. */
 final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
   private final ProtobufToJson text;
   private final @Nullable String messageName;
 
-  ProtobufDecoder(Schemas<ProtoSchema> schemas, ProtobufToJson text, @Nullable String messageName, boolean framedKeys, @Nullable SqlType keyType, RecordDecoder json) {
+  ProtobufDecoder(
+      Schemas<ProtoSchema> schemas,
+      ProtobufToJson text,
+      @Nullable String messageName,
+      boolean framedKeys,
+      @Nullable SqlType keyType,
+      RecordDecoder json) {
     super(schemas, text, framedKeys, keyType, json);
     this.text = text;
     this.messageName = messageName;
@@ -26,7 +33,10 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
 
   @Override
   void writeValue(RecordCursor record, Framed value) throws UnreadableRecord {
-    text.add(Message.of(schemas.of(value), record.bytes, value, messageName), record.bytes, record.keyLength >= 0);
+    text.add(
+        Message.of(schemas.of(value), record.bytes, value, messageName),
+        record.bytes,
+        record.keyLength >= 0);
   }
 
   @Override

@@ -54,8 +54,21 @@ interface RecordDecoder {
   /** Lends out the rows, if there are any, and then forgets them. */
   void flush(Consumer<Batch> receiver);
 
+  /** A decoder that can take many records at once. */
+  interface OfRuns extends RecordDecoder {
+    /**
+     * Returns how many of a run's records, from the first, it can take so. None of them waits or
+     * stops the source.
+     */
+    int countPlain(byte[] bytes, RecordRun run);
+
+    /** Adds or rejects the records of the run that was counted last, which has only plain ones. */
+    void addAll(
+        int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink);
+  }
+
   /** Makes a row of each record's value. */
-  final class Appending implements RecordDecoder {
+  final class Appending implements OfRuns {
     private final JsonDecoder values;
     private final Events waiting = new Events();
     private final long[] offsets = new long[Events.CAPACITY];
@@ -85,11 +98,13 @@ interface RecordDecoder {
       }
     }
 
-    /**
-     * Adds or rejects records whose values are {@linkplain JsonDecoder#countPlain plain}. None may
-     * wait.
-     */
-    void addAll(
+    @Override
+    public int countPlain(byte[] bytes, RecordRun run) {
+      return JsonDecoder.countPlain(bytes, run.valueStarts, run.valueEnds, run.size);
+    }
+
+    @Override
+    public void addAll(
         int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
       for (int from = 0; from < run.size; from += Events.CAPACITY) {
         long firstOffset = run.firstOffset + from;

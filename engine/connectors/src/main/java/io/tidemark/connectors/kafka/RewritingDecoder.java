@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.registry.Framed;
 import io.tidemark.connectors.registry.JsonTexts;
@@ -12,12 +14,15 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-/** Rewrites records that name their schemas as JSON for another decoder, so that all formats follow one set of rules. */
+
+/**
+ * Rewrites records that name their schemas as JSON for another decoder, so that all formats follow
+ * one set of rules.
+ */
 abstract class RewritingDecoder<S> implements RecordDecoder {
   private static final int SETTLE_AT_BYTES = 256 << 10;
   static final ByteBuffer KEY_HEADER = US_ASCII.encode("__key_schema_id");
-  private static final ByteBuffer VALUE_HEADER = US_ASCII.encode("__value_schema_id");
+  static final ByteBuffer VALUE_HEADER = US_ASCII.encode("__value_schema_id");
 
   final Schemas<S> schemas;
   final RecordDecoder json;
@@ -29,7 +34,12 @@ abstract class RewritingDecoder<S> implements RecordDecoder {
   private final JsonTexts text;
   private final boolean framedKeys;
 
-  RewritingDecoder(Schemas<S> schemas, JsonTexts text, boolean framedKeys, @Nullable SqlType keyType, RecordDecoder json) {
+  RewritingDecoder(
+      Schemas<S> schemas,
+      JsonTexts text,
+      boolean framedKeys,
+      @Nullable SqlType keyType,
+      RecordDecoder json) {
     this.schemas = schemas;
     this.text = text;
     this.framedKeys = framedKeys;
@@ -50,8 +60,8 @@ abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   /** Returns a binary value as the list of rejected events shows it. */
-  static byte[] payloadOf(RecordCursor record) {
-    return ("\\x" + HexFormat.of().formatHex(record.copyOfValue())).getBytes(US_ASCII);
+  static byte[] payloadOf(byte[] value) {
+    return ("\\x" + HexFormat.of().formatHex(value)).getBytes(US_ASCII);
   }
 
   @Override
@@ -118,8 +128,12 @@ abstract class RewritingDecoder<S> implements RecordDecoder {
       rewritten.valueStart = text.size();
       rewritten.valueLength = rewriteValue(record);
     } catch (UnreadableRecord e) {
-      String part = isInKey ? "the record's key, which is %s unless key_format = 'text': ".formatted(schemas.format()) : "";
-      reject(partition, record, part + e.getMessage(), payloadOf(record), sink);
+      String part =
+          isInKey
+              ? "the record's key, which is %s unless key_format = 'text': "
+                  .formatted(schemas.format())
+              : "";
+      reject(partition, record, part + e.getMessage(), payloadOf(record.copyOfValue()), sink);
       return;
     }
     String ambiguity = rewritten.valueLength < 0 || record.wasCounted ? null : ambiguity();
@@ -148,7 +162,7 @@ abstract class RewritingDecoder<S> implements RecordDecoder {
 
   @Override
   public void flush(Consumer<Batch> receiver) {
-    schemas.forgetProblems();
+    var _ = schemas.forgetProblems();
     json.flush(receiver);
   }
 
@@ -164,7 +178,8 @@ abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   /**
-   * Returns the key if it has the source's format. One that names no schema is text, unless it may be any bytes.
+   * Returns the key if it has the source's format. One that names no schema is text, unless it may
+   * be any bytes.
    */
   private @Nullable Framed keyOf(RecordCursor record) {
     if (!framedKeys || record.keyLength < 0) {

@@ -1,7 +1,6 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets.Verdict;
@@ -159,7 +158,7 @@ final class Slicer {
     } else if (count > 0) {
       if (run.size > 0) {
         positions.addAll(partition, run, record);
-        ((RecordDecoder.Appending) decoder).addAll(partition, window, run, runWasCounted, sink);
+        ((RecordDecoder.OfRuns) decoder).addAll(partition, window, run, runWasCounted, sink);
       }
       record.at = firstByte;
       for (int i = run.size; i < count && record.next(); i++) {
@@ -237,7 +236,7 @@ final class Slicer {
   /** Takes the first record, which is due, and those after it that plainly are. */
   private boolean take(Order order, OpenBatch open, int maxEvents) throws UnreadableLog {
     int most = Math.min(maxEvents, open.remaining);
-    if (decoder instanceof RecordDecoder.Appending && record.bytes.length == WINDOW_BYTES) {
+    if (decoder instanceof RecordDecoder.OfRuns && record.bytes.length == WINDOW_BYTES) {
       takeRun(order, (int) Math.min(most, order.limit() - record.offset));
     }
     firstByte = record.at;
@@ -265,7 +264,7 @@ final class Slicer {
     int partition = order.partition().index;
     Verdict verdict = positions.verdictOn(partition, record.offset);
     run.find(record, verdict == Verdict.REJECTED ? 0 : most, order.horizonMillis(), maxBytes);
-    int plain = JsonDecoder.countPlain(window, run.valueStarts, run.valueEnds, run.size);
+    int plain = ((RecordDecoder.OfRuns) decoder).countPlain(window, run);
     int alike = 0;
     while (alike < plain
         && positions.verdictOn(partition, run.firstOffset + alike) == verdict

@@ -1,24 +1,24 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.avro.AvroLanguage;
-import io.tidemark.connectors.protobuf.MessageRows;
-import io.tidemark.connectors.protobuf.ProtobufLanguage;
-import io.tidemark.connectors.protobuf.ProtobufToJson;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.avro.AvroLanguage;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.ColumnAliases;
 import io.tidemark.connectors.avro.LateRenames;
-import io.tidemark.connectors.registry.RegistryMonitor;
-import io.tidemark.connectors.registry.SchemaLookups;
-import io.tidemark.connectors.registry.SchemaRegistry;
-import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.connectors.protobuf.MessageRows;
+import io.tidemark.connectors.protobuf.ProtobufLanguage;
+import io.tidemark.connectors.protobuf.ProtobufToJson;
+import io.tidemark.connectors.registry.RegistryMonitor;
+import io.tidemark.connectors.registry.SchemaLookups;
+import io.tidemark.connectors.registry.SchemaRegistry;
+import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
@@ -97,7 +97,13 @@ final class SourceFormat {
     if (isProtobuf && debezium) {
       throw SqlException.unsupported("envelope = 'debezium' with format = 'protobuf'");
     }
-    messageName = isProtobuf ? options.optionalText("message").map(name -> name.replaceFirst("^\\.", "")).orElse(null) : null;
+    messageName =
+        isProtobuf
+            ? options
+                .optionalText("message")
+                .map(name -> name.replaceFirst("^\\.", ""))
+                .orElse(null)
+            : null;
     // Ignoring keeps the source running; no other gain was measured. It is off because the
     // truncated rows then stay.
     // Turn it on if they are meant to. See journal/wrapped-events.md.
@@ -161,16 +167,40 @@ final class SourceFormat {
     }
     DecodingRules rules = parser.rules();
     Column key = primaryKey.size() == 1 ? read.get(primaryKey.getFirst()) : keyColumn;
-    SqlType keyType = key == null || primaryKey.size() > 1 ? null : rules.spellingFor(key, true, false);
+    SqlType keyType =
+        key == null || primaryKey.size() > 1 ? null : rules.spellingFor(key, true, false);
     boolean framedKeys = framedPrimaryKey || framedKeyColumn;
     if (isProtobuf) {
       var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(registry));
-      return () -> withParts(primaryKey.isEmpty() && !framedKeys
-          ? new ProtobufAppender(new Schemas<>(lookups), new MessageRows(read, wanted.paths(), parser), messageName)
-          : new ProtobufDecoder(new Schemas<>(lookups), new ProtobufToJson(columns, rules), messageName, framedKeys, keyType, ofJson(read, wanted)));
+      return () ->
+          withParts(
+              primaryKey.isEmpty() && !framedKeys
+                  ? new ProtobufAppender(
+                      new Schemas<>(lookups),
+                      new MessageRows(read, wanted.paths(), parser),
+                      messageName)
+                  : new ProtobufDecoder(
+                      new Schemas<>(lookups),
+                      new ProtobufToJson(columns, rules),
+                      messageName,
+                      framedKeys,
+                      keyType,
+                      ofJson(read, wanted)));
     }
-    var lookups = new SchemaLookups<>(registry, clock, new AvroLanguage(registry, aliases, debezium));
-    return () -> withParts(new AvroDecoder(new Schemas<>(lookups), new AvroToJson(columns, rules), primaryKey.isEmpty() ? null : new LateRenames(columns, rules, aliases), framedKeys, keysHaveLengths, stopsAtTruncate, rules.onDefault(), keyType, ofJson(read, wanted)));
+    var lookups =
+        new SchemaLookups<>(registry, clock, new AvroLanguage(registry, aliases, debezium));
+    return () ->
+        withParts(
+            new AvroDecoder(
+                new Schemas<>(lookups),
+                new AvroToJson(columns, rules),
+                primaryKey.isEmpty() ? null : new LateRenames(columns, rules, aliases),
+                framedKeys,
+                keysHaveLengths,
+                stopsAtTruncate,
+                rules.onDefault(),
+                keyType,
+                ofJson(read, wanted)));
   }
 
   /** Returns a decoder of records that are JSON, or have been rewritten as that. */

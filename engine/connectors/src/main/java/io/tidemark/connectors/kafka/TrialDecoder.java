@@ -31,9 +31,11 @@ final class TrialDecoder implements SourceReader.Sink {
     return finish();
   }
 
-  /** Returns how many of a run's records come before the first that cannot be read. */
+  /** Returns how many of a run's records, from the first, are plain and can be read. */
   int countReadable(int partition, byte[] bytes, RecordRun run) {
-    ((RecordDecoder.Appending) decoder()).addAll(partition, bytes, run, false, this);
+    RecordDecoder.OfRuns ofRuns = (RecordDecoder.OfRuns) decoder();
+    run.size = ofRuns.countPlain(bytes, run);
+    ofRuns.addAll(partition, bytes, run, false, this);
     Rejection rejection = finish();
     return rejection == null ? run.size : (int) (rejection.offset - run.firstOffset);
   }

@@ -2,6 +2,7 @@ package io.tidemark.connectors.protobuf;
 
 import io.tidemark.connectors.decoding.FieldMatcher;
 import java.util.Arrays;
+
 /** Finds the field of a message type that fills each column. */
 final class ColumnFields {
   private ColumnFields() {}
@@ -13,7 +14,9 @@ final class ColumnFields {
     FieldMatcher.Likeness[] best = new FieldMatcher.Likeness[columnCount];
     for (int index = 0; index < type.fields.length; index++) {
       FieldMatcher.Found found = matcher.find(type.fields[index].name());
-      if (found != null && (fields[found.column()] < 0 || found.likeness().compareTo(best[found.column()]) >= 0)) {
+      if (found != null
+          && (fields[found.column()] < 0
+              || found.likeness().compareTo(best[found.column()]) >= 0)) {
         fields[found.column()] = index;
         best[found.column()] = found.likeness();
       }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+
 /** The names that one version of a schema gives to the numbers of each message's fields. */
 final class FieldNumbers {
   private final Map<String, Map<Integer, String>> byMessage = new HashMap<>();
@@ -26,7 +27,10 @@ final class FieldNumbers {
     for (TypeElement type : types) {
       if (type instanceof MessageElement message) {
         Map<Integer, String> names = new HashMap<>();
-        Stream.concat(message.getFields().stream(), message.getOneOfs().stream().flatMap(oneOf -> oneOf.getFields().stream())).forEach(field -> names.put(field.getTag(), field.getName()));
+        Stream.concat(
+                message.getFields().stream(),
+                message.getOneOfs().stream().flatMap(oneOf -> oneOf.getFields().stream()))
+            .forEach(field -> names.put(field.getTag(), field.getName()));
         byMessage.put(scope + type.getName(), names);
         collect(scope + type.getName() + ".", type.getNestedTypes());
       }
@@ -36,6 +40,7 @@ final class FieldNumbers {
   /** Returns the name that a field of another version has here, if it was renamed. */
   Optional<String> otherName(String message, int number, String name) {
     Map<Integer, String> names = byMessage.getOrDefault(message, Map.of());
-    return Optional.ofNullable(names.get(number)).filter(other -> !other.equals(name) && !names.containsValue(name));
+    return Optional.ofNullable(names.get(number))
+        .filter(other -> !other.equals(name) && !names.containsValue(name));
   }
 }

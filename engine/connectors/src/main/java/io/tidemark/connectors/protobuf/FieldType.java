@@ -2,15 +2,35 @@ package io.tidemark.connectors.protobuf;
 
 import java.util.EnumSet;
 import java.util.Locale;
+
 /** The types of fields. */
 enum FieldType {
-  DOUBLE, FLOAT, INT32, INT64, UINT32, UINT64, SINT32, SINT64, FIXED32, FIXED64, SFIXED32, SFIXED64, BOOL, STRING, BYTES, ENUM, MESSAGE,
+  DOUBLE,
+  FLOAT,
+  INT32,
+  INT64,
+  UINT32,
+  UINT64,
+  SINT32,
+  SINT64,
+  FIXED32,
+  FIXED64,
+  SFIXED32,
+  SFIXED64,
+  BOOL,
+  STRING,
+  BYTES,
+  ENUM,
+  MESSAGE,
   /** A group, or a type that the schema does not define. It can only be passed over. */
   UNKNOWN;
 
   /** Returns the scalar type of a name, or else {@link #UNKNOWN}. */
   static FieldType scalar(String name) {
-    return EnumSet.range(DOUBLE, BYTES).stream().filter(type -> type.name().toLowerCase(Locale.ROOT).equals(name)).findAny().orElse(UNKNOWN);
+    return EnumSet.range(DOUBLE, BYTES).stream()
+        .filter(type -> type.name().toLowerCase(Locale.ROOT).equals(name))
+        .findAny()
+        .orElse(UNKNOWN);
   }
 
   int wireType() {

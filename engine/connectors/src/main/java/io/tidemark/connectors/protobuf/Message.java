@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
+
 /** Where a record's key or value has its message, and which type of its schema that has. */
 public final class Message {
   final MessageType type;
@@ -23,9 +24,13 @@ public final class Message {
    *
    * @param expected the name that the type must have, in full or without its scope
    */
-  public static Message of(ProtoSchema schema, byte[] bytes, Framed part, @Nullable String expected) throws UnreadableRecord {
+  public static Message of(ProtoSchema schema, byte[] bytes, Framed part, @Nullable String expected)
+      throws UnreadableRecord {
     ByteBuffer header = part.restOfHeader;
-    WireReader in = header == null ? new WireReader(bytes, part.from, part.end) : new WireReader(Utils.toArray(header), 0, header.remaining());
+    WireReader in =
+        header == null
+            ? new WireReader(bytes, part.from, part.end)
+            : new WireReader(Utils.toArray(header), 0, header.remaining());
     MessageType type;
     try {
       long count = WireReader.signed(in.varint());
@@ -38,7 +43,8 @@ public final class Message {
       throw new UnreadableRecord("its message indexes cannot be read: " + e.getMessage());
     }
     if (expected != null && !type.name.equals(expected) && !type.name.endsWith("." + expected)) {
-      throw new UnreadableRecord("it is a message of the type %s, and the source reads %s".formatted(type.name, expected));
+      throw new UnreadableRecord(
+          "it is a message of the type %s, and the source reads %s".formatted(type.name, expected));
     }
     return new Message(type, header == null ? in.at : part.from, part.end);
   }
@@ -46,6 +52,11 @@ public final class Message {
   private static MessageType pick(List<MessageType> types, long index) {
     WireReader.check(index >= 0 && index < types.size(), "the schema has no such message");
     return types.get((int) index);
+  }
+
+  /** Returns whether {@link MessageRows#addedAll} takes messages of its type. */
+  public boolean suitsRuns() {
+    return type.suitsRuns;
   }
 
   /** Returns another message of the same type. */

@@ -4,7 +4,10 @@ import io.tidemark.connectors.protobuf.MessageType.Field;
 import io.tidemark.connectors.protobuf.MessageType.Label;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
-/** Finds the fields of messages of one type. They may come in any order, and any number of times. */
+
+/**
+ * Finds the fields of messages of one type. They may come in any order, and any number of times.
+ */
 final class MessageFields {
   final MessageType type;
   byte[] bytes = {};
@@ -47,9 +50,18 @@ final class MessageFields {
     }
   }
 
+  /** Takes one field of a message that was read as part of a run. */
+  void take(byte[] array, MessageRun run, int message, int index) {
+    bytes = array;
+    values[index] = run.values[index][message];
+    counts[index] = run.present[index][message] ? 1 : 0;
+  }
+
   private void note(int index, int wireType, int tag) {
     Field field = type.fields[index];
-    if (wireType != type.wireTypes[index] && field.type() != FieldType.UNKNOWN && !(field.repeats() && wireType == WireReader.SIZED)) {
+    if (wireType != type.wireTypes[index]
+        && field.type() != FieldType.UNKNOWN
+        && !(field.repeats() && wireType == WireReader.SIZED)) {
       throw problem(index, "has the wire type " + wireType);
     }
     if (counts[index]++ == 0) {
@@ -63,7 +75,8 @@ final class MessageFields {
   }
 
   IllegalArgumentException problem(int index, String what) {
-    return new IllegalArgumentException("the field \"%s\" %s".formatted(type.fields[index].name(), what));
+    return new IllegalArgumentException(
+        "the field \"%s\" %s".formatted(type.fields[index].name(), what));
   }
 
   /** Returns how often the message has a field. */
@@ -73,7 +86,9 @@ final class MessageFields {
 
   /** Returns whether a field has a value, if only by default. */
   boolean hasValue(int index) {
-    return counts[index] > 0 || type.fields[index].label() != Label.OPTIONAL || type.fields[index].declaredDefault() != null;
+    return counts[index] > 0
+        || type.fields[index].label() != Label.OPTIONAL
+        || type.fields[index].declaredDefault() != null;
   }
 
   /** Returns the integer in the field of a number, or the span of its bytes. */
@@ -91,7 +106,8 @@ final class MessageFields {
       boolean isPacked = in.wireType != type.wireTypes[index];
       long value = in.value(in.wireType);
       if (isOwn && isPacked) {
-        WireReader items = new WireReader(bytes, WireReader.startOf(value), WireReader.endOf(value));
+        WireReader items =
+            new WireReader(bytes, WireReader.startOf(value), WireReader.endOf(value));
         while (items.hasMore()) {
           visitor.accept(items.value(type.wireTypes[index]));
         }

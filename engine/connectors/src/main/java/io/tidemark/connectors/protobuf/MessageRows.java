@@ -1,5 +1,7 @@
 package io.tidemark.connectors.protobuf;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.protobuf.MessageType.Field;
 import io.tidemark.connectors.registry.UnreadableRecord;
@@ -13,28 +15,43 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
+import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
-import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
+
 /**
  * Collects messages as rows. A value that its column takes as it is goes straight there. Any other
  * is spelled as JSON first, and follows the rules for that.
  */
 public final class MessageRows {
-  private enum Shortcut { LONG, INT, DOUBLE, STRING, SYMBOL, TIMESTAMP, NONE }
+  private enum Shortcut {
+    LONG,
+    INT,
+    DOUBLE,
+    STRING,
+    SYMBOL,
+    TIMESTAMP,
+    NONE
+  }
+
+  public static final int RUN_SIZE = MessageRun.CAPACITY;
 
   private static final int NANOS_PER_MICRO = 1000;
   private static final int MAX_TYPES = 1000;
 
   /** How the messages of one type are read. The arrays are by column. */
-  private record Reading(MessageFields fields, int[] indexes, Shortcut[] shortcuts, @Nullable MessageFields timestamp) {}
+  private record Reading(
+      MessageFields fields,
+      int[] indexes,
+      Shortcut[] shortcuts,
+      @Nullable MessageFields timestamp) {}
 
   private final List<Column> columns;
   private final ValueParser parser;
@@ -47,14 +64,23 @@ public final class MessageRows {
   private final @Nullable Vector[] defaults;
   private final Map<MessageType, Reading> readings = new HashMap<>();
   private @Nullable Reading last;
+  private @Nullable MessageRun lastRun;
+  private @Nullable MessageRun timestampRun;
+  private final long[] spans = new long[RUN_SIZE];
   private int rows;
 
   public MessageRows(List<Column> columns, List<WantedColumns.Path> paths, ValueParser parser) {
     this.columns = columns;
     this.parser = parser;
-    parsers = columns.stream().map(column -> parser.of(column.name(), false)).toArray(ValueParser[]::new);
+    parsers =
+        columns.stream().map(column -> parser.of(column.name(), false)).toArray(ValueParser[]::new);
     text = new ProtobufToJson(columns, parser.rules());
-    vectors = Batch.vectorsOf(Stream.concat(columns.stream().map(Column::type), paths.stream().map(WantedColumns.Path::type)).toList());
+    vectors =
+        Batch.vectorsOf(
+            Stream.concat(
+                    columns.stream().map(Column::type),
+                    paths.stream().map(WantedColumns.Path::type))
+                .toList());
     defaults = new Vector[columns.size()];
     for (int i = 0; i < defaults.length; i++) {
       String value = parser.defaults().get(columns.get(i).name());
@@ -84,12 +110,124 @@ public final class MessageRows {
     } catch (IllegalArgumentException e) {
       throw message.type.misfit(e);
     } finally {
-      for (int i = 0; column < vectors.length && i < column; i++) {
-        vectors[i].size = rows;
-        vectors[i].nulls[rows] = false;
-      }
-      text.clear();
+      takeBack(column < vectors.length ? column : 0);
     }
+  }
+
+  /**
+   * Adds a row for each of up to {@link #RUN_SIZE} messages, or else adds none and returns false.
+   * They then have to be added one by one.
+   *
+   * @param like a message of their type
+   * @param skipped how many bytes lie between each start and its message
+   */
+  public boolean addedAll(
+      Message like, byte[] bytes, int[] starts, int[] ends, int from, int size, int skipped) {
+    Reading reading = readingOf(like.type);
+    MessageRun run = lastRun == null ? new MessageRun(like.type) : lastRun;
+    lastRun = run;
+    for (int i = 0; i < size; i++) {
+      spans[i] = WireReader.span(starts[from + i] + skipped, ends[from + i]);
+    }
+    try {
+      if (!run.read(bytes, spans, size)) {
+        return false;
+      }
+      text.begin(like.at(0, 0));
+      for (int column = 0; column < vectors.length; column++) {
+        addColumn(reading, run, bytes, column, size);
+      }
+      rows += size;
+      return true;
+    } catch (IllegalArgumentException | SqlException | UnreadableRecord _) {
+      takeBack(vectors.length);
+      return false;
+    }
+  }
+
+  private void addColumn(Reading reading, MessageRun run, byte[] bytes, int column, int size)
+      throws UnreadableRecord {
+    int index = column < defaults.length ? reading.indexes[column] : -1;
+    for (int i = index < 0 ? 0 : addUsual(reading, run, bytes, column, size); i < size; i++) {
+      if (index < 0) {
+        addDefault(column);
+      } else {
+        reading.fields.take(bytes, run, i, index);
+        addValue(reading, column, false);
+        text.clear();
+      }
+    }
+  }
+
+  /** Adds the first values of a run as far as one loop can, and returns their number. */
+  private int addUsual(Reading reading, MessageRun run, byte[] bytes, int column, int size) {
+    int index = reading.indexes[column];
+    Field field = reading.fields.type.fields[index];
+    int count = field.label() == MessageType.Label.PLAIN ? size : 0;
+    while (count < size && run.present[index][count]) {
+      count++;
+    }
+    long[] values = run.values[index];
+    Shortcut shortcut = reading.shortcuts[column];
+    return switch (shortcut) {
+      case LONG, INT ->
+          addIntegers(
+              field.type(), values, count, shortcut == Shortcut.LONG, (LongVector) vectors[column]);
+      case STRING -> addStrings(column, bytes, values, count);
+      case TIMESTAMP -> addTimestamps(column, bytes, values, count);
+      default -> 0;
+    };
+  }
+
+  private static int addIntegers(
+      FieldType type, long[] values, int count, boolean isWide, LongVector into) {
+    int first = into.size;
+    into.reserve(first + count);
+    for (int i = 0; i < count; i++) {
+      long number = type.integerOf(values[i]);
+      if (!isWide && number != (int) number) {
+        return 0;
+      }
+      into.values[first + i] = number;
+    }
+    into.size += count;
+    return count;
+  }
+
+  private int addStrings(int column, byte[] bytes, long[] values, int count) {
+    SqlType type = columns.get(column).type();
+    boolean isText = type.equals(SqlType.TEXT);
+    for (int i = 0; i < count; i++) {
+      int start = WireReader.startOf(values[i]);
+      int end = WireReader.endOf(values[i]);
+      if (isText && Utf8.isValid(bytes, start, end)) {
+        ((BytesVector) vectors[column]).add(bytes, start, end - start);
+      } else {
+        parse(column, bytes, start, end);
+      }
+    }
+    return count;
+  }
+
+  private int addTimestamps(int column, byte[] bytes, long[] values, int count) {
+    MessageRun parts = requireNonNull(timestampRun);
+    int added = 0;
+    if (parts.read(bytes, values, count)) {
+      while (added < count
+          && addedTimestamp(column, parts.values[0][added], parts.values[1][added])) {
+        added++;
+      }
+    }
+    return added;
+  }
+
+  /** Takes back what the first columns have beyond the whole rows. */
+  private void takeBack(int columnCount) {
+    for (int i = 0; i < columnCount; i++) {
+      Arrays.fill(vectors[i].nulls, rows, vectors[i].size, false);
+      vectors[i].size = rows;
+    }
+    text.clear();
   }
 
   /** Lends out the rows, if there are any, and then forgets them. */
@@ -124,7 +262,7 @@ public final class MessageRows {
   }
 
   private void addDefault(int column) {
-    Vector value = defaults[column];
+    Vector value = column < defaults.length ? defaults[column] : null;
     if (value == null) {
       vectors[column].addNull();
     } else {
@@ -148,10 +286,12 @@ public final class MessageRows {
         double number = Double.longBitsToDouble(value);
         ((DoubleVector) vectors[column]).add(Double.isNaN(number) ? Double.NaN : number);
       }
-      case STRING -> parse(column, fields.bytes, WireReader.startOf(value), WireReader.endOf(value));
+      case STRING ->
+          parse(column, fields.bytes, WireReader.startOf(value), WireReader.endOf(value));
       case SYMBOL -> {
         String symbol = field.symbols().get((int) value);
-        ((BytesVector) vectors[column]).add(symbol == null ? Integer.toString((int) value) : symbol);
+        ((BytesVector) vectors[column])
+            .add(symbol == null ? Integer.toString((int) value) : symbol);
       }
       case TIMESTAMP -> {
         return fields.count(index) == 1 && addedTimestamp(reading, column, value);
@@ -166,11 +306,14 @@ public final class MessageRows {
   private boolean addedTimestamp(Reading reading, int column, long span) {
     MessageFields timestamp = requireNonNull(reading.timestamp);
     timestamp.read(reading.fields.bytes, span);
-    Instant instant = WellKnown.instantOf(timestamp);
-    if (instant.getNano() % NANOS_PER_MICRO != 0) {
+    return addedTimestamp(column, timestamp.integer(1), timestamp.integer(2));
+  }
+
+  private boolean addedTimestamp(int column, long seconds, long nanos) {
+    if (nanos % NANOS_PER_MICRO != 0 || !WellKnown.isTimestamp(seconds, nanos)) {
       return false;
     }
-    long micros = instant.getEpochSecond() * Timestamps.MICROS_PER_SECOND + instant.getNano() / NANOS_PER_MICRO;
+    long micros = seconds * Timestamps.MICROS_PER_SECOND + nanos / NANOS_PER_MICRO;
     ((LongVector) vectors[column]).add(Timestamps.round(columns.get(column).type(), micros));
     return true;
   }
@@ -200,6 +343,7 @@ public final class MessageRows {
         readings.clear();
       }
       last = readings.computeIfAbsent(type, this::plan);
+      lastRun = null;
     }
     return last;
   }
@@ -209,9 +353,13 @@ public final class MessageRows {
     Shortcut[] shortcuts = new Shortcut[indexes.length];
     MessageFields timestamp = null;
     for (int i = 0; i < indexes.length; i++) {
-      shortcuts[i] = indexes[i] < 0 ? Shortcut.NONE : shortcutFor(type.fields[indexes[i]], columns.get(i).type());
+      shortcuts[i] =
+          indexes[i] < 0
+              ? Shortcut.NONE
+              : shortcutFor(type.fields[indexes[i]], columns.get(i).type());
       if (shortcuts[i] == Shortcut.TIMESTAMP) {
         timestamp = new MessageFields(requireNonNull(type.fields[indexes[i]].message()));
+        timestampRun = new MessageRun(timestamp.type);
       }
     }
     return new Reading(new MessageFields(type), indexes, shortcuts, timestamp);
@@ -229,8 +377,12 @@ public final class MessageRows {
       case INTEGER -> type.fitsLong() ? Shortcut.INT : Shortcut.NONE;
       case BOOLEAN -> type == FieldType.BOOL ? Shortcut.LONG : Shortcut.NONE;
       case DOUBLE -> type == FieldType.DOUBLE ? Shortcut.DOUBLE : Shortcut.NONE;
-      case TEXT -> type == FieldType.ENUM && column.equals(SqlType.TEXT) ? Shortcut.SYMBOL : Shortcut.NONE;
-      case TIMESTAMP, TIMESTAMPTZ -> field.message() != null && field.message().wellKnown == WellKnown.TIMESTAMP ? Shortcut.TIMESTAMP : Shortcut.NONE;
+      case TEXT ->
+          type == FieldType.ENUM && column.equals(SqlType.TEXT) ? Shortcut.SYMBOL : Shortcut.NONE;
+      case TIMESTAMP, TIMESTAMPTZ ->
+          field.message() != null && field.message().wellKnown == WellKnown.TIMESTAMP
+              ? Shortcut.TIMESTAMP
+              : Shortcut.NONE;
       default -> Shortcut.NONE;
     };
   }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+
 /** One type of a schema. Types may refer to themselves, so each gets its fields after all exist. */
 final class MessageType {
   /** Fields with smaller numbers are found in an array. */
@@ -32,7 +33,16 @@ final class MessageType {
    * @param symbols an enum's names
    * @param otherNames those that its number has in other versions of the schema
    */
-  record Field(String name, int number, Label label, int oneOf, FieldType type, @Nullable MessageType message, Map<Integer, String> symbols, @Nullable String declaredDefault, List<String> otherNames) {
+  record Field(
+      String name,
+      int number,
+      Label label,
+      int oneOf,
+      FieldType type,
+      @Nullable MessageType message,
+      Map<Integer, String> symbols,
+      @Nullable String declaredDefault,
+      List<String> otherNames) {
     boolean repeats() {
       return label == Label.REPEATED || label == Label.MAP;
     }
@@ -53,6 +63,8 @@ final class MessageType {
   /** About how much text a value has beyond its own bytes, or -1 if that has no bound. */
   int namesBytes;
 
+  boolean suitsRuns;
+
   private int[] listed = {};
   private final Map<Integer, Integer> byNumber = new HashMap<>();
 
@@ -64,16 +76,31 @@ final class MessageType {
   void define(List<Field> all) {
     fields = all.toArray(Field[]::new);
     wireTypes = all.stream().mapToInt(field -> field.type.wireType()).toArray();
-    required = IntStream.range(0, fields.length).filter(i -> fields[i].label == Label.REQUIRED).toArray();
+    required =
+        IntStream.range(0, fields.length).filter(i -> fields[i].label == Label.REQUIRED).toArray();
     IntStream.range(0, fields.length).forEach(i -> byNumber.put(fields[i].number, i));
     int greatest = all.stream().mapToInt(Field::number).max().orElse(0);
-    listed = IntStream.rangeClosed(0, Math.min(greatest, LISTED_NUMBERS)).map(number -> byNumber.getOrDefault(number, -1)).toArray();
-    boolean isFlat = all.stream().noneMatch(field -> field.repeats() || (field.message != null && field.message.wellKnown.nests()));
-    namesBytes = isFlat ? (int) Math.min(JsonTexts.MAX_BYTES, all.stream().mapToLong(MessageType::namesBytesOf).sum()) : -1;
+    listed =
+        IntStream.rangeClosed(0, Math.min(greatest, LISTED_NUMBERS))
+            .map(number -> byNumber.getOrDefault(number, -1))
+            .toArray();
+    boolean isFlat =
+        all.stream()
+            .noneMatch(field ->
+                field.repeats() || (field.message != null && field.message.wellKnown.nests()));
+    namesBytes =
+        isFlat
+            ? (int)
+                Math.min(
+                    JsonTexts.MAX_BYTES, all.stream().mapToLong(MessageType::namesBytesOf).sum())
+            : -1;
+    suitsRuns = MessageRun.suits(this);
   }
 
   private static long namesBytesOf(Field field) {
-    return (long) field.name.length() + "\"\":false,".length() + field.symbols.values().stream().mapToInt(String::length).max().orElse(0);
+    return (long) field.name.length()
+        + "\"\":false,".length()
+        + field.symbols.values().stream().mapToInt(String::length).max().orElse(0);
   }
 
   /** Returns the position of the field with a number, or -1. */
@@ -82,6 +109,7 @@ final class MessageType {
   }
 
   UnreadableRecord misfit(RuntimeException cause) {
-    return new UnreadableRecord("it does not fit its schema %s: %s".formatted(name, cause.getMessage()));
+    return new UnreadableRecord(
+        "it does not fit its schema %s: %s".formatted(name, cause.getMessage()));
   }
 }

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /** The types of a schema, linked with those that it imports. */
 public final class ProtoSchema {
-  private static final List<ProtoFileElement> BUILT_IN = WellKnown.DEFINITIONS.stream().map(ProtoSchema::parse).toList();
+  private static final List<ProtoFileElement> BUILT_IN =
+      WellKnown.DEFINITIONS.stream().map(ProtoSchema::parse).toList();
 
   /** The outermost messages of the schema's own text, in order. */
   final List<MessageType> outermost = new ArrayList<>();
@@ -32,7 +34,8 @@ public final class ProtoSchema {
   ProtoSchema(List<String> texts, List<FieldNumbers> versions) {
     this.versions = versions;
     List<Runnable> definitions = new ArrayList<>();
-    for (ProtoFileElement file : Stream.concat(BUILT_IN.stream(), texts.stream().map(ProtoSchema::parse)).toList()) {
+    for (ProtoFileElement file :
+        Stream.concat(BUILT_IN.stream(), texts.stream().map(ProtoSchema::parse)).toList()) {
       outermost.clear();
       declare(file, scopeOf(file), file.getTypes(), outermost, definitions);
     }
@@ -48,7 +51,12 @@ public final class ProtoSchema {
     return file.getPackageName() == null ? "" : file.getPackageName() + ".";
   }
 
-  private void declare(ProtoFileElement file, String scope, List<TypeElement> elements, List<MessageType> into, List<Runnable> definitions) {
+  private void declare(
+      ProtoFileElement file,
+      String scope,
+      List<TypeElement> elements,
+      List<MessageType> into,
+      List<Runnable> definitions) {
     for (TypeElement element : elements) {
       String name = scope + element.getName();
       if (element instanceof EnumElement symbols) {
@@ -79,7 +87,17 @@ public final class ProtoSchema {
       }
     }
     for (GroupElement group : groups) {
-      fields.add(new Field(group.getName(), group.getTag(), Label.OPTIONAL, -1, FieldType.UNKNOWN, null, Map.of(), null, List.of()));
+      fields.add(
+          new Field(
+              group.getName(),
+              group.getTag(),
+              Label.OPTIONAL,
+              -1,
+              FieldType.UNKNOWN,
+              null,
+              Map.of(),
+              null,
+              List.of()));
     }
     type.define(fields);
   }
@@ -87,17 +105,35 @@ public final class ProtoSchema {
   private Field fieldOf(String owner, FieldElement field, int oneOf, boolean mayBePlain) {
     boolean isMap = field.getType().startsWith("map<");
     Resolved type = isMap ? entryOf(owner, field) : resolve(owner, field.getType());
-    Label label = switch (field.getLabel()) {
-      case null -> mayBePlain && type.message == null && type.kind != FieldType.UNKNOWN ? Label.PLAIN : Label.OPTIONAL;
-      case REPEATED -> Label.REPEATED;
-      case REQUIRED -> Label.REQUIRED;
-      default -> Label.OPTIONAL;
-    };
-    List<String> otherNames = versions.stream().flatMap(version -> version.otherName(owner, field.getTag(), field.getName()).stream()).distinct().toList();
-    return new Field(field.getName(), field.getTag(), isMap ? Label.MAP : label, oneOf, type.kind, type.message, type.symbols, field.getDefaultValue(), otherNames);
+    Label label =
+        switch (field.getLabel()) {
+          case null ->
+              mayBePlain && type.message == null && type.kind != FieldType.UNKNOWN
+                  ? Label.PLAIN
+                  : Label.OPTIONAL;
+          case REPEATED -> Label.REPEATED;
+          case REQUIRED -> Label.REQUIRED;
+          default -> Label.OPTIONAL;
+        };
+    List<String> otherNames =
+        versions.stream()
+            .flatMap(version -> version.otherName(owner, field.getTag(), field.getName()).stream())
+            .distinct()
+            .toList();
+    return new Field(
+        field.getName(),
+        field.getTag(),
+        isMap ? Label.MAP : label,
+        oneOf,
+        type.kind,
+        type.message,
+        type.symbols,
+        field.getDefaultValue(),
+        otherNames);
   }
 
-  private record Resolved(FieldType kind, @Nullable MessageType message, Map<Integer, String> symbols) {
+  private record Resolved(
+      FieldType kind, @Nullable MessageType message, Map<Integer, String> symbols) {
     Field asPlain(String name, int number) {
       return new Field(name, number, Label.PLAIN, -1, kind, message, symbols, null, List.of());
     }
@@ -106,7 +142,10 @@ public final class ProtoSchema {
   private Resolved entryOf(String owner, FieldElement map) {
     String[] parts = map.getType().split("\\s*[<,>]\\s*", -1);
     MessageType entry = new MessageType(owner + "." + map.getName());
-    entry.define(List.of(resolve(owner, parts[1]).asPlain("key", 1), resolve(owner, parts[2]).asPlain("value", 2)));
+    entry.define(
+        List.of(
+            resolve(owner, parts[1]).asPlain("key", 1),
+            resolve(owner, parts[2]).asPlain("value", 2)));
     return new Resolved(FieldType.MESSAGE, entry, Map.of());
   }
 

@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import tools.jackson.databind.JsonNode;
-/** Reads Protobuf's schemas, along with the other versions of their subjects, which tell of renames. */
+
+/**
+ * Reads Protobuf's schemas, along with the other versions of their subjects, which tell of renames.
+ */
 public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
   private static final int MAX_VERSIONS = 1000;
 

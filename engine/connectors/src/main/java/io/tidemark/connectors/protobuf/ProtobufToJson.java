@@ -1,5 +1,9 @@
 package io.tidemark.connectors.protobuf;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.protobuf.MessageType.Field;
@@ -19,11 +23,12 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.IntPredicate;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import tools.jackson.core.JacksonException;
-/** Collects Protobuf messages, or single fields, as JSON texts in which the defaults are spelled out. */
+
+/**
+ * Collects Protobuf messages, or single fields, as JSON texts in which the defaults are spelled
+ * out.
+ */
 public final class ProtobufToJson extends JsonTexts {
   private final List<Column> columns;
   private final FieldMatcher matcher;
@@ -107,7 +112,9 @@ public final class ProtobufToJson extends JsonTexts {
     return fields;
   }
 
-  /** The fields without a column follow the others, since an upsert source notes that they exist. */
+  /**
+   * The fields without a column follow the others, since an upsert source notes that they exist.
+   */
   private void writeRow(MessageFields fields, boolean followsKey) {
     json.writeStartObject();
     int[] indexes = columnFields(fields.type);
@@ -117,7 +124,9 @@ public final class ProtobufToJson extends JsonTexts {
       int index = indexes[i];
       if (index >= 0) {
         written.set(index);
-        if (followsKey && keyColumns.contains(column.name()) ? fields.count(index) > 0 : fields.hasValue(index)) {
+        if (followsKey && keyColumns.contains(column.name())
+            ? fields.count(index) > 0
+            : fields.hasValue(index)) {
           json.writeName(column.name());
           writeField(fields, index, takesNumbers(column.type()), 0);
         }
@@ -170,7 +179,9 @@ public final class ProtobufToJson extends JsonTexts {
       throw fields.problem(index, "is a group, or of a type that the schema does not define");
     } else if (field.label() == Label.MAP) {
       json.writeStartObject();
-      fields.forEach(index, span -> writeEntry(read(requireNonNull(field.message()), fields.bytes, span), depth));
+      fields.forEach(
+          index,
+          span -> writeEntry(read(requireNonNull(field.message()), fields.bytes, span), depth));
       json.writeEndObject();
     } else if (field.repeats()) {
       json.writeStartArray();
@@ -181,7 +192,9 @@ public final class ProtobufToJson extends JsonTexts {
     } else if (fields.count(index) > 1 && field.message() != null) {
       // The parts of a message merge just as if they had been written together.
       ByteArrayOutputStream whole = new ByteArrayOutputStream();
-      fields.forEach(index, span -> whole.write(fields.bytes, WireReader.startOf(span), WireReader.lengthOf(span)));
+      fields.forEach(
+          index,
+          span -> whole.write(fields.bytes, WireReader.startOf(span), WireReader.lengthOf(span)));
       spend(2 * whole.size());
       writeValue(field, whole.toByteArray(), WireReader.span(0, whole.size()), false, depth);
     } else {
@@ -191,12 +204,18 @@ public final class ProtobufToJson extends JsonTexts {
 
   private void writeEntry(MessageFields entry, int depth) {
     long key = entry.integer(1);
-    json.writeName(switch (entry.type.fields[0].type()) {
-      case STRING -> new String(checkedText(entry.bytes, key), WireReader.startOf(key), WireReader.lengthOf(key), UTF_8);
-      case BOOL -> Boolean.toString(key != 0);
-      case UINT64, FIXED64 -> Long.toUnsignedString(key);
-      default -> Long.toString(key);
-    });
+    json.writeName(
+        switch (entry.type.fields[0].type()) {
+          case STRING ->
+              new String(
+                  checkedText(entry.bytes, key),
+                  WireReader.startOf(key),
+                  WireReader.lengthOf(key),
+                  UTF_8);
+          case BOOL -> Boolean.toString(key != 0);
+          case UINT64, FIXED64 -> Long.toUnsignedString(key);
+          default -> Long.toString(key);
+        });
     writeField(entry, 1, false, depth);
   }
 
@@ -207,8 +226,14 @@ public final class ProtobufToJson extends JsonTexts {
       case FLOAT -> json.writeNumber(Float.intBitsToFloat((int) value));
       case BOOL -> json.writeBoolean(value != 0);
       case UINT64, FIXED64 -> json.writeNumber(Long.toUnsignedString(value));
-      case STRING -> json.writeUTF8String(checkedText(bytes, value), WireReader.startOf(value), WireReader.lengthOf(value));
-      case BYTES -> json.writeString("\\x" + HexFormat.of().formatHex(bytes, WireReader.startOf(value), WireReader.endOf(value)));
+      case STRING ->
+          json.writeUTF8String(
+              checkedText(bytes, value), WireReader.startOf(value), WireReader.lengthOf(value));
+      case BYTES ->
+          json.writeString(
+              "\\x"
+                  + HexFormat.of()
+                      .formatHex(bytes, WireReader.startOf(value), WireReader.endOf(value)));
       case MESSAGE -> writeMessage(read(requireNonNull(field.message()), bytes, value), depth + 1);
       case UNKNOWN -> json.writeNull();
       default -> {
@@ -228,14 +253,25 @@ public final class ProtobufToJson extends JsonTexts {
       case STRING -> json.writeString(text);
       case BYTES -> json.writeString("\\x" + HexFormat.of().formatHex(text.getBytes(ISO_8859_1)));
       case BOOL -> json.writeBoolean(text.equals("true"));
-      case DOUBLE, FLOAT -> json.writeNumber(Double.parseDouble(text.replace("inf", "Infinity").replace("nan", "NaN")));
-      case ENUM -> field.symbols().entrySet().stream().filter(symbol -> asNumber && symbol.getValue().equals(text)).findAny().ifPresentOrElse(symbol -> json.writeNumber(symbol.getKey()), () -> json.writeString(text));
-      default -> json.writeNumber(text.matches("-?0.+") ? BigInteger.valueOf(Long.decode(text)) : new BigInteger(text));
+      case DOUBLE, FLOAT ->
+          json.writeNumber(
+              Double.parseDouble(text.replace("inf", "Infinity").replace("nan", "NaN")));
+      case ENUM ->
+          field.symbols().entrySet().stream()
+              .filter(symbol -> asNumber && symbol.getValue().equals(text))
+              .findAny()
+              .ifPresentOrElse(
+                  symbol -> json.writeNumber(symbol.getKey()), () -> json.writeString(text));
+      default ->
+          json.writeNumber(
+              text.matches("-?0.+") ? BigInteger.valueOf(Long.decode(text)) : new BigInteger(text));
     }
   }
 
   private static byte[] checkedText(byte[] bytes, long span) {
-    WireReader.check(Utf8.isValid(bytes, WireReader.startOf(span), WireReader.endOf(span)), "a string is not valid UTF-8");
+    WireReader.check(
+        Utf8.isValid(bytes, WireReader.startOf(span), WireReader.endOf(span)),
+        "a string is not valid UTF-8");
     return bytes;
   }
 }

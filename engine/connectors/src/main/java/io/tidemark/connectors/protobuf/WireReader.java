@@ -3,6 +3,7 @@ package io.tidemark.connectors.protobuf;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+
 /** Reads Protobuf's encoding in place. Bad bytes give an {@link IllegalArgumentException}. */
 final class WireReader {
   static final int VARINT = 0;
@@ -13,8 +14,10 @@ final class WireReader {
   static final int FOUR_BYTES = 5;
 
   private static final int WIRE_TYPE_BITS = 3;
-  private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   // Of the last tag.
   int number;
@@ -57,6 +60,10 @@ final class WireReader {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
+  static long wordAt(byte[] bytes, int at) {
+    return (long) LONGS.get(bytes, at);
+  }
+
   boolean hasMore() {
     return at < end;
   }
@@ -72,7 +79,7 @@ final class WireReader {
   long value(int type) {
     return switch (type) {
       case VARINT -> varint();
-      case EIGHT_BYTES -> (long) LONGS.get(bytes, skip(Long.BYTES));
+      case EIGHT_BYTES -> wordAt(bytes, skip(Long.BYTES));
       case FOUR_BYTES -> (int) INTS.get(bytes, skip(Integer.BYTES));
       case SIZED -> span(skip(varint()), at);
       case GROUP -> {

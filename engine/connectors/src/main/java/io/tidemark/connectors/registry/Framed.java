@@ -33,7 +33,7 @@ public final class Framed {
   public final @Nullable ByteBuffer restOfHeader;
 
   private Framed(@Nullable SchemaId id, int from, int end, @Nullable ByteBuffer restOfHeader) {
- this.restOfHeader = restOfHeader;
+    this.restOfHeader = restOfHeader;
     this.id = id;
     this.from = from;
     this.end = end;

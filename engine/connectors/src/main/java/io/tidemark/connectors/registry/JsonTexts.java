@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
+
 /** Collects binary values as JSON texts, and bounds the depth and the size of each. */
 public abstract class JsonTexts {
   private static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
@@ -104,8 +105,8 @@ public abstract class JsonTexts {
 
     /** Unlike {@link #size}, it takes no lock. */
     int length() {
- return count;
- }
+      return count;
+    }
 
     byte[] array() {
       return buf;

@@ -2,6 +2,7 @@ package io.tidemark.connectors.registry;
 
 import java.util.List;
 import java.util.function.Supplier;
+
 /** How the schemas of one format are read. */
 public interface SchemaLanguage<S> {
   /** Returns the format's name, which a registry writes in capitals. */

@@ -1,15 +1,14 @@
 package io.tidemark.connectors.registry;
 
-import java.util.function.Supplier;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,8 +38,7 @@ public final class SchemaLookups<S> {
 
   private long obstacleNanos;
 
-  public SchemaLookups(
-      SchemaRegistry registry, Clock clock, SchemaLanguage<S> language) {
+  public SchemaLookups(SchemaRegistry registry, Clock clock, SchemaLanguage<S> language) {
     this.language = language;
     this.registry = registry;
     this.clock = clock;
@@ -117,7 +115,7 @@ public final class SchemaLookups<S> {
         trouble = null;
         if (answer.state() == Future.State.SUCCESS) {
           schema = answer.resultNow().schema();
- problem = answer.resultNow().problem();
+          problem = answer.resultNow().problem();
         } else {
           fail(answer.exceptionNow());
         }

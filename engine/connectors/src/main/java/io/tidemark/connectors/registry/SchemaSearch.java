@@ -10,7 +10,6 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
@@ -19,9 +18,7 @@ public final class SchemaSearch {
   private static final int SCHEMA_NOT_FOUND = 40403;
   private static final int MAX_REFERENCES = 1000;
 
-  /**
-   * A schema's text, after those of all the schemas that it refers to.
-   */
+  /** A schema's text, after those of all the schemas that it refers to. */
   record Texts(String format, List<String> inOrder, String subject) {}
 
   /** The registry says that it has no such schema, as it also does if the login may not see it. */

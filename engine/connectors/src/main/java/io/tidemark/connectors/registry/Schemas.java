@@ -19,8 +19,8 @@ public final class Schemas<S> {
   }
 
   public String format() {
- return lookups.language.name();
- }
+    return lookups.language.name();
+  }
 
   /** Returns whether {@link #of} has an answer for these bytes, and otherwise sees to one. */
   public boolean isSettled(Framed part) {
@@ -37,12 +37,17 @@ public final class Schemas<S> {
     return lookups.obstacle();
   }
 
-  /** Says that all settled records have been decoded, so that the registry may be asked again. */
-  public void forgetProblems() {
+  /**
+   * Says that all settled records have been decoded, so that the registry may be asked again.
+   * Returns whether the schemas are forgotten too.
+   */
+  public boolean forgetProblems() {
     problems.clear();
     if (schemas.size() > SchemaLookups.MAX_SCHEMAS) {
       schemas.clear();
+      return true;
     }
+    return false;
   }
 
   /** Returns the schema of bytes that are settled. */
@@ -50,7 +55,8 @@ public final class Schemas<S> {
     SchemaId id = part.id;
     if (id == null) {
       throw new UnreadableRecord(
-          "it does not start with a zero and a schema's id, as %s from a registry does, and no header names its schema".formatted(format()));
+          "it does not start with a zero and a schema's id, as %s from a registry does, and no header names its schema"
+              .formatted(format()));
     }
     S schema = schemas.get(id);
     if (schema == null) {

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.avro;
 
-import io.tidemark.connectors.registry.UnreadableRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.connectors.registry.UnreadableRecord;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;

@@ -110,7 +110,12 @@ public final class FakeRegistry implements AutoCloseable {
       answer(exchange, 200, Map.of("schema", ofSubject.getLast()));
     } else if (last.matches("\\d+") && Integer.parseInt(last) < schemas.size()) {
       String schema = schemas.get(Integer.parseInt(last));
-      answer(exchange, 200, schema.startsWith("syntax") ? Map.of("schema", schema, "schemaType", "PROTOBUF") : Map.of("schema", schema));
+      answer(
+          exchange,
+          200,
+          schema.startsWith("syntax")
+              ? Map.of("schema", schema, "schemaType", "PROTOBUF")
+              : Map.of("schema", schema));
     } else {
       answer(exchange, 404, Map.of("error_code", 40403));
     }
