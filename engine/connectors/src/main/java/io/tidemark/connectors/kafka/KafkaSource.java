@@ -13,6 +13,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -77,12 +78,17 @@ public record KafkaSource(
   @Override
   public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
     Supplier<RecordDecoder> decoders = format.decoders(wanted, surroundings.clock());
-    return new KafkaReader(
-        new TopicLink(this, LinkThreads.Job.FETCH, surroundings),
-        decoders,
-        format.errors,
-        FetchBudget.of(surroundings),
-        surroundings);
+    SourceReader reader =
+        new KafkaReader(
+            new TopicLink(this, LinkThreads.Job.FETCH, surroundings),
+            decoders,
+            format.errors,
+            FetchBudget.of(surroundings),
+            surroundings);
+    // A process's first decoder loads hundreds of classes. A lane would do that at low priority,
+    // within the epoch of the first event. Any failure is left for the lanes to meet.
+    var _ = CompletableFuture.supplyAsync(decoders, surroundings.starterLoop());
+    return reader;
   }
 
   /** See {@link RenamedFields#noteIn}. */

@@ -141,9 +141,6 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     public void close() {}
   }
 
-  /**
-   * Its loops are started at once, since a thread inherits the priority of the one that starts it.
-   */
   private record NodeSurroundings(
       Clock clock,
       Loop starterLoop,

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class OpeningTest {
   private static final long FEW_BYTES = 16 << 10;
 
+  private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private final RealSurroundings surroundings = new RealSurroundings();
   private final LoopbackBroker broker =
       new LoopbackBroker(surroundings.clock(), _ -> "{}".getBytes(UTF_8));
@@ -45,6 +47,19 @@ class OpeningTest {
   }
 
   @Test
+  void aDecoderIsMadeAheadOfTheFirstPoll() {
+    WantedColumns none = new WantedColumns(new BitSet());
+    Runnable opening = () -> source.reader(surroundings, none).close();
+    long decoderBytes = allocatedBy(source.format().decoders(none, surroundings.clock())::get);
+    opening.run();
+    long before = allocatedByStarter();
+
+    opening.run();
+
+    assertThat(allocatedByStarter() - before).isGreaterThan(decoderBytes / 2);
+  }
+
+  @Test
   void aWakeUpBeforeTheFirstPollEndsIt() {
     try (Connections connections =
         new Connections(
@@ -55,8 +70,13 @@ class OpeningTest {
     }
   }
 
-  private static long allocatedBy(Runnable work) {
-    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private long allocatedByStarter() {
+    return CompletableFuture.supplyAsync(
+            threads::getCurrentThreadAllocatedBytes, surroundings.starterLoop())
+        .join();
+  }
+
+  private long allocatedBy(Runnable work) {
     // The first time loads classes.
     work.run();
     long before = threads.getCurrentThreadAllocatedBytes();

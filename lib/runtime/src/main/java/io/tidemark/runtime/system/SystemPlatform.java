@@ -98,6 +98,10 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final Clock clock = new SystemClock();
   private final SecureRandom seeds = new SecureRandom();
   private final Queue<ThreadLoop> loops = new ConcurrentLinkedQueue<>();
+
+  /** A thread inherits the niceness of the one that starts it, and can never shed it. */
+  private final ThreadLoop starter = new ThreadLoop("loop-starter", this::halt);
+
   private volatile int addedNiceness;
   private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
   private final Consumer<Throwable> onHalt;
@@ -151,6 +155,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
       folder.close();
       throw e;
     }
+    // Its own thread has to come from this one.
+    starter.execute(() -> {});
   }
 
   /** Returns where others reach this node, as {@code host:port}. */
@@ -238,7 +244,9 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   private Loop newLoop(String name, int niceness) {
-    var loop = new ThreadLoop(name, () -> niceness == 0 ? 0 : niceness + addedNiceness, this::halt);
+    var loop =
+        new ThreadLoop(
+            name, () -> niceness == 0 ? 0 : niceness + addedNiceness, starter, this::halt);
     loops.add(loop);
     return loop;
   }
@@ -284,6 +292,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   public void close() {
     network.close();
     loops.forEach(ThreadLoop::close);
+    starter.close();
     folder.close();
   }
 }

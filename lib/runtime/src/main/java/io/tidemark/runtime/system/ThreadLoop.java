@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
   private final PriorityQueue<Timer> timers = new PriorityQueue<>();
   private final Consumer<Throwable> onFailure;
   private final Thread thread;
+  private final Executor starter;
   private final AtomicBoolean started = new AtomicBoolean();
   private final IntSupplier wantedNiceness;
   private int niceness;
@@ -37,14 +39,18 @@ public final class ThreadLoop implements Loop, AutoCloseable {
 
   /** The first task that throws ends the thread and is reported to {@code onFailure}. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
-    this(name, () -> 0, onFailure);
+    this(name, () -> 0, Runnable::run, onFailure);
   }
 
   /**
    * With a positive niceness, makes a loop for heavy work, which lets other threads go first. The
    * niceness may rise later.
+   *
+   * @param starter starts the thread, whose niceness is added to the starter's own
    */
-  ThreadLoop(String name, IntSupplier wantedNiceness, Consumer<Throwable> onFailure) {
+  ThreadLoop(
+      String name, IntSupplier wantedNiceness, Executor starter, Consumer<Throwable> onFailure) {
+    this.starter = starter;
     this.onFailure = onFailure;
     this.wantedNiceness = wantedNiceness;
     niceness = wantedNiceness.getAsInt();
@@ -65,7 +71,7 @@ public final class ThreadLoop implements Loop, AutoCloseable {
     if (idle) {
       LockSupport.unpark(thread);
     } else if (!started.get() && started.compareAndSet(false, true)) {
-      thread.start();
+      starter.execute(thread::start);
     }
   }
 

@@ -148,6 +148,23 @@ class SystemPlatformTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void aLoopsPriorityDoesNotDependOnWhoGivesItItsFirstTask() {
+    try (var platform = open("ann", "blue")) {
+      Loop control = platform.newLoop("control");
+      Loop bulk = platform.newBulkLoop("bulk");
+
+      CompletableFuture.runAsync(
+              () -> List.of(control, bulk).forEach(loop -> loop.execute(() -> {})),
+              platform.newLaneLoop("lane"))
+          .join();
+
+      assertThat(niceness(control)).isEqualTo(niceness(platform.newLoop("other")));
+      assertThat(niceness(bulk)).isEqualTo(niceness(platform.newBulkLoop("other")));
+    }
+  }
+
+  @Test
   void filesKeepTheirBytesThroughRenamesAndDeletes() {
     Disk disk = new SystemDisk(folder).folder("inner");
     byte[] bytes = new byte[3_000_000];
