@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,15 @@ class FarNodesTest {
 
     payments.simulation.runFor(Duration.ofSeconds(20));
 
-    assertThat(payments.pay(follower, 3)).isTrue();
+    List<Duration> lags = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      Duration sent = payments.simulation.now();
+      assertThat(payments.pay(follower, 1)).isTrue();
+      assertThat(payments.count((leader + 2) % 3)).contains(i + 1);
+      lags.add(payments.simulation.now().minus(sent));
+    }
+    lags.sort(null);
+    assertThat(lags.get(lags.size() / 2)).isLessThan(Duration.ofSeconds(2));
     moveAway(leader, 0);
     assertThat(payments.nodesWhere("is_leader")).hasSize(1).doesNotContain(leader);
   }

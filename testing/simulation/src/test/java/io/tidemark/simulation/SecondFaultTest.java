@@ -32,6 +32,23 @@ class SecondFaultTest {
     assertThat(payments.count(0)).contains(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1200, 1600, 8000})
+  void aRestartOfAllNodesLosesNothingAndLeavesNoStandIns(int millis) {
+    assertThat(payments.pay(0, 5)).isTrue();
+    payments.kill(4);
+    payments.simulation.runFor(Duration.ofMillis(millis));
+    assertThat(payments.pay(0, 1)).isTrue();
+
+    payments.kill(0, 1, 2, 3);
+    payments.start(0, 1, 2, 3, 4);
+    payments.simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(payments.count(0)).contains(6);
+    assertThat(payments.query("SELECT sum(copies_in_sync) FROM tidemark.nodes"))
+        .containsExactly("60");
+  }
+
   @Test
   void aWorkerThatReturnsInTimeKeepsItsReplicas() {
     List<String> before = payments.query(COPIES);
