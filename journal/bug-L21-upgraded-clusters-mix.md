@@ -72,3 +72,6 @@ they hold, and the pins are compared too.
 
 And 0.3.0 marks a folder as it enters a generation, without comparing. If that run committed nothing, a stray still had the right stamps, and nobody to be compared with. So a marked
 folder reports its sums as well, until it knows of a commit in its generation. It needs no second replica. `StrayFoldersTest` has both cases.
+
+**A name that was added again.** The first test above began to fail when timings shifted. The name had been added within a second of its removed process's last report, so that
+report put it into the placement. The stray then passed for a namesake, and was rebuilt instead of refused. Coordinators now forget such reports as the name is added.

@@ -15,6 +15,7 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.LogFormat;
+import io.tidemark.coordinator.state.Membership;
 import io.tidemark.coordinator.state.Migration;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Placement;
@@ -409,11 +410,19 @@ public final class Coordinator {
         throw new InvariantViolation(
             "this leader has proposed a change of another catalog than the log's");
       }
+      Membership membership = state.membership();
       List<ClusterState.Reply> replies = List.of();
       if (state.logFormat() == LogFormat.CHANGES) {
         replies = state.apply(record);
       } else {
         migration.replay(state, record);
+      }
+      if (record instanceof CommitLogRecord.Administered) {
+        // The last report of a removed process must not win a place for whoever takes its name.
+        workers.forget(worker ->
+            membership.isRemoved(worker)
+                && !state.membership().isRemoved(worker)
+                && !state.placement().addresses().containsKey(worker));
       }
       if ((record instanceof CommitLogRecord.Adopt && state.logFormat() == LogFormat.CHANGES)
           || record instanceof CommitLogRecord.BeginMigration) {

@@ -50,7 +50,10 @@ class OpeningTest {
   void aDecoderIsMadeAheadOfTheFirstPoll() {
     WantedColumns none = new WantedColumns(new BitSet());
     Runnable opening = () -> source.reader(surroundings, none).close();
-    long decoderBytes = allocatedBy(source.format().decoders(none, surroundings.clock())::get);
+    long decoderBytes =
+        allocatedBy(() -> {
+          var _ = source.format().decoders(none, surroundings.clock()).get();
+        });
     opening.run();
     long before = allocatedByStarter();
 
