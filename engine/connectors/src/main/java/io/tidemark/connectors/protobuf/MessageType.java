@@ -29,7 +29,7 @@ final class MessageType {
   /**
    * One field.
    *
-   * @param oneOf the number of its {@code oneof}, or -1
+   * @param oneOf the number of the set of alternatives that it is in, or -1
    * @param symbols an enum's names
    * @param otherNames those that its number has in other versions of the schema
    */

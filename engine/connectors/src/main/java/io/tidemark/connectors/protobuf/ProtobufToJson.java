@@ -124,7 +124,7 @@ public final class ProtobufToJson extends JsonTexts {
       int index = indexes[i];
       if (index >= 0) {
         written.set(index);
-        if (followsKey && keyColumns.contains(column.name())
+        if ((followsKey && keyColumns.contains(column.name()))
             ? fields.count(index) > 0
             : fields.hasValue(index)) {
           json.writeName(column.name());
