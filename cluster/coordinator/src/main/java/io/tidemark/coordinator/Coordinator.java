@@ -255,7 +255,7 @@ public final class Coordinator {
               formation,
               isFormed() ? Optional.empty() : origins.any(),
               migration,
-              new BackupSupervisor(platform, state, workers, loop, backupPool));
+              new BackupSupervisor(platform, state, workers, register(), loop, backupPool));
       ticker.within(TICK);
     }
   }

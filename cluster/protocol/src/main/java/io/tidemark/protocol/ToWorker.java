@@ -96,7 +96,6 @@ public sealed interface ToWorker {
    * gives up when the repeats stop.
    *
    * @param number that of the next manifest
-   * @param bases whether whole shards are wanted. The worker may then leave the later ones out.
    * @param heads where each shard's piece is to start
    * @param served where the pieces may end at the earliest
    */
@@ -104,10 +103,23 @@ public sealed interface ToWorker {
       long id,
       BackupDefinition backup,
       long number,
-      boolean bases,
+      Kind kind,
       List<ShardHead> heads,
       Stamp served)
-      implements ToWorker {}
+      implements ToWorker {
+    /** What is wanted. */
+    public enum Kind {
+      /** No pieces, but proof that the worker can read and write the leader's store. */
+      PROBE,
+      DELTAS,
+      /** Whole shards. The worker may leave the later ones out. */
+      BASES
+    }
+
+    public boolean bases() {
+      return kind == Kind.BASES;
+    }
+  }
 
   /** How far a backup has one shard. */
   record ShardHead(int shard, Stamp head) {}

@@ -20,6 +20,7 @@ public final class SimulatedNode {
   long diskReserveBytes;
   boolean knowsItsCluster = true;
   boolean hasOpenedState;
+  @Nullable SimulatedObjectStore ownStore;
 
   private final Simulation simulation;
   private final SplittableRandom random;
@@ -141,6 +142,11 @@ public final class SimulatedNode {
 
   public void restoreLoopSpeed() {
     slowTaskDelay = USUAL_TASK_DELAY;
+  }
+
+  /** Has the node find this store under every URL, as if it lacked a mount. Null ends that. */
+  public void useOwnStore(@Nullable SimulatedObjectStore store) {
+    ownStore = store;
   }
 
   /** Moves the wall clock, either way. */

@@ -3,6 +3,10 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.SimulatedObjectStore;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.tidemark.protocol.BackupPrefix;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.server.backup.RestoreSource;
@@ -160,6 +164,85 @@ class BackupSimulationTest {
     }
     backups.restore(NEWEST);
     assertThat(payments.count(0)).contains(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void aLeadersWrongClockMisdatesNoPoint(int hours) {
+    define(Backups.create("1 day"));
+    pay(1, 5);
+    SimulatedNode leader = nodeWhere("is_leader");
+    leader.jumpWallClock(Duration.ofHours(hours));
+    pay(1, 10);
+    long during = nodeWhere("NOT is_leader").platform().clock().wallMillis();
+    assertThat(payments.query(STATE)).containsExactly("running t");
+    pay(0, 2);
+    pay(1, 10);
+    leader.jumpWallClock(Duration.ofHours(-hours));
+    pay(1, 10);
+    long after = now();
+    pay(1, 10);
+
+    backups.restore(during);
+    assertThat(payments.count(0)).contains(2);
+    backups.restore(after);
+    assertThat(payments.count(0)).contains(4);
+  }
+
+  @Test
+  void theTimeThatARestoreTellsSelectsItsEpoch() {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    try (RestoreSource first = backups.open(NEWEST);
+        RestoreSource second = backups.open(first.timeMillis())) {
+      assertThat(second.id()).isEqualTo(first.id());
+    }
+  }
+
+  @Test
+  void nothingPilesUpWhileOneWorkerLacksTheStore() {
+    define(Backups.create("1 day"));
+    pay(1, 5);
+    SimulatedNode worker = nodeWhere("NOT is_leader");
+    worker.useOwnStore(payments.simulation.objectStore("a bare mount point"));
+    pay(1, 10);
+    Set<String> before = Set.copyOf(backups.store.objects().keySet());
+    pay(1, 60);
+
+    assertThat(payments.query(STATE)).containsExactly("unreachable f");
+    assertThat(backups.store.objects().keySet()).hasSameSizeAs(before);
+
+    worker.useOwnStore(null);
+    pay(0, 10);
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(3);
+  }
+
+  @Test
+  void aLeaderThatLacksTheSharedFolderDoesNotCallTheBackupRunning() {
+    define(Backups.create("1 day"));
+    pay(1, 120);
+    define("ALTER BACKUP b PAUSE");
+    SimulatedObjectStore bare = payments.simulation.objectStore("a bare mount point");
+    SimulatedNode leader = nodeWhere("is_leader");
+    leader.useOwnStore(bare);
+    define("ALTER BACKUP b RESUME");
+    pay(1, 30);
+
+    assertThat(payments.query(STATE)).containsExactly("unreachable f");
+
+    leader.useOwnStore(null);
+    pay(0, 10);
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(2);
+  }
+
+  private SimulatedNode nodeWhere(String condition) {
+    String name = payments.query("SELECT name FROM tidemark.nodes WHERE " + condition).getFirst();
+    return payments.simulation.nodes().stream()
+        .filter(node -> node.id().name().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void outgrowAllBases() {

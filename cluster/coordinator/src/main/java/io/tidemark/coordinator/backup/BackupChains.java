@@ -44,6 +44,10 @@ final class BackupChains {
     return List.copyOf(chains);
   }
 
+  List<ToWorker.ShardHead> heads() {
+    return shards().mapToObj(shard -> new ToWorker.ShardHead(shard, head(shard))).toList();
+  }
+
   /** Takes the answer to an order that was given while a manifest was next. */
   void add(ToCoordinator.BackedUp answer, long number) {
     answer.outrun().forEach(broken::set);
@@ -87,9 +91,8 @@ final class BackupChains {
         newBases.remove(shard);
       }
     }
-    return shards()
-        .filter(shard -> !broken.get(shard) && head(shard).epoch() < epoch)
-        .mapToObj(shard -> new ToWorker.ShardHead(shard, head(shard)))
+    return heads().stream()
+        .filter(each -> !broken.get(each.shard()) && each.head().epoch() < epoch)
         .toList();
   }
 

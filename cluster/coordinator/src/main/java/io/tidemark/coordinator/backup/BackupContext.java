@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.backup;
 
+import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.BackupDefinition;
@@ -19,7 +20,7 @@ import java.util.concurrent.Executor;
  * @param pool runs the calls of object stores
  */
 record BackupContext(
-    Platform platform, ClusterState state, WorkerHeartbeats workers, Executor pool) {
+    Platform platform, ClusterState state, WorkerHeartbeats workers, NodeRegistry nodes, Executor pool) {
   long nanos() {
     return platform.clock().nanos();
   }

@@ -22,15 +22,15 @@ final class BackupOrders {
 
   private final BackupContext context;
   private final BackupDefinition backup;
-  private final boolean bases;
+  private final ToWorker.BackUp.Kind kind;
   private final RandomGenerator random;
   private final SortedMap<NodeId, ToWorker.BackUp> open = new TreeMap<>();
   private long repeatedNanos;
 
-  BackupOrders(BackupContext context, BackupDefinition backup, boolean bases) {
+  BackupOrders(BackupContext context, BackupDefinition backup, ToWorker.BackUp.Kind kind) {
     this.context = context;
     this.backup = backup;
-    this.bases = bases;
+    this.kind = kind;
     random = context.platform().newRandom();
     repeatedNanos = context.nanos();
   }
@@ -47,7 +47,7 @@ final class BackupOrders {
         .forEach((worker, heads) -> {
           if (!open.containsKey(worker)) {
             var order =
-                new ToWorker.BackUp(random.nextLong(), backup, number, bases, heads, served);
+                new ToWorker.BackUp(random.nextLong(), backup, number, kind, heads, served);
             open.put(worker, order);
             send(worker, order);
           }

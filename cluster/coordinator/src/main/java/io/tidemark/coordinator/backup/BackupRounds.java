@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.backup;
 
+import io.tidemark.protocol.ToWorker.BackUp.Kind;
 import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.BackupExtent;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Extends a backup from one of this cluster's manifests on. A round takes the epoch that is served,
  * has the workers upload the deltas up to it, and writes a manifest. Bases are uploaded beside the
  * rounds, so a large one delays none. After any failure this is given up, since only the store
- * knows what took effect.
+ * knows what took effect. It begins with a probe of each worker, or the others would upload the same
+ * pieces again and again while one of them fails.
  */
 final class BackupRounds {
   private static final long PERIOD_NANOS = Duration.ofSeconds(3).toNanos();
@@ -34,6 +36,7 @@ final class BackupRounds {
   private final BackupContext context;
   private final BackupPrefix prefix;
   private final BackupChains chains;
+  private final BackupOrders probes;
   private final BackupOrders deltas;
   private final BackupOrders bases;
   private final RandomGenerator random;
@@ -46,6 +49,7 @@ final class BackupRounds {
   private @Nullable CompletableFuture<BackupManifest> writing;
   private @Nullable StoredCatalog storedCatalog;
   private long begunNanos;
+  private boolean hasProbed;
   private boolean basesAreDue;
 
   private record Round(CommittedEpoch epoch, Catalog catalog) {}
@@ -57,8 +61,9 @@ final class BackupRounds {
     this.last = last;
     prefix = context.prefixOf(backup);
     chains = new BackupChains(last.chains());
-    deltas = new BackupOrders(context, backup, false);
-    bases = new BackupOrders(context, backup, true);
+    probes = new BackupOrders(context, backup, Kind.PROBE);
+    deltas = new BackupOrders(context, backup, Kind.DELTAS);
+    bases = new BackupOrders(context, backup, Kind.BASES);
     random = context.platform().newRandom();
     originNanos = context.nanos() - last.runMillis() * 1_000_000;
     begunNanos = context.nanos() - PERIOD_NANOS;
@@ -70,7 +75,7 @@ final class BackupRounds {
 
   /** Returns for how long the present round has run, or 0 between two. */
   long busyNanos() {
-    return round == null && writing == null ? 0 : context.nanos() - begunNanos;
+    return probes.isEmpty() && round == null && writing == null ? 0 : context.nanos() - begunNanos;
   }
 
   /** Takes a worker's answer, or throws the {@link ObjectStoreFailure} that it tells of. */
@@ -78,6 +83,7 @@ final class BackupRounds {
     deltas
         .close(worker, answer)
         .or(() -> bases.close(worker, answer))
+        .or(() -> probes.close(worker, answer))
         .ifPresent(order -> {
           if (answer.error() != null) {
             throw new ObjectStoreFailure("on node %s, %s".formatted(worker, answer.error()), true);
@@ -93,6 +99,14 @@ final class BackupRounds {
    * @param oldest the point that the next manifest is to call its oldest, if that has changed
    */
   void step(CommittedEpoch served, Catalog catalog, @Nullable Point oldest) {
+    if (!hasProbed) {
+      hasProbed = true;
+      probes.give(chains.heads(), next(), served.stamp());
+    }
+    probes.step();
+    if (!probes.isEmpty()) {
+      return;
+    }
     deltas.step();
     bases.step();
     if (writing != null && writing.isDone()) {
@@ -162,8 +176,11 @@ final class BackupRounds {
 
   private Point pointOf(CommittedEpoch epoch) {
     Point before = last.newest();
+    // The commit has one clock's time. If that is wrong, the agreed times before and after it count.
+    long closedMillis = epoch.timeMicros() / 1000;
+    long committedMillis = Math.max(closedMillis, Math.min(epoch.wallMillis(), context.nodes().agreedWallMillis()));
     // Rounded up, so that nothing in the epoch is later than its time.
-    long timeMillis = Math.max(epoch.wallMillis(), before == null ? 0 : before.timeMillis()) + 1;
+    long timeMillis = Math.max(committedMillis, before == null ? 0 : before.timeMillis()) + 1;
     return new Point(next(), epoch.epoch(), timeMillis, chains.firstNeeded());
   }
 

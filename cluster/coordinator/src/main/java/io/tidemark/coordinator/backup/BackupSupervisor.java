@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.backup;
 
+import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.BackupDefinition;
@@ -31,9 +32,9 @@ public final class BackupSupervisor {
   private long catalogVersion = -1;
 
   public BackupSupervisor(
-      Platform platform, ClusterState state, WorkerHeartbeats workers, Loop loop, Executor pool) {
+      Platform platform, ClusterState state, WorkerHeartbeats workers, NodeRegistry nodes, Loop loop, Executor pool) {
     this.loop = loop;
-    context = new BackupContext(platform, state, workers, pool);
+    context = new BackupContext(platform, state, workers, nodes, pool);
   }
 
   /**

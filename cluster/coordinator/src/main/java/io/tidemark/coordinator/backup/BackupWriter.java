@@ -49,7 +49,7 @@ final class BackupWriter {
     this.backup = backup;
     known = earlier != null && earlier.backup.url().equals(backup.url()) ? earlier.known : null;
     collector = new BackupCollector(context, backup);
-    startedMillis = context.platform().clock().wallMillis();
+    startedMillis = context.nodes().agreedWallMillis();
     nextTryNanos = context.nanos();
   }
 
@@ -174,7 +174,7 @@ final class BackupWriter {
     }
     BackupManifest.Point newest = known == null ? null : known.newest();
     long ageMillis =
-        context.platform().clock().wallMillis()
+        context.nodes().agreedWallMillis()
             - (newest == null ? startedMillis : newest.timeMillis());
     return new ClusterReport.BackupReport(
         backup.name(),

@@ -138,6 +138,11 @@ public final class ContinuousRestoreSource implements RestoreSource {
   }
 
   @Override
+  public long timeMillis() {
+    return requireNonNull(manifest.newest()).timeMillis();
+  }
+
+  @Override
   public long id() {
     return manifest.author().generationId() + manifest.number();
   }

@@ -16,6 +16,11 @@ public interface RestoreSource extends AutoCloseable {
   /** Returns the new cluster's state before its first generation. */
   RestorePoint origin();
 
+  /** Returns when the epoch committed, as {@code --at} takes it. */
+  default long timeMillis() {
+    return origin().epoch().wallMillis();
+  }
+
   /** Returns a number that tells this from all other backups and epochs. */
   long id();
 

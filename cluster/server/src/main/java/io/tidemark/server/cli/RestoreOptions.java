@@ -3,7 +3,6 @@ package io.tidemark.server.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.BackupDefinition;
-import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.BackupFolder;
@@ -55,10 +54,9 @@ final class RestoreOptions {
 
   void run(Loading loading) throws IOException, InterruptedException {
     try (RestoreSource source = open(requireNonNull(from))) {
-      CommittedEpoch epoch = source.origin().epoch();
       System.out.printf(
           "Restoring epoch %d, committed at %s%n",
-          epoch.epoch(), Instant.ofEpochMilli(epoch.wallMillis()));
+          source.origin().epoch().epoch(), Instant.ofEpochMilli(source.timeMillis()));
       loading.from(source);
     } catch (ObjectStoreFailure | StorageFailure | IllegalStateException e) {
       throw new CommandFailure("cannot restore from %s: %s".formatted(from, e.getMessage()));

@@ -2,6 +2,7 @@ package io.tidemark.worker.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.types.NodeId;
 import io.tidemark.protocol.BackupBlocks;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupPiece;
@@ -41,6 +42,7 @@ final class BackupUpload {
   private static final int HEAP_BYTES_PER_OBJECT_BYTE = 256;
   private static final int OBJECTS_IN_FLIGHT = 4;
 
+  private final NodeId worker;
   private final Executor pool;
   private final ToWorker.BackUp order;
   private final IntFunction<@Nullable Shard> replicas;
@@ -64,6 +66,7 @@ final class BackupUpload {
       Executor pool,
       ToWorker.BackUp order,
       IntFunction<@Nullable Shard> replicas) {
+    worker = platform.network().self();
     this.pool = pool;
     this.order = order;
     this.replicas = replicas;
@@ -78,7 +81,7 @@ final class BackupUpload {
   void start(Consumer<ToCoordinator.BackedUp> listener) {
     var _ =
         CompletableFuture.runAsync(() -> prefix.requireManifest(order.number() - 1), pool)
-            .thenComposeAsync(_ -> step(), pool)
+            .thenComposeAsync(_ -> order.kind() == ToWorker.BackUp.Kind.PROBE ? probe() : step(), pool)
             .whenComplete((_, thrown) ->
                 pool.execute(() -> {
                   closeExport();
@@ -103,6 +106,12 @@ final class BackupUpload {
   private ToCoordinator.BackedUp failure(Throwable thrown) {
     return new ToCoordinator.BackedUp(
         order.id(), List.of(), List.of(), ObjectStoreFailure.of(thrown).getMessage());
+  }
+
+  /** A repeated probe uses the same name, and so takes no more room. */
+  private CompletableFuture<Void> probe() {
+    prefix.put(BackupPrefix.dataName(order.number(), worker.name().hashCode(), 0), new byte[1]);
+    return CompletableFuture.allOf();
   }
 
   private CompletableFuture<Void> step() {
