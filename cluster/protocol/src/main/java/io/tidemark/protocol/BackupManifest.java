@@ -33,8 +33,9 @@ public record BackupManifest(
    * The cluster that wrote it, by a generation and its random id, which no other history has.
    *
    * @param takeovers how often the prefix has passed to a restored cluster
+   * @param address how the writing backup spells the prefix
    */
-  public record Author(long generation, long generationId, int takeovers) {}
+  public record Author(long generation, long generationId, int takeovers, String address) {}
 
   /**
    * An epoch that can be restored.

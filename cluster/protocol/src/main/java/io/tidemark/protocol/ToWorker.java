@@ -100,12 +100,7 @@ public sealed interface ToWorker {
    * @param served where the pieces may end at the earliest
    */
   record BackUp(
-      long id,
-      BackupDefinition backup,
-      long number,
-      Kind kind,
-      List<ShardHead> heads,
-      Stamp served)
+      long id, BackupDefinition backup, long number, Kind kind, List<ShardHead> heads, Stamp served)
       implements ToWorker {
     /** What is wanted. */
     public enum Kind {

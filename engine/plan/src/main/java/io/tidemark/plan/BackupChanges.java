@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 
 /** Applies what DDL does to continuous backups. */
 final class BackupChanges {
@@ -48,10 +47,7 @@ final class BackupChanges {
           "a cluster can have at most %d backups".formatted(MAX_BACKUPS));
     }
     for (BackupDefinition other : others) {
-      if (other.url().equals(backup.url())
-          && Objects.equals(
-              other.options().get(BackupDefinition.ENDPOINT),
-              backup.options().get(BackupDefinition.ENDPOINT))) {
+      if (other.address().equals(backup.address())) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "backup \"%s\" has that url already".formatted(other.name()));

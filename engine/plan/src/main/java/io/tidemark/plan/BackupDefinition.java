@@ -86,6 +86,11 @@ public record BackupDefinition(
     return options.getOrDefault(URL, "").replaceFirst("(?<!/)/+$", "");
   }
 
+  /** Returns the URL and the endpoint. Two that differ may still lead to one prefix. */
+  public String address() {
+    return url() + " " + options.getOrDefault(ENDPOINT, "");
+  }
+
   public String region() {
     return options.getOrDefault(REGION, "us-east-1");
   }

@@ -76,7 +76,9 @@ final class SimulatedProcess implements Platform, Clock {
 
   @Override
   public ObjectStore objectStore(Map<String, String> options) {
-    return node.ownStore != null ? node.ownStore : simulation.objectStore(requireNonNull(options.get("url")));
+    return node.ownStore != null
+        ? node.ownStore
+        : simulation.objectStore(requireNonNull(options.get("url")));
   }
 
   @Override

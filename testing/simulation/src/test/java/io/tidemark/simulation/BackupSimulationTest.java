@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.SimulatedObjectStore;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import io.tidemark.protocol.BackupPrefix;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.server.backup.RestoreSource;
@@ -23,6 +21,8 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupSimulationTest {
   private static final long NEWEST = Long.MAX_VALUE;
@@ -233,6 +233,22 @@ class BackupSimulationTest {
 
     leader.useOwnStore(null);
     pay(0, 10);
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(2);
+  }
+
+  @Test
+  void aSecondBackupCannotShareThePrefixUnderAnotherUrl() {
+    payments.simulation.nodes().forEach(node -> node.useOwnStore(backups.store));
+    define(Backups.create("1 day"));
+    pay(1, 5);
+    String second = "CREATE BACKUP second WITH (url = 'file:///link', keep = '1 minute')";
+
+    assertRefused(second, "backup b writes to file:///link already");
+
+    define("DROP BACKUP b");
+    define(second);
+    pay(1, 10);
     backups.restore(NEWEST);
     assertThat(payments.count(0)).contains(2);
   }

@@ -7,7 +7,6 @@ import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.SecretOptions;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupPrefix;
-import io.tidemark.protocol.Placement;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.runtime.Platform;
 import java.util.Optional;
@@ -20,7 +19,11 @@ import java.util.concurrent.Executor;
  * @param pool runs the calls of object stores
  */
 record BackupContext(
-    Platform platform, ClusterState state, WorkerHeartbeats workers, NodeRegistry nodes, Executor pool) {
+    Platform platform,
+    ClusterState state,
+    WorkerHeartbeats workers,
+    NodeRegistry nodes,
+    Executor pool) {
   long nanos() {
     return platform.clock().nanos();
   }
@@ -46,9 +49,18 @@ record BackupContext(
         == manifest.author().generationId();
   }
 
-  /** Says why this cluster may not write the manifest after this one, unless it may. */
+  /** Says why a backup may not write the manifest after this one, unless it may. */
   Optional<String> refusal(BackupDefinition backup, BackupManifest newest) {
-    if (hasWritten(newest) || newest.standing().equals(backup.restoredFrom())) {
+    if (hasWritten(newest)) {
+      // The backup with the shorter keep would delete the other's points.
+      return state.history().newestCatalog().backups().stream()
+          .filter(other ->
+              !other.name().equals(backup.name())
+                  && other.address().equals(newest.author().address()))
+          .findFirst()
+          .map(other -> "%s writes to %s already".formatted(other, backup.url()));
+    }
+    if (newest.standing().equals(backup.restoredFrom())) {
       return Optional.empty();
     }
     return Optional.of(
@@ -57,12 +69,15 @@ record BackupContext(
                 backup.url(),
                 backup.restoredFrom() == null
                     ? ""
-                    : ", which has gone on since the epoch that this cluster was restored from"));
+                    : ", which has gone on since this cluster was restored, or is not the one that it came from"));
   }
 
-  BackupManifest.Author author(int takeovers) {
-    Placement placement = state.placement();
+  BackupManifest.Author author(BackupDefinition backup, int takeovers) {
     return new BackupManifest.Author(
-        placement.generation(), placement.lineage().idOf(placement.generation()), takeovers);
+        state.placement().generation(), generationId(), takeovers, backup.address());
+  }
+
+  long generationId() {
+    return state.placement().lineage().idOf(state.placement().generation());
   }
 }

@@ -46,8 +46,7 @@ final class BackupOrders {
                 head -> placementOf(head).leader(), TreeMap::new, Collectors.toList()))
         .forEach((worker, heads) -> {
           if (!open.containsKey(worker)) {
-            var order =
-                new ToWorker.BackUp(random.nextLong(), backup, number, kind, heads, served);
+            var order = new ToWorker.BackUp(random.nextLong(), backup, number, kind, heads, served);
             open.put(worker, order);
             send(worker, order);
           }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.backup;
 
-import io.tidemark.protocol.ToWorker.BackUp.Kind;
 import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.BackupExtent;
@@ -11,6 +10,7 @@ import io.tidemark.protocol.BackupPiece;
 import io.tidemark.protocol.BackupPrefix;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker.BackUp.Kind;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Extends a backup from one of this cluster's manifests on. A round takes the epoch that is served,
  * has the workers upload the deltas up to it, and writes a manifest. Bases are uploaded beside the
  * rounds, so a large one delays none. After any failure this is given up, since only the store
- * knows what took effect. It begins with a probe of each worker, or the others would upload the same
- * pieces again and again while one of them fails.
+ * knows what took effect. It begins with a probe of each worker, or the others would upload the
+ * same pieces again and again while one of them fails.
  */
 final class BackupRounds {
   private static final long PERIOD_NANOS = Duration.ofSeconds(3).toNanos();
@@ -34,6 +34,7 @@ final class BackupRounds {
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final BackupContext context;
+  private final BackupDefinition backup;
   private final BackupPrefix prefix;
   private final BackupChains chains;
   private final BackupOrders probes;
@@ -58,6 +59,7 @@ final class BackupRounds {
 
   BackupRounds(BackupContext context, BackupDefinition backup, BackupManifest last) {
     this.context = context;
+    this.backup = backup;
     this.last = last;
     prefix = context.prefixOf(backup);
     chains = new BackupChains(last.chains());
@@ -146,7 +148,7 @@ final class BackupRounds {
       return null;
     }
     long number = next();
-    BackupManifest.Author author = context.author(last.author().takeovers());
+    BackupManifest.Author author = context.author(backup, last.author().takeovers());
     long runMillis = (begunNanos - originNanos) / 1_000_000;
     List<BackupManifest.Chain> reached = chains.chains();
     Point newest = isPoint ? pointOf(ended.epoch) : last.newest();
@@ -176,9 +178,11 @@ final class BackupRounds {
 
   private Point pointOf(CommittedEpoch epoch) {
     Point before = last.newest();
-    // The commit has one clock's time. If that is wrong, the agreed times before and after it count.
+    // The commit has one clock's time. If that is wrong, the agreed times before and after it
+    // count.
     long closedMillis = epoch.timeMicros() / 1000;
-    long committedMillis = Math.max(closedMillis, Math.min(epoch.wallMillis(), context.nodes().agreedWallMillis()));
+    long committedMillis =
+        Math.max(closedMillis, Math.min(epoch.wallMillis(), context.nodes().agreedWallMillis()));
     // Rounded up, so that nothing in the epoch is later than its time.
     long timeMillis = Math.max(committedMillis, before == null ? 0 : before.timeMillis()) + 1;
     return new Point(next(), epoch.epoch(), timeMillis, chains.firstNeeded());

@@ -32,7 +32,12 @@ public final class BackupSupervisor {
   private long catalogVersion = -1;
 
   public BackupSupervisor(
-      Platform platform, ClusterState state, WorkerHeartbeats workers, NodeRegistry nodes, Loop loop, Executor pool) {
+      Platform platform,
+      ClusterState state,
+      WorkerHeartbeats workers,
+      NodeRegistry nodes,
+      Loop loop,
+      Executor pool) {
     this.loop = loop;
     context = new BackupContext(platform, state, workers, nodes, pool);
   }
@@ -43,9 +48,7 @@ public final class BackupSupervisor {
    */
   public void step(CommittedEpoch served, Catalog catalog) {
     followCatalog();
-    if (!writers.isEmpty()
-        && served.epoch() > 0
-        && context.author(0).generationId() != Lineage.NO_ID) {
+    if (!writers.isEmpty() && served.epoch() > 0 && context.generationId() != Lineage.NO_ID) {
       writers.values().forEach(writer -> writer.step(served, catalog));
     }
   }

@@ -120,7 +120,15 @@ final class BackupWriter {
     if (tip == null) {
       first =
           new BackupManifest(
-              BackupManifest.FORMAT, 1, context.author(0), 0, null, null, chains, List.of(), null);
+              BackupManifest.FORMAT,
+              1,
+              context.author(backup, 0),
+              0,
+              null,
+              null,
+              chains,
+              List.of(),
+              null);
     } else {
       BackupManifest old = tip.manifest();
       int takeovers = old.author().takeovers() + (context.hasWritten(old) ? 0 : 1);
@@ -128,7 +136,7 @@ final class BackupWriter {
           new BackupManifest(
               BackupManifest.FORMAT,
               tip.lastNumber() + 1,
-              context.author(takeovers),
+              context.author(backup, takeovers),
               old.runMillis(),
               old.oldest(),
               old.newest(),
@@ -174,8 +182,7 @@ final class BackupWriter {
     }
     BackupManifest.Point newest = known == null ? null : known.newest();
     long ageMillis =
-        context.nodes().agreedWallMillis()
-            - (newest == null ? startedMillis : newest.timeMillis());
+        context.nodes().agreedWallMillis() - (newest == null ? startedMillis : newest.timeMillis());
     return new ClusterReport.BackupReport(
         backup.name(),
         state,

@@ -2,7 +2,6 @@ package io.tidemark.worker.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.types.NodeId;
 import io.tidemark.protocol.BackupBlocks;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupPiece;
@@ -14,6 +13,7 @@ import io.tidemark.runtime.Platform;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Shard;
 import io.tidemark.storage.StorageFailure;
+import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -81,7 +81,8 @@ final class BackupUpload {
   void start(Consumer<ToCoordinator.BackedUp> listener) {
     var _ =
         CompletableFuture.runAsync(() -> prefix.requireManifest(order.number() - 1), pool)
-            .thenComposeAsync(_ -> order.kind() == ToWorker.BackUp.Kind.PROBE ? probe() : step(), pool)
+            .thenComposeAsync(
+                _ -> order.kind() == ToWorker.BackUp.Kind.PROBE ? probe() : step(), pool)
             .whenComplete((_, thrown) ->
                 pool.execute(() -> {
                   closeExport();

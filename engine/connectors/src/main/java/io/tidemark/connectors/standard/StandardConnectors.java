@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The connectors that come with the engine. Safe from any thread. */
 public final class StandardConnectors implements Connectors, AutoCloseable {
@@ -56,9 +57,21 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   /** Throws a {@link SqlException} if a source or a sink is defined wrongly. It contacts nobody. */
   public static void validate(Relation relation) {
     if (relation instanceof Relation.Source source) {
-      var _ = typeOf(source);
+      validate(source.options(), () -> typeOf(source));
     } else {
-      var _ = new KafkaSink(Sink.of((Relation.View) relation), _ -> {});
+      Sink sink = Sink.of((Relation.View) relation);
+      validate(sink.options(), () -> new KafkaSink(sink, _ -> {}));
+    }
+  }
+
+  /** A secret that a backup has left out can be what is wrong. */
+  private static void validate(Map<String, String> options, Supplier<?> opening) {
+    try {
+      var _ = opening.get();
+    } catch (SqlException e) {
+      throw SecretOptions.missingFrom(options)
+          .map(reason -> new SqlException(e.state(), e.getMessage() + "; " + reason))
+          .orElse(e);
     }
   }
 

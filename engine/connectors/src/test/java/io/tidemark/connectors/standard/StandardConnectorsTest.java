@@ -13,7 +13,9 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
 import io.tidemark.connectors.kafka.LoopbackBroker;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SecretOptions;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -113,6 +115,20 @@ class StandardConnectorsTest {
       reader.close();
       monitor.close();
     }
+  }
+
+  @Test
+  void aKeyThatABackupHasLeftOutIsNamedAsTheCause() {
+    Relation source =
+        Sources.source(COLUMNS, KAFKA + " security_protocol=ssl ssl_certificate=c ssl_key=k");
+    Catalog restored = SecretOptions.leaveOut(Catalog.EMPTY.adding(source));
+
+    assertThat(
+            catchThrowableOfType(
+                SqlException.class,
+                () -> StandardConnectors.validate(restored.sources().getFirst())))
+        .hasMessageContaining("PEM format")
+        .hasMessageContaining("the backup has left out its ssl_key");
   }
 
   private static String errorOf(String options) {
