@@ -13,10 +13,11 @@ The lanes already charged time and input rows to each view, and each epoch's res
 | Workers keep totals, and send them with their report on storage | Chosen. That report reaches all coordinators, and already slows to about 25 rows a second and worker. A lost one loses nothing. |
 
 Epochs' messages are as they were. An operator adds to one counter for each batch, and the control loop does one more map update for
-each view and flush. No benchmark was run for this.
+each view and epoch. No benchmark was run. In one 40 s profile of three nodes with 500 views and 1,000 events a second, on a busy machine,
+4 of 2,717 samples were in the recording of incidents, and 14 in the workers' totals. Those were then updated at each flush, and are now updated once an epoch.
 
 `rows_out` counts what is written, not what is published. A view that nothing reads never decodes its changes, and counting them
-exactly would have made it do so.
+exactly would have made it do so. The first version missed the groups that such a view updates in place, and counted 4,680 of 50,000. Tests with 100 rows never took that path.
 
 Costs and the last day have requests of their own. In the cluster's report, each read of `tidemark.nodes` would have carried them.
 
@@ -33,6 +34,11 @@ stored table was rejected, since that needs the very commits whose absence is to
 - With a plain limit on the list, one flapping view would push out the rest. The commonest subject loses its oldest instead.
 
 A first test expected a stall from killing a worker, and found none over 1 s. It now freezes the worker.
+
+## EXPLAIN ANALYZE
+
+The planner wraps operators only for this statement, so other queries run as before. Figures from within the shards would need a
+field in every page of a scan, and were left out.
 
 ## The console
 

@@ -25,6 +25,9 @@ public sealed interface Statement {
   /** Asks how a query would run. */
   record ExplainQuery(Rel plan) implements Explain {}
 
+  /** Runs a query, and asks what each operator has done. */
+  record ExplainAnalyze(Query query) implements Explain {}
+
   /** Asks how a view is kept up to date, or would be. */
   record ExplainView(Relation.View view) implements Explain {}
 

@@ -50,6 +50,20 @@ class IncidentsAndCostsTest {
   }
 
   @Test
+  void groupsThatAreUpdatedInPlaceCountAlthoughNothingReadsThem() {
+    start(Shape.small(3));
+    for (int payer = 0; payer < 100_000; payer++) {
+      wires.append(payer % 2, payer, 1, 1);
+    }
+    run(60);
+    assertThat(cluster.query("SELECT count(*) FROM sent")).containsExactly("100000");
+    run(5);
+
+    assertThat(cluster.query("SELECT rows_in, rows_out FROM tidemark.view_costs"))
+        .containsExactly("100000 100000");
+  }
+
+  @Test
   void aHealthyClusterHasNoIncidentsAtWorkOrAtRest() {
     start(Shape.small(3));
     work(10);

@@ -50,7 +50,11 @@ public final class Executions {
     return switch (plan.statement()) {
       case Statement.Query _ when plan.calls().isEmpty() ->
           new Reading(Reads.open(session, planning, parameters), false);
-      case Statement.Explain _ -> new Reading(Reads.open(session, planning, parameters), true);
+      case Statement.Explain _ ->
+          new Reading(
+              Reads.open(
+                  session, planning, SessionCalls.withReadings(session, planning, parameters)),
+              true);
       case Statement.Query _ -> SessionCalls.start(session, planning, parameters);
       case Statement.CopyOut copy -> {
         CopyWriter writer =

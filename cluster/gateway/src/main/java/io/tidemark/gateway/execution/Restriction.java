@@ -50,6 +50,15 @@ public record Restriction(String user, Catalog newest, Plan plan) {
     for (Relation relation : plan.named()) {
       require(relation, plan.grants());
     }
+    if (plan.statement() instanceof Statement.ExplainAnalyze && mayHideRows()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: EXPLAIN ANALYZE would count the rows that a view hides");
+    }
+  }
+
+  private boolean mayHideRows() {
+    return plan.named().stream().anyMatch(Relation.PlainView.class::isInstance);
   }
 
   /** Checks what the names stand for now. For one that is gone, that is what it first stood for. */
@@ -158,7 +167,7 @@ public record Restriction(String user, Catalog newest, Plan plan) {
             && (error.origin() == SqlException.Origin.VIEW
                 || (!CLASSES_WITHOUT_VALUES.contains(error.state().code().substring(0, 2))
                     && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
-                    && plan.named().stream().anyMatch(Relation.PlainView.class::isInstance)));
+                    && mayHideRows()));
     return mayQuote
         ? new SqlException(
             error.state(),

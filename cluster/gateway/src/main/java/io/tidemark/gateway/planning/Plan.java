@@ -105,6 +105,18 @@ public record Plan(
               subscribe.query(),
               subscribe.copy() == null ? subscribe.columns() : null,
               catalog);
+      case Statement.ExplainAnalyze(Statement.Query query) -> {
+        SessionCall.Extractor calls = new SessionCall.Extractor(catalog, types.size());
+        PreparedQuery rest =
+            Explanations.analysis(calls.extractReadingsFrom(query), catalog, System::nanoTime);
+        yield new Plan(
+            statement,
+            types,
+            Explanations.COLUMNS,
+            rest,
+            calls.found(),
+            readsShards(rest, catalog));
+      }
       case Statement.Explain explain -> {
         Statement.Query lines = Explanations.of(explain, catalog);
         yield new Plan(
@@ -191,6 +203,7 @@ public record Plan(
   private static long bytesOf(Statement statement, List<Relation> named) {
     return switch (statement) {
       case Statement.Query select -> bytesOf(select.plan());
+      case Statement.ExplainAnalyze(Statement.Query query) -> bytesOf(query.plan());
       case Statement.CopyOut copy -> bytesOf(copy.query().plan());
       case Statement.Subscribe subscribe -> bytesOf(subscribe.query().plan());
       default ->

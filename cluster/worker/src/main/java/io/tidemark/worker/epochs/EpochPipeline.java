@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -361,12 +361,7 @@ public final class EpochPipeline {
       epoch.exchange.add(epoch.stage, output.parcels());
     }
     epoch.errors.addAll(output.errors());
-    output
-        .costs()
-        .forEach((id, work) -> {
-          epoch.costs.merge(id, work.cost(), ViewCost::plus);
-          context.totals().add(id, work);
-        });
+    output.costs().forEach((id, work) -> epoch.work.merge(id, work, ViewWork::plus));
   }
 
   /** Takes the last of a lane's output for a stage, and ends the stage with its last part. */
@@ -384,6 +379,7 @@ public final class EpochPipeline {
     }
     epoch.program.plan().scheduler().endEpoch(epoch.changedBytes);
     epochs.removeFirst();
+    epoch.work.forEach(context.totals()::add);
     uncommitted.add(ToCoordinator.Sealed.of(epoch.result()));
     context.statusChanged().run();
     advance();

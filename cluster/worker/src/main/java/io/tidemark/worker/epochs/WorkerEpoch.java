@@ -4,12 +4,14 @@ import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.exchange.Exchange;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,7 +36,7 @@ final class WorkerEpoch {
 
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
-  final SortedMap<RelationId, ViewCost> costs = new TreeMap<>();
+  final Map<RelationId, ViewWork> work = new HashMap<>();
   int mostEvents;
   long changedBytes;
   WriteSequencer.@Nullable Turn writes;
@@ -80,6 +82,8 @@ final class WorkerEpoch {
 
   EpochResult result() {
     Set<RelationId> paced = plan.caution().storing().keySet();
+    SortedMap<RelationId, ViewCost> costs = new TreeMap<>();
+    work.forEach((id, done) -> costs.put(id, done.cost()));
     costs
         .entrySet()
         .removeIf(cost ->

@@ -26,6 +26,9 @@ final class GroupingRunner implements NodeRunner {
   private final ValueChanges edited =
       new ValueChanges(new BytesVector(), new BytesVector(), new BytesVector());
 
+  /** How many groups have been changed in place, if nobody listens. */
+  private int unlistedEdits;
+
   private @Nullable Consumer<BlockReceiver.Receiver> blocks;
 
   /** Whether the store allowed the last edit. If not, packing groups would only cost space. */
@@ -57,6 +60,7 @@ final class GroupingRunner implements NodeRunner {
     Consumer<BlockReceiver.Receiver> rows = blocks;
     blocks = null;
     edited.clear();
+    unlistedEdits = 0;
     if (rows != null && !addInPlace(rows, state, open != null || activeRoutes.isListening())) {
       rows.accept(table::add);
     }
@@ -67,7 +71,7 @@ final class GroupingRunner implements NodeRunner {
       table.addEmptyKey();
     }
     ValueChanges changes = table.size() == 0 ? edited : fold(state, rows != null && isEditable);
-    activeRoutes.countWritten(changes.keys().size);
+    activeRoutes.countWritten(changes.keys().size + unlistedEdits);
     if (open != null) {
       open.run(turn, changes, reader, activeRoutes);
     } else {
@@ -95,6 +99,8 @@ final class GroupingRunner implements NodeRunner {
               rows.accept((keys, batch, feed) -> table.addInPlace(editor, keys, batch, feed));
               if (listsChanges) {
                 editor.listOpened(edited.keys(), edited.before(), edited.after());
+              } else {
+                unlistedEdits = editor.size();
               }
             });
     runsToBypass = table.mostRowsMisfit() ? Combiner.FILLS_BETWEEN_TRIALS : 0;

@@ -62,6 +62,7 @@ public final class OperatorContext {
   private ShardAccess.@Nullable Scan scan;
   private @Nullable ReadBuffers buffers;
   private @Nullable PageStore pages;
+  private @Nullable Profile profile;
   private Vector[] inputs = new Vector[0];
   private long run;
   private long work;
@@ -246,6 +247,11 @@ public final class OperatorContext {
   /** Returns a system table's rows, which are the same however often a run reads them. */
   CompletableFuture<Batch> rowsOf(Relation.Virtual table) {
     return systemRows.computeIfAbsent(table.id(), _ -> context().virtualRows().apply(table));
+  }
+
+  Profile profile() {
+    profile = profile == null ? new Profile() : profile;
+    return profile;
   }
 
   public QueryContext context() {

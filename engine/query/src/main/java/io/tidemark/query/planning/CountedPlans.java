@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,14 @@ final class CountedPlans {
   private final Catalog catalog;
   private final List<StoredLayout> relations;
   private final RowSource.Factory guessed;
+  private final @Nullable LongSupplier nanos;
   private volatile @Nullable Planned latest;
 
   private record Planned(List<Long> sizes, CompletableFuture<RowSource.Factory> operators) {}
 
-  /** Takes the operators that were planned from guesses. */
-  CountedPlans(Rel plan, Catalog whole, RowSource.Factory guessed) {
+  /** Takes the operators that were planned from guesses, and the clock of their {@link Trace}. */
+  CountedPlans(Rel plan, Catalog whole, RowSource.Factory guessed, @Nullable LongSupplier nanos) {
+    this.nanos = nanos;
     this.plan = plan;
     this.guessed = guessed;
     catalog = RelationsRead.catalogWithIndexes(plan, whole);
@@ -89,7 +92,8 @@ final class CountedPlans {
     for (int i = 0; i < sizes.size(); i++) {
       counts.put(relations.get(i).relation().id(), sizes.get(i));
     }
-    return new Planner(catalog, new Trace(), counts).plan(plan, Shape.whole(plan.types()).needed());
+    return new Planner(catalog, new Trace(nanos), counts)
+        .plan(plan, Shape.whole(plan.types()).needed());
   }
 
   private final class Run implements RowSource {

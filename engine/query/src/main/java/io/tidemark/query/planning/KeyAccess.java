@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -107,8 +108,9 @@ record KeyAccess(
   }
 
   RowSource.Factory plan(BitSet needed, Trace trace) {
+    UnaryOperator<RowSource.Factory> meter = trace.meter();
     note(trace);
-    return read(needed);
+    return meter.apply(read(needed));
   }
 
   void note(Trace trace) {

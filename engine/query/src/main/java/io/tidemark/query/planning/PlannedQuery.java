@@ -16,6 +16,7 @@ import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.OperatorContext;
+import io.tidemark.query.operator.Profile;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Spares;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,18 +74,28 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   public PlannedQuery(Rel plan, Catalog catalog) {
-    Trace trace = new Trace();
+    this(plan, catalog, null);
+  }
+
+  /** With a clock, it yields its {@link Profile} in place of its rows. */
+  PlannedQuery(Rel plan, Catalog catalog, @Nullable LongSupplier nanos) {
+    Trace trace = new Trace(nanos);
     Planner planner = new Planner(catalog, trace, Map.of());
     Shape shape = Shape.whole(plan.types());
     RowSource.Factory guessed = planner.plan(plan, shape.needed());
     mayScan = trace.scans();
     needsFixedOrder = dependsOnOrder(plan);
     boolean goesByCounts = mayScan && !needsFixedOrder && ShardJoins.hasJoin(plan);
-    RowSource.Factory root =
+    RowSource.Factory rows =
         Steps.unweighted(
-            goesByCounts ? new CountedPlans(plan, catalog, guessed)::create : guessed, shape);
+            goesByCounts ? new CountedPlans(plan, catalog, guessed, nanos)::create : guessed,
+            shape);
+    RowSource.Factory root = nanos == null ? rows : Profile.reporting(rows, nanos);
     lastRun = mayScan ? Extent.SCAN : Extent.FEW_ROWS;
-    sharing = trace.isWorthSharing() ? new Sharing(plan, trace.layouts(), mayScan) : null;
+    sharing =
+        nanos == null && trace.isWorthSharing()
+            ? new Sharing(plan, trace.layouts(), mayScan)
+            : null;
     reads = List.copyOf(Rels.scanned(plan));
     RelationsRead.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
     RelationsRead.behindSkippedRows(plan, catalog)
@@ -92,7 +104,7 @@ public final class PlannedQuery implements PreparedQuery {
     indexes = trace.indexes();
     // A cached plan must not keep the whole catalog of its time.
     Catalog least = indexes.isEmpty() ? Catalog.EMPTY : RelationsRead.catalogFor(plan, catalog);
-    replanner = () -> new PlannedQuery(plan, least);
+    replanner = () -> new PlannedQuery(plan, least, nanos);
     trees =
         new Spares<>(() -> {
           OperatorContext execution = new OperatorContext();
@@ -100,7 +112,7 @@ public final class PlannedQuery implements PreparedQuery {
         });
     // Making a tree compiles the expressions, which may refuse the query.
     trees.giveBack(trees.take());
-    Supplier<JointRun> joint = planner.joint(plan);
+    Supplier<JointRun> joint = nanos == null ? planner.joint(plan) : null;
     jointRuns = joint == null ? null : new Spares<>(joint);
   }
 
@@ -152,7 +164,7 @@ public final class PlannedQuery implements PreparedQuery {
 
   /** Describes how a query would run, each operator above its inputs. */
   public static List<String> explain(Rel plan, Catalog catalog) {
-    Trace trace = new Trace();
+    Trace trace = new Trace(null);
     new Planner(catalog, trace, Map.of()).plan(plan, Shape.whole(plan.types()).needed());
     return trace.lines();
   }

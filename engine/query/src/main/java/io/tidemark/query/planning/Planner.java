@@ -57,7 +57,9 @@ final class Planner {
           .map(access -> access.plan(needed, trace))
           .orElseGet(() -> {
             ScanAccess access = ScanAccess.best(chain.get(), null);
-            return adaptive(access, needed, rows -> rows, scan(access, rel, needed));
+            return trace
+                .meter()
+                .apply(adaptive(access, needed, rows -> rows, scan(access, rel, needed)));
           });
     }
     Optional<RowSource.Factory> inShards = joinedInShards(rel, needed);
@@ -65,11 +67,13 @@ final class Planner {
       return inShards.get();
     }
     return switch (rel) {
-      case Rel.Scan scan -> unstored(catalog.get(scan.relation()));
-      case Rel.Values values -> {
-        trace.note("Values");
-        yield execution -> new Values(execution, values.rows(), new Shape(values.types(), needed));
-      }
+      case Rel.Scan scan -> trace.meter().apply(unstored(catalog.get(scan.relation())));
+      case Rel.Values values ->
+          trace.operator(
+              "Values",
+              () ->
+                  execution ->
+                      new Values(execution, values.rows(), new Shape(values.types(), needed)));
       case Rel.Union union -> trace.operator("Union all", () -> union(union, needed));
       case Rel.Join join -> joins.plan(join, needed);
       case Rel.Project project ->
@@ -103,7 +107,7 @@ final class Planner {
             ? trace.operator(
                 label((Rel.Unary) top) + ", first in each shard",
                 () -> overJoins(top, needed, access, atShards(access, (Rel.Unary) top, needed)))
-            : overJoins(top, needed, access, scan(access, top, needed)));
+            : trace.meter().apply(overJoins(top, needed, access, scan(access, top, needed))));
   }
 
   private RowSource.Factory overJoins(
@@ -147,10 +151,21 @@ final class Planner {
     if (sort != null && access.span().cut() != null) {
       Rel.Unary limit = withoutOrder(sort);
       return trace.operator(
-          label(limit), () -> Steps.over(limit, needed, inKeyOrder(access, read)));
+          label(limit),
+          () -> Steps.over(limit, needed, trace.meter().apply(inKeyOrder(access, read))));
+    }
+    if (!isSplit(rel)) {
+      return trace.operator(
+          label(rel),
+          () -> {
+            UnaryOperator<RowSource.Factory> meter = trace.meter();
+            UnaryOperator<RowSource.Factory> above =
+                rows -> Steps.over(rel, needed, meter.apply(rows));
+            return adaptive(access, read, above, above.apply(scan(access, rel.input(), read)));
+          });
     }
     return trace.operator(
-        label(rel) + (isSplit(rel) ? ", first in each shard" : ""),
+        label(rel) + ", first in each shard",
         () ->
             adaptive(
                 access,
@@ -163,15 +178,16 @@ final class Planner {
     BitSet read = Steps.inputColumns(rel, needed);
     boolean inOrder = lookUp.span().cut() != null;
     Rel.Unary rest = inOrder && rel instanceof Rel.Sort sort ? withoutOrder(sort) : rel;
+    UnaryOperator<RowSource.Factory> meter = trace.meter();
     RowSource.Factory here =
-        trace.operator(label(rest), () -> Steps.over(rest, needed, lookUp.plan(read, trace)));
+        trace.part(label(rest), () -> Steps.over(rest, needed, lookUp.plan(read, trace)));
     if (inOrder || !isSplit(rel) || !lookUp.isOneValueOfFirstColumn()) {
-      return here;
+      return meter.apply(here);
     }
     ScanChain chain = lookUp.chain();
     ScanAccess access = new ScanAccess(chain, KeySpans.of(chain, 0, null));
     RowSource.Factory forMany = atShards(access, rel, needed);
-    return execution -> new Escalation(execution, here.create(execution), forMany);
+    return meter.apply(execution -> new Escalation(execution, here.create(execution), forMany));
   }
 
   /** Returns whether the shards can do most of an operator's work. */

@@ -73,9 +73,9 @@ record ShardJoins(Layouts layouts) {
     }
     Supplier<RowSource.Factory> below = () -> traced(rel.inputs().getFirst(), trace, chain);
     if (!(rel instanceof Rel.Join join)) {
-      return rel instanceof Rel.Filter ? trace.operator("Filter", below) : below.get();
+      return rel instanceof Rel.Filter ? trace.part("Filter", below) : below.get();
     }
-    return trace.operator(
+    return trace.part(
         JoinPlanner.label(join, true) + ", in each shard",
         () -> {
           RowSource.Factory planned = below.get();

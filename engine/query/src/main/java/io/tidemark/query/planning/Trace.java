@@ -2,6 +2,7 @@ package io.tidemark.query.planning;
 
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
+import io.tidemark.query.operator.Profile;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.read.KeyPart;
 import io.tidemark.query.read.KeySpan;
@@ -10,20 +11,45 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What the planning of one query has chosen: for running it, and in words for EXPLAIN. */
 final class Trace {
-  private final List<String> lines = new ArrayList<>();
+  private final List<Profile.Line> lines = new ArrayList<>();
   private final SortedSet<RelationId> indexes = new TreeSet<>();
   private final List<StoredLayout> layouts = new ArrayList<>();
   private boolean readsSystemTable;
   private boolean readsPrefix;
   private int depth;
+  private int measuredLine = -1;
   private boolean scans;
+  private final @Nullable LongSupplier nanos;
+
+  /** Takes a clock if the operators are to be measured. */
+  Trace(@Nullable LongSupplier nanos) {
+    this.nanos = nanos;
+  }
+
+  /** Returns what makes operators count for the line that is noted next. */
+  UnaryOperator<RowSource.Factory> meter() {
+    LongSupplier clock = nanos;
+    int line = lines.size();
+    measuredLine = line;
+    return clock == null
+        ? UnaryOperator.identity()
+        : operator -> Profile.measuring(operator, lines, line, clock);
+  }
 
   /** Notes an operator, under which go those that are noted while it is planned. */
   RowSource.Factory operator(String label, Supplier<RowSource.Factory> planner) {
+    return meter().apply(part(label, planner));
+  }
+
+  /** Does the same for one that runs as a part of another, and so is not measured. */
+  RowSource.Factory part(String label, Supplier<RowSource.Factory> planner) {
     note(label);
     depth++;
     RowSource.Factory planned = planner.get();
@@ -32,7 +58,7 @@ final class Trace {
   }
 
   void note(String label) {
-    lines.add("  ".repeat(depth) + label);
+    lines.add(new Profile.Line("  ".repeat(depth) + label, measuredLine == lines.size()));
   }
 
   void lookUp(ScanChain chain, List<KeyPart> parts, boolean whole, KeySpan span, boolean filtered) {
@@ -70,7 +96,7 @@ final class Trace {
   }
 
   List<String> lines() {
-    return List.copyOf(lines);
+    return lines.stream().map(Profile.Line::text).toList();
   }
 
   /** Returns the indexes that are read. */

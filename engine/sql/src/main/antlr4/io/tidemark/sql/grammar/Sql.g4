@@ -14,7 +14,7 @@ subscribe
       ('after' after=NUMBER)? ('pin' 'every' every=STRING)?
   ;
 
-explain: 'explain' (query | 'materialized' 'view' qualifiedName | definition);
+explain: 'explain' (analyzes=('analyze' | 'analyse')? query | 'materialized' 'view' qualifiedName | definition);
 
 // Definitions
 

@@ -18,7 +18,10 @@ final class UnsupportedSyntax {
       phrases(
           """
           analyse, analyze, call, checkpoint, close, cluster, comment, declare, do, execute,
-          explain analyse, explain analyze, explain verbose, explain insert, explain update,
+          explain analyze verbose, explain analyze insert, explain analyze update,
+          explain analyze delete, explain analyze execute, explain analyze create,
+          explain analyze materialized view,
+          explain verbose, explain insert, explain update,
           explain delete, explain execute, explain ( = EXPLAIN with options,
           fetch, import, listen, load, lock, merge, move, notify, prepare,
           reassign, refresh, reindex, security label,

@@ -80,6 +80,11 @@ class GrantsTest {
             "COPY (TABLE sales) TO STDOUT",
             "SUBSCRIBE sales",
             "EXPLAIN SELECT * FROM sales",
+            "EXPLAIN ANALYZE TABLE sales",
+            "EXPLAIN ANALYZE TABLE own",
+            "TABLE tidemark.view_costs",
+            "TABLE tidemark.incidents",
+            "TABLE tidemark.freshness",
             "EXPLAIN CREATE MATERIALIZED VIEW x AS TABLE sales",
             "TABLE tidemark.rejected_events",
             "TABLE tidemark.skipped_rows",
@@ -91,6 +96,7 @@ class GrantsTest {
             "GRANT pg_read_all_data TO seller")) {
       assertThat(stateOf(() -> run(seller, sql))).as(sql).isEqualTo(DENIED);
     }
+    assertThat(run(seller, "EXPLAIN ANALYZE TABLE mine").getFirst()).endsWith("rows=1)");
     StringWriter copied = new StringWriter();
     seller.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY mine TO STDOUT", copied);
     seller

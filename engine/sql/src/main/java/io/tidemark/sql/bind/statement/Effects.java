@@ -20,7 +20,10 @@ final class Effects {
 
   /** Takes the function of each such call in the statement's text. */
   static void requireKept(List<String> written, Statement bound) {
-    if (written.isEmpty() || bound instanceof Statement.Ddl || bound instanceof Statement.Explain) {
+    if (written.isEmpty()
+        || bound instanceof Statement.Ddl
+        || bound instanceof Statement.ExplainQuery
+        || bound instanceof Statement.ExplainView) {
       return;
     }
     List<String> lost = new ArrayList<>(written);

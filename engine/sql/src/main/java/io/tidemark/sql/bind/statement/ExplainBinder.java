@@ -15,7 +15,10 @@ final class ExplainBinder {
   static Statement bind(ExplainContext explain, String script, Binding binding) {
     ParserRuleContext subject = explain.getChild(ParserRuleContext.class, 0);
     if (explain.query() != null) {
-      return new Statement.ExplainQuery(StatementBinder.query(explain.query(), binding).plan());
+      Statement.Query query = StatementBinder.query(explain.query(), binding);
+      return explain.analyzes == null
+          ? new Statement.ExplainQuery(query.plan())
+          : new Statement.ExplainAnalyze(query);
     }
     if (explain.qualifiedName() != null) {
       Relation relation = binding.relation(explain.qualifiedName());
