@@ -23,6 +23,7 @@ We expected the filters to matter most. With them shared, a row still cost 7 µs
 An epoch changed a row or two in a table, and each visit missed the cache several times. The profile's removable items came to about a quarter.
 
 So an aggregate gets one band of 16 shards if its filter fixes a value and its source already has as many views as there are bands.
+Only views that fix other values count. At first all did, and the dashboards' `kind = 'placed'` put millions of groups into one band.
 
 | Option | Why not |
 | --- | --- |

@@ -15,13 +15,16 @@ class SlicesTest {
   private static final int BAND = 16;
   private static final String SLICE = "SELECT k, count(*) AS n FROM e WHERE s = 'x' GROUP BY k";
 
+  /** It counts as another slice, but has the same rows. */
+  private static final String OTHER = SLICE.replace("s =", "lower(s) =");
+
   private final Engine engine =
       new Engine(SHARDS, 1).create(Sql.source("e", "k int, j int, s text"));
 
   @Test
   void onlyASliceBesideEnoughOtherViewsIsNarrow() {
-    view("first", SLICE);
-    view("second", SLICE);
+    view("first", OTHER);
+    view("second", OTHER);
     view("third", SLICE);
     view("whole", "SELECT k, count(*) FROM e WHERE s <> 'x' AND k = j GROUP BY k");
     view("chosen WITH (shard_by = 'all_columns')", SLICE);
@@ -32,8 +35,8 @@ class SlicesTest {
 
   @Test
   void aNarrowViewIsReadAndJoinedLikeAnyOther() {
-    view("first", SLICE);
-    view("second", SLICE);
+    view("first", OTHER);
+    view("second", OTHER);
     view("v", SLICE);
     view("pairs", "SELECT k, j, count(*) FROM e WHERE s = 'x' GROUP BY k, j");
     insert();
@@ -49,7 +52,8 @@ class SlicesTest {
   @Test
   void aReplacementKeepsTheLayoutAndTheState() {
     List<String> names = List.of("first", "second", "third");
-    names.forEach(name -> view(name, SLICE));
+    names.forEach(name -> view(name, queryOf(name)));
+    assertThat(spreadOf("third")).isEqualTo(BAND);
     insert();
 
     for (String name : names) {
@@ -57,7 +61,7 @@ class SlicesTest {
       engine
           .replace(
               "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
-                  .formatted(name, SLICE.replace("count(*)", "10 * count(*)")))
+                  .formatted(name, queryOf(name).replace("count(*)", "10 * count(*)")))
           .publish();
       assertThat(((Relation.View) engine.relation(name)).backfills()).isEmpty();
       assertThat(spreadOf(name)).isEqualTo(spread);
@@ -66,7 +70,7 @@ class SlicesTest {
       engine
           .replace(
               "CREATE OR REPLACE MATERIALIZED VIEW %s AS %s"
-                  .formatted(name, SLICE.replace("'x'", "'y'")))
+                  .formatted(name, queryOf(name).replace("'x'", "'y'")))
           .publish();
       assertThat(spreadOf(name)).isEqualTo(spread);
     }
@@ -74,7 +78,7 @@ class SlicesTest {
 
   @Test
   void aReplacementWithShardBySpreadsANarrowView() {
-    Stream.of("first", "second", "v").forEach(name -> view(name, SLICE));
+    Stream.of("first", "second", "v").forEach(name -> view(name, queryOf(name)));
     assertThat(spreadOf("v")).isEqualTo(BAND);
 
     engine
@@ -85,6 +89,17 @@ class SlicesTest {
 
     assertThat(spreadOf("v")).isEqualTo(SHARDS);
     assertThat(engine.read("v")).hasSize(50).isEqualTo(engine.read("first"));
+  }
+
+  @Test
+  void aValueThatNoOtherViewDiffersInMakesNoSlice() {
+    Stream.of("a", "b").forEach(name -> view(name, "SELECT k, count(*) FROM e GROUP BY k"));
+    Stream.of("c", "d", "v").forEach(name -> view(name, SLICE));
+    assertThat(spreadOf("v")).isEqualTo(SHARDS);
+  }
+
+  private static String queryOf(String name) {
+    return List.of("first", "second").contains(name) ? OTHER : SLICE;
   }
 
   private void view(String name, String query) {

@@ -33,13 +33,13 @@ class StoredGraphTest {
         .create("CREATE TABLE t (k int PRIMARY KEY, g int)");
   }
 
-  /** A slice is narrow only beside as many other views as there are bands. */
+  /** A slice is narrow only beside as many other slices as there are bands. */
   private static Engine startFor(Optimization optimization) {
     return optimization != Optimization.NARROW_SLICES
         ? start()
         : start(32)
-            .create("CREATE MATERIALIZED VIEW a AS SELECT k FROM e")
-            .create("CREATE MATERIALIZED VIEW b AS SELECT q FROM e")
+            .create("CREATE MATERIALIZED VIEW a AS SELECT k FROM e WHERE k = 2")
+            .create("CREATE MATERIALIZED VIEW b AS SELECT q FROM e WHERE k = 3")
             .publish();
   }
 

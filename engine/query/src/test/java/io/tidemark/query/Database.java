@@ -1,6 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -79,7 +80,9 @@ public final class Database {
 
   public Database create(String script) {
     for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
-      Statement.Create create = (Statement.Create) statement.bind(catalog, List.of()).statement();
+      Statement.Ddl bound = (Statement.Ddl) statement.bind(catalog, List.of()).statement();
+      // As in a cluster, writers and readers must go by one stored graph.
+      Statement.Create create = (Statement.Create) NewViews.compile(bound, catalog, shards.size());
       catalog = catalog.adding(create.relation());
       catalog.builds().forEach(build -> catalog = catalog.publishing(build));
     }

@@ -46,13 +46,31 @@ record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
     return suits ? Optional.of(band) : Optional.empty();
   }
 
+  /** A value that the other views ask for too, such as a kind of event, divides nothing. */
   private boolean isSlice(Edge edge, Relation.View view, int leastOthers) {
+    List<Expr> fixed = fixedValues(edge);
     return edge.origin() instanceof Edge.Events(RelationId source)
-        && SharedFilter.termsOf(edge.pipeline()).stream().anyMatch(Slices::fixesAValue)
+        && !fixed.isEmpty()
         && catalog.inputs().readersOf(source).stream()
-                .filter(reader -> !reader.equals(view.id()))
+                .filter(reader ->
+                    !reader.equals(view.id()) && takesAnotherSlice(reader, edge.origin(), fixed))
+                .limit(leastOthers)
                 .count()
-            >= leastOthers;
+            == leastOthers;
+  }
+
+  private boolean takesAnotherSlice(RelationId reader, Edge.Origin source, List<Expr> fixed) {
+    return nodesOf(catalog.find(reader)).stream()
+        .flatMap(List::stream)
+        .flatMap(node -> node.inputs().stream())
+        .flatMap(input -> input.edges().stream())
+        .filter(edge -> edge.origin().equals(source))
+        .map(Slices::fixedValues)
+        .anyMatch(theirs -> !theirs.isEmpty() && !theirs.containsAll(fixed));
+  }
+
+  private static List<Expr> fixedValues(Edge edge) {
+    return SharedFilter.termsOf(edge.pipeline()).stream().filter(Slices::fixesAValue).toList();
   }
 
   private static boolean fixesAValue(Expr term) {
