@@ -26,6 +26,9 @@ The figures are one thread's CPU time to cut and decode an order of eight fields
 | --- | --- | --- |
 | One message at a time, straight into the columns | 493 | 169 |
 | Runs of 128 messages, one field at a time | 179 | 139 |
+| The same with one loop for a column of integers, in three alternate runs | 207, 205, 198 | 170, 183, 170 |
+
+So decoding takes 1.12 to 1.22 times JSON's CPU, which misses the aim. Fetching fewer bytes is left out, and a whole job was not measured.
 
 We had guessed that a binary format would win without that second step. But the JSON decoder also goes field by field, and its branches are all predicted.
 A run with any unusual message is taken back and read in the first way. Upserts and Protobuf keys are rewritten as JSON, like Avro, and were not measured.

@@ -16,6 +16,8 @@ Only the last was built.
 | Decode before the partition moves, and take rows back | One decoding | Every decoder and wrapper needs a way to undo rows, which only this option would ever test. |
 | Decode on trial while cutting, with a second decoder | It holds for every format, and uses the existing way to stop | Two decodings, and the first is serial within a partition. |
 
+For [an order of eight fields](protobuf.md#decoding), one run with the option took 308 ns an event as JSON and 368 as Protobuf, against about 170 and 205 without.
+
 ## What else had to be decided
 
 - **A replay never stops.** It reads only what the source has passed. The list of rejections names at most 64 runs, so a replay
