@@ -125,10 +125,25 @@ class WiderColumnsTest {
     send(10, LARGE, 1, "1.00", "b");
     assertExact("v", mean);
     assertExact("stock", stock);
-    // Without this condition the guard on the hidden groups would go, which always needs history.
+    // IN is not known never to fail, so taking this condition back would need history.
     String again = all.replace("GROUP BY", "AND k <> 2 GROUP BY");
     define("v", again);
     assertExact("v", again);
+  }
+
+  @Test
+  void aGroupThatWasHiddenMeanwhileComesBackWithoutHistory() throws Exception {
+    createSource(false);
+    String all = "SELECT k, count(*), sum(q * price) AS money, sum(q), max(q) FROM $ WHERE q > 0 GROUP BY k";
+    define("v", all);
+    sendSmallValuesAndForgetThem();
+    define("v", "SELECT sum(q) / count(*) AS mean, k FROM $ WHERE q > 0 AND k <> 2 GROUP BY k");
+
+    rig.run("ALTER SOURCE s ALTER q TYPE bigint, ALTER k TYPE bigint");
+
+    send(9, 2, LARGE, "1.00", "b");
+    define("v", all);
+    assertExact("v", all);
   }
 
   @Test
