@@ -44,6 +44,10 @@ has risen. The answer keeps connections open, keeps the worker in, and stops the
 The stall detector also blames a worker only for its own share of a wait. Before, it blamed whoever was at work in the sixth second.
 A round of `ReadingLoop` now ends after 20 ms. These two were not measured apart.
 
+At first each report began the 10 s anew. In the simulation, one worker that was busy for 3 s at a time then kept its full share, and
+held up all 21 writes of a minute. `SilenceBudget` adds such silences up, unless half of the workers have some. That worker now holds up
+three writes. The 200 nodes have not been run with it.
+
 ## What remains
 
 - Two of the six runs still dropped about 130 connections, without a rollback. Their logs were not kept.

@@ -36,6 +36,7 @@ public final class WorkerHeartbeats {
   private final Clock clock;
   private final Network network;
   private final DiskHogs diskHogs;
+  private final SilenceBudget silenceBudget = new SilenceBudget();
   private final Map<NodeId, Heard> heard = new HashMap<>();
   private final SortedSet<NodeId> known = new TreeSet<>();
 
@@ -100,12 +101,14 @@ public final class WorkerHeartbeats {
     busy = later && !work.resting() ? new Stamp(work.generation(), work.opened()) : busy;
     if (last == null || last.status.incarnation() != status.incarnation()) {
       heard.put(node, new Heard(status, direct, now, now, now));
+      silenceBudget.forget(node::equals);
       if (last != null) {
         openAtRestart.put(node, busy);
       }
       known.add(node);
     } else if (last.status.sequence() < status.sequence()) {
       long silentNanos = now - last.atNanos;
+      silenceBudget.heard(node, silentNanos, timings);
       boolean wasOnlyLate =
           silentNanos >= timings.silence().toNanos()
               && silentNanos < PlacementLimits.FALSE_ALARM_NANOS;
@@ -133,6 +136,7 @@ public final class WorkerHeartbeats {
 
   public void forget(Predicate<NodeId> gone) {
     known.removeIf(gone);
+    silenceBudget.forget(gone);
     heard.keySet().retainAll(known);
     beforeFault.keySet().retainAll(known);
   }
@@ -175,7 +179,7 @@ public final class WorkerHeartbeats {
   private boolean isBusy(NodeId node) {
     long silentNanos = clock.nanos() - requireNonNull(heard.get(node)).atNanos;
     return silentNanos > timings.silence().toNanos() / 3
-        && silentNanos < Network.LONGEST_BUSY.toNanos()
+        && silenceBudget.allows(node, silentNanos, known.size())
         && !isPrompt(node)
         && network.isBusy(node, Channel.WORKER);
   }

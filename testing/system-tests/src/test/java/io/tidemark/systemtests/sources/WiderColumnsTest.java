@@ -134,7 +134,8 @@ class WiderColumnsTest {
   @Test
   void aGroupThatWasHiddenMeanwhileComesBackWithoutHistory() throws Exception {
     createSource(false);
-    String all = "SELECT k, count(*), sum(q * price) AS money, sum(q), max(q) FROM $ WHERE q > 0 GROUP BY k";
+    String all =
+        "SELECT k, count(*), sum(q * price) AS money, sum(q), max(q) FROM $ WHERE q > 0 GROUP BY k";
     define("v", all);
     sendSmallValuesAndForgetThem();
     define("v", "SELECT sum(q) / count(*) AS mean, k FROM $ WHERE q > 0 AND k <> 2 GROUP BY k");
