@@ -190,6 +190,21 @@ class BackupSimulationTest {
   }
 
   @Test
+  void aNewBackupIsDatedRightAlthoughAllClocksWereAheadOnce() {
+    for (int days : new int[] {1, -1}) {
+      payments.simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofDays(days)));
+      pay(1, 5);
+    }
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    long time = now();
+    pay(1, 10);
+
+    backups.restore(time);
+    assertThat(payments.count(0)).contains(3);
+  }
+
+  @Test
   void theTimeThatARestoreTellsSelectsItsEpoch() {
     define(Backups.create("1 day"));
     pay(1, 10);

@@ -182,7 +182,7 @@ final class BackupRounds {
     // count.
     long closedMillis = epoch.timeMicros() / 1000;
     long committedMillis =
-        Math.max(closedMillis, Math.min(epoch.wallMillis(), context.nodes().agreedWallMillis()));
+        Math.min(Math.max(closedMillis, epoch.wallMillis()), context.nodes().agreedWallMillis());
     // Rounded up, so that nothing in the epoch is later than its time.
     long timeMillis = Math.max(committedMillis, before == null ? 0 : before.timeMillis()) + 1;
     return new Point(next(), epoch.epoch(), timeMillis, chains.firstNeeded());
