@@ -69,6 +69,8 @@ class TimeFilterTest {
             "e" + epoch,
             "SELECT k, count(*), max(ts) FROM events WHERE " + condition + " GROUP BY k");
         view("b" + epoch, "SELECT ts FROM bag WHERE " + condition);
+        view(
+            "f" + epoch, "SELECT k, count(*) FILTER (WHERE " + condition + ") FROM bag GROUP BY k");
       }
       for (int row = 0; row < 6; row++) {
         Instant ts = nearby(now.plus(Duration.ofHours(6L * random.nextInt(-8, 12))), random);
