@@ -166,12 +166,13 @@ public final class ClusterFolder {
       node.checkPortsAreFree();
     }
     if (description().layout().isLarge()) {
-      prepare(List.of()).waitFor();
+      prepare().waitFor();
     }
     // Nodes that warm up have no use for the cache until they restart, so it is made meanwhile.
+    // It keeps its priority, or on busy CPUs this would wait many minutes for it.
     Optional<Process> preparing =
         warmUp && missing.stream().map(NodeProcess::config).anyMatch(WarmUp::suits)
-            ? Optional.of(prepare(List.of("nice", "-n", "19")))
+            ? Optional.of(prepare())
             : Optional.empty();
     try (NodeSession session = new NodeSession(root)) {
       for (NodeProcess node : missing) {
@@ -186,11 +187,9 @@ public final class ClusterFolder {
   }
 
   /** Without the cache of classes the nodes only start more slowly, so a failure is just logged. */
-  private Process prepare(List<String> prefix) throws IOException {
-    List<String> command = new ArrayList<>(prefix);
+  private Process prepare() throws IOException {
     long memoryBytes = nodes(description()).getLast().config().memoryBytes();
-    command.addAll(List.of(NodeProcess.launcher(), "prepare", "--memory=" + memoryBytes));
-    return new ProcessBuilder(command)
+    return new ProcessBuilder(NodeProcess.launcher(), "prepare", "--memory=" + memoryBytes)
         .redirectErrorStream(true)
         .redirectOutput(root.resolve("prepare.log").toFile())
         .start();
