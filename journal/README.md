@@ -189,6 +189,7 @@ The [bugs](bugs.md) have a short page each.
 | [The console](console.md) | Each run of the query box stands by itself, and Netty serves the port. |
 | [The launcher](launcher.md) | Each version of the sources is built in its own copy, and a node's size picks its JVM options. |
 | [Warming up](warm-up.md) | A new cluster's nodes compile their code on a scratch cluster before they serve. |
+| [The first epoch on busy CPUs](first-epoch-on-busy-cpus.md) | Loops inherit no low priority, and a decoder's classes load before the first event. |
 
 ## Checking
 
