@@ -115,6 +115,31 @@ class LargeJoinsTest {
   }
 
   @Test
+  void aFailedRowOfTheSmallerSideFailsOnlyAJoinThatAsksForIt() {
+    Client own =
+        new Client(
+            Database.onHeap(6)
+                .create(
+                    """
+                    CREATE TABLE t (id int PRIMARY KEY);
+                    CREATE MATERIALIZED VIEW ratios AS SELECT id, 1 / (id - 20000) AS q FROM t;
+                    CREATE TABLE wanted (id int PRIMARY KEY, n int);
+                    """));
+    own.write("INSERT INTO t SELECT generate_series(1, 20000)");
+    own.write("INSERT INTO wanted SELECT g, g FROM generate_series(1, 90000) g WHERE g <> 20000");
+    own.spillTo(new SpillDisk(new SimulatedDisk(1).root()), 1 << 20);
+    String join = " FROM wanted JOIN ratios USING (id) WHERE n + q = 1";
+
+    assertThat(own.query("SELECT id, q" + join)).containsExactly("1|0");
+    assertThat(own.query("SELECT DISTINCT id, q" + join)).containsExactly("1|0");
+    assertThat(own.query("SELECT id, q" + join + " ORDER BY id")).containsExactly("1|0");
+    assertThat(own.query("SELECT 7 UNION ALL SELECT count(*)" + join)).containsExactly("7", "1");
+    own.write("INSERT INTO wanted VALUES (20000, 0)");
+    assertThat(Client.failureOf(() -> own.query("SELECT id, q" + join)))
+        .isEqualTo(SqlState.DIVISION_BY_ZERO);
+  }
+
+  @Test
   void aFailedRowThatNoKeyAsksForFailsNoPlan() {
     String sql = "SELECT count(q) FROM t JOIN failing f ON f.id = t.id + %d";
     assertThat(client.query(sql.formatted(1000))).containsExactly("59000");

@@ -92,8 +92,24 @@ final class CountedPlans {
     for (int i = 0; i < sizes.size(); i++) {
       counts.put(relations.get(i).relation().id(), sizes.get(i));
     }
-    return new Planner(catalog, new Trace(nanos), counts)
+    return new Planner(catalog, new Trace(nanos), counts, joinsBeforeFirstRow(plan))
         .plan(plan, Shape.whole(plan.types()).needed());
+  }
+
+  /**
+   * Returns whether the joins that could look either side up are over before a plan yields a row. A
+   * side that is scanned instead may have a failed row without a partner, and a run can only begin
+   * again while it has yielded nothing.
+   */
+  private static boolean joinsBeforeFirstRow(Rel rel) {
+    return switch (rel) {
+      case Rel.Aggregate _ -> true;
+      case Rel.Sort sort when !sort.order().isEmpty() -> true;
+      case Rel.Unary unary -> joinsBeforeFirstRow(unary.input());
+      case Rel.Join join when join.leftKeys().isEmpty() || join.kind() == Rel.JoinKind.LEFT ->
+          join.inputs().stream().allMatch(CountedPlans::joinsBeforeFirstRow);
+      default -> !ShardJoins.hasJoin(rel);
+    };
   }
 
   private final class Run implements RowSource {

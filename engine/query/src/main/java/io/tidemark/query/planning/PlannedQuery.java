@@ -80,7 +80,7 @@ public final class PlannedQuery implements PreparedQuery {
   /** With a clock, it yields its {@link Profile} in place of its rows. */
   PlannedQuery(Rel plan, Catalog catalog, @Nullable LongSupplier nanos) {
     Trace trace = new Trace(nanos);
-    Planner planner = new Planner(catalog, trace, Map.of());
+    Planner planner = new Planner(catalog, trace);
     Shape shape = Shape.whole(plan.types());
     RowSource.Factory guessed = planner.plan(plan, shape.needed());
     mayScan = trace.scans();
@@ -165,7 +165,7 @@ public final class PlannedQuery implements PreparedQuery {
   /** Describes how a query would run, each operator above its inputs. */
   public static List<String> explain(Rel plan, Catalog catalog) {
     Trace trace = new Trace(null);
-    new Planner(catalog, trace, Map.of()).plan(plan, Shape.whole(plan.types()).needed());
+    new Planner(catalog, trace).plan(plan, Shape.whole(plan.types()).needed());
     return trace.lines();
   }
 

@@ -40,13 +40,22 @@ final class Planner {
 
   private final ShardJoins shardJoins;
 
-  /** Takes the counts of the relations' rows, or none. */
-  Planner(Catalog catalog, Trace trace, Map<RelationId, Long> counts) {
+  /** Plans from guesses alone. */
+  Planner(Catalog catalog, Trace trace) {
+    this(catalog, trace, Map.of(), false);
+  }
+
+  /** Takes the counts of the relations' rows, and whether they pick the side that leads a join. */
+  Planner(Catalog catalog, Trace trace, Map<RelationId, Long> counts, boolean countsPickSides) {
     this.catalog = catalog;
     this.layouts = new Layouts(catalog);
     this.trace = trace;
     this.joins =
-        new JoinPlanner(layouts, new RowEstimates(catalog, layouts, counts), trace, this::plan);
+        new JoinPlanner(
+            layouts,
+            new RowEstimates(catalog, layouts, counts, countsPickSides),
+            trace,
+            this::plan);
     this.shardJoins = new ShardJoins(layouts);
   }
 

@@ -29,15 +29,21 @@ final class RowEstimates {
   private final Map<RelationId, Long> counts;
   private final IdentityHashMap<Rel, Double> plans = new IdentityHashMap<>();
 
-  RowEstimates(Catalog catalog, Layouts layouts, Map<RelationId, Long> counts) {
+  private final boolean areCounted;
+
+  /** Unless {@code areCounted}, the counts serve only {@link #countOf}. */
+  RowEstimates(Catalog catalog, Layouts layouts, Map<RelationId, Long> counts, boolean areCounted) {
     this.catalog = catalog;
     this.layouts = layouts;
     this.counts = counts;
-    counts.forEach((id, rows) -> relations.put(id, (double) rows));
+    this.areCounted = areCounted;
+    if (areCounted) {
+      counts.forEach((id, rows) -> relations.put(id, (double) rows));
+    }
   }
 
   boolean areCounted() {
-    return !counts.isEmpty();
+    return areCounted;
   }
 
   /** Returns how many rows a relation has, if they have been counted. */
@@ -87,7 +93,7 @@ final class RowEstimates {
 
   /** Most rows of a large relation find a partner in another, unless that is cut down to a few. */
   private double matches(double smaller, double larger) {
-    return counts.isEmpty() || smaller <= LOOKUP_ROWS ? smaller : larger;
+    return !areCounted || smaller <= LOOKUP_ROWS ? smaller : larger;
   }
 
   private double of(RelationId id) {
