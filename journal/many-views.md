@@ -24,6 +24,8 @@ An epoch changed a row or two in a table, and each visit missed the cache severa
 
 So an aggregate gets one band of 16 shards if its filter fixes a value and its source already has as many views as there are bands.
 Only views that fix other values count. At first all did, and the dashboards' `kind = 'placed'` put millions of groups into one band.
+Since the choice depends on other views, it must be made once. A transaction's new view was compiled for a replacement over it and
+again for itself, and the replacement then missed its groups. `StateReuse` now stores the graphs that it relies on.
 
 | Option | Why not |
 | --- | --- |

@@ -3,6 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.Optimization;
@@ -25,6 +26,7 @@ import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.ViewError;
@@ -181,6 +183,22 @@ final class Engine {
     return adopt(
         CatalogChanges.apply(
             catalog, StateReuse.plan(ddl, catalog, shards.size(), counted), counted));
+  }
+
+  /** Starts to build what a transaction's statements make, planned as a gateway plans them. */
+  Engine transaction(String script) {
+    Catalog own = catalog;
+    List<Statement.Step> steps = new ArrayList<>();
+    for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
+      Statement.Ddl ddl = (Statement.Ddl) statement.bind(own, List.of()).statement();
+      Catalog after = Transactions.applyAtOnce(own, ddl, counted);
+      steps.add(Transactions.step(own, ddl, after));
+      own = after;
+    }
+    Statement.Ddl planned =
+        StateReuse.plan(new Statement.Steps(1, steps, false), catalog, shards.size(), counted);
+    return adopt(
+        CatalogChanges.apply(catalog, NewViews.compile(planned, catalog, shards.size()), counted));
   }
 
   /** Finishes the builds, and switches to them. */

@@ -98,6 +98,25 @@ class SlicesTest {
     assertThat(spreadOf("v")).isEqualTo(SHARDS);
   }
 
+  @Test
+  void aReplacementFindsTheGroupsOfASliceThatItsTransactionCreates() {
+    view("counts", "SELECT k, count(*) AS n FROM e GROUP BY k");
+    view("joined", "SELECT k, n FROM counts");
+    engine
+        .transaction(
+            """
+            CREATE MATERIALIZED VIEW first AS %s;
+            CREATE MATERIALIZED VIEW second AS %s;
+            CREATE MATERIALIZED VIEW v AS %s;
+            CREATE OR REPLACE MATERIALIZED VIEW joined AS SELECT k, v.n FROM v JOIN counts USING (k);
+            """
+                .formatted(OTHER, OTHER, SLICE))
+        .publish();
+    insert();
+
+    assertThat(engine.read("joined")).hasSize(50).isEqualTo(engine.read("counts"));
+  }
+
   private static String queryOf(String name) {
     return List.of("first", "second").contains(name) ? OTHER : SLICE;
   }

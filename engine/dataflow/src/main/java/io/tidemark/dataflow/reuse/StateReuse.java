@@ -158,6 +158,7 @@ public final class StateReuse {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && catalog.runsOperatorsOf(oldId) && !view.isSink()) {
         Relation.View old = (Relation.View) catalog.get(oldId);
+        catalog = withGraphsBelow(view, catalog, shardCount);
         StateReuse reuse =
             new StateReuse(
                 catalog,
@@ -173,6 +174,22 @@ public final class StateReuse {
       }
     }
     return new Heirs(catalog, replays, tookRisks);
+  }
+
+  /**
+   * Stores the graphs of the new views that a view reads. Its own will rely on where their rows lie,
+   * and compiling them again beside other views could put those elsewhere.
+   */
+  private static Catalog withGraphsBelow(Relation.View view, Catalog staged, int shardCount) {
+    Catalog catalog = staged;
+    for (RelationId id : view.reads()) {
+      if (catalog.get(id) instanceof Relation.View input && input.building() && input.graph() == null) {
+        catalog = withGraphsBelow(input, catalog, shardCount);
+        PhysicalGraph graph = new ViewGraphs(catalog, shardCount).physical(input);
+        catalog = catalog.updating(GraphCodec.store(input, graph));
+      }
+    }
+    return catalog;
   }
 
   /** Puts the build's relations back into the statement, under the ids that they had there. */
@@ -205,6 +222,13 @@ public final class StateReuse {
           }
         }
         part = replace.with(versions);
+      } else if (step.idCount() > 0
+          && part instanceof Statement.Create(Relation.View view, boolean ifNotExists, boolean orReplace)) {
+        RelationId id = requireNonNull(real.get(new RelationId(step.firstId())));
+        if (build.adds().contains(id) && catalog.get(id) instanceof Relation.View built) {
+          Relation.View same = built.renumbered(each -> provisional.getOrDefault(each, each));
+          part = new Statement.Create(view.withGraph(same.graph()), ifNotExists, orReplace);
+        }
       }
       steps.add(step.with(part));
     }
