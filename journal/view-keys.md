@@ -14,8 +14,10 @@ aggregate's state undoes a cast of the key at each look-up instead.
 | Store an aggregate with a cast key a second time | It doubles the state. |
 | Group by the cast value | It casts every event, and a replacement that adds the cast would lose its state. |
 
-A join whose rows have one partner each used to lie by the joined column. It now takes one more exchange, and a look-up by that column
-needs an index. We chose the rows' own key since it is what the manual promised, and since it spreads a hot join key.
+A join that shows its joined column still lies by it. We first chose the rows' own key, which spreads a hot join key, but that turned
+the look-ups of programs written for 0.3.0 into scans. For the same reason `InheritedKey` gives a replacement the key of the version before
+it, by the columns' names. That can cost an exchange. Where the old groups lay in bands, their first column now picks a single shard,
+which is uneven if it has few values.
 
 Three shapes still scan: `coalesce(k, 0)` directly above an aggregate, where two groups can show one value; rows of `unnest`, which no column
 identifies; and keys of a type such as `numeric` without a scale.

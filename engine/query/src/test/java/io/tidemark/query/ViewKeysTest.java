@@ -41,6 +41,10 @@ class ViewKeysTest {
           SELECT a.k, m FROM a JOIN c ON a.k = c.k | k = 5
           SELECT c.k, n FROM c JOIN a ON a.k = c.m | k = 17
           SELECT c.k, n FROM a JOIN c ON a.k = c.m | k = 17
+          SELECT c.k, m, n FROM c JOIN a ON a.k = c.m | m = 5
+          SELECT id, k, n FROM t JOIN a USING (k) | k = 5
+          SELECT k, m FROM c WHERE m IN (SELECT k FROM a) | m = 5
+          SELECT k, m FROM c WHERE NOT EXISTS (SELECT FROM a WHERE a.k = m) | m = 3
           SELECT k, id, n FROM top JOIN a USING (k) | k = 5
           SELECT k, id, n FROM a JOIN top USING (k) | k = 5
           SELECT k, id, n FROM top LEFT JOIN a USING (k) | k = 3

@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -169,7 +170,7 @@ public final class ViewCompiler {
         && showsItsLists(listing, rows.getFirst().pipeline())) {
       return storedIn(listing, rows.getFirst());
     }
-    return storedApart(rows, view.plan());
+    return storedApart(rows, view.plan(), (key, input) -> key.forResult(view, input));
   }
 
   /**
@@ -220,20 +221,17 @@ public final class ViewCompiler {
         listing.forgetsLosers());
   }
 
-  /**
-   * Stores the rows in the shards where they already are, if the columns that identify them tell
-   * which.
-   */
-  private Output storedApart(List<Edge> rows, Rel plan) {
-    NodeInput input = leftInPlace(rows);
-    List<Integer> uniqueKey = input.traits().uniqueKey();
-    if (input.placement().equals(Distribution.singleton()) && uniqueKey != null) {
-      // No column picks the shard, so a look-up by the key would otherwise be a scan.
-      return stored(new NodeInput(rows, input.placement(), SortKey.ascending(uniqueKey)));
-    }
-    if (input.traits().retractable()) {
-      boolean liesByJoinKey = !nodes.isEmpty() && nodes.getLast() instanceof OperatorNode.Joining;
-      return stored(input.key().isEmpty() || liesByJoinKey ? identified(input, plan) : input);
+  /** Stores rows in a table of their own, by an earlier version's key if that suits them. */
+  private Output storedApart(
+      List<Edge> rows, Rel plan, BiFunction<InheritedKey, NodeInput, Optional<NodeInput>> inherit) {
+    NodeInput inPlace = leftInPlace(rows);
+    NodeInput input =
+        others
+            .inheritedKeyOf(view)
+            .flatMap(key -> inherit.apply(key, inPlace))
+            .orElseGet(() -> identified(inPlace, plan));
+    if (input.traits().retractable() || uniqueKeyInSingleton(input) != null) {
+      return stored(input);
     }
     nodes.add(
         new OperatorNode.Appending(
@@ -241,13 +239,25 @@ public final class ViewCompiler {
     return new Output(Pipeline.identity(input.types()), input.traits());
   }
 
+  private static @Nullable List<Integer> uniqueKeyInSingleton(NodeInput input) {
+    return input.placement().equals(Distribution.singleton()) ? input.traits().uniqueKey() : null;
+  }
+
+  /** Leaves rows where they are if their columns tell the shard, and otherwise finds them a key. */
   private NodeInput identified(NodeInput input, Rel plan) {
+    List<Integer> uniqueKey = uniqueKeyInSingleton(input);
+    if (uniqueKey != null) {
+      // No column picks the shard, so a look-up by the key would otherwise be a scan.
+      return new NodeInput(input.edges(), input.placement(), SortKey.ascending(uniqueKey));
+    }
+    if (!input.key().isEmpty() || !input.traits().retractable()) {
+      return input;
+    }
     List<Integer> key =
         uses(Optimization.IDENTIFYING_COLUMNS)
             ? new IdentifyingColumns(id -> others.scan(id).traits()).of(plan)
             : List.of();
-    List<Integer> present = input.placement().shardColumns();
-    if (key.isEmpty() || (!present.isEmpty() && key.containsAll(present))) {
+    if (key.isEmpty()) {
       return input;
     }
     return input.placement().equals(Distribution.singleton())
@@ -318,7 +328,12 @@ public final class ViewCompiler {
     }
     Optional<Rel> kept = KeptRows.under(rel);
     if (kept.isPresent()) {
-      Traits traits = storedApart(emitted(kept.get()), kept.get()).traits();
+      Traits traits =
+          storedApart(
+                  emitted(kept.get()),
+                  kept.get(),
+                  (key, input) -> key.forKeptRows(nodes.size(), input))
+              .traits();
       return List.of(
           new Edge(new Edge.Upstream(nodes.size() - 1), traits, Pipeline.identity(rel.types())));
     }

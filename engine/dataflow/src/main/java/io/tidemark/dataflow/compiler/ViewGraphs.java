@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +125,21 @@ public final class ViewGraphs {
   /** Compiles a view over this catalog's relations. It need not be one of them. */
   public PhysicalGraph compile(Relation.View view, List<Optimization> optimizations) {
     return new ViewCompiler(view, this, shardCount, optimizations).compile();
+  }
+
+  /** Returns the key of the view that a new version replaces, if there is one. */
+  Optional<InheritedKey> inheritedKeyOf(Relation.View view) {
+    if (view.isOfEarlierRelease()
+        || !(catalog.find(view.name()).orElse(null) instanceof Relation.View old)
+        || old.graph() == null) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(new InheritedKey(of(old)));
+    } catch (RuntimeException _) {
+      // A replacement is the way to mend a view whose graph no longer loads.
+      return Optional.empty();
+    }
   }
 
   Slices slices() {

@@ -177,13 +177,15 @@ public final class StateReuse {
   }
 
   /**
-   * Stores the graphs of the new views that a view reads. Its own will rely on where their rows lie,
-   * and compiling them again beside other views could put those elsewhere.
+   * Stores the graphs of the new views that a view reads. Its own will rely on where their rows
+   * lie, and compiling them again beside other views could put those elsewhere.
    */
   private static Catalog withGraphsBelow(Relation.View view, Catalog staged, int shardCount) {
     Catalog catalog = staged;
     for (RelationId id : view.reads()) {
-      if (catalog.get(id) instanceof Relation.View input && input.building() && input.graph() == null) {
+      if (catalog.get(id) instanceof Relation.View input
+          && input.building()
+          && input.graph() == null) {
         catalog = withGraphsBelow(input, catalog, shardCount);
         PhysicalGraph graph = new ViewGraphs(catalog, shardCount).physical(input);
         catalog = catalog.updating(GraphCodec.store(input, graph));
@@ -223,7 +225,9 @@ public final class StateReuse {
         }
         part = replace.with(versions);
       } else if (step.idCount() > 0
-          && part instanceof Statement.Create(Relation.View view, boolean ifNotExists, boolean orReplace)) {
+          && part
+              instanceof
+              Statement.Create(Relation.View view, boolean ifNotExists, boolean orReplace)) {
         RelationId id = requireNonNull(real.get(new RelationId(step.firstId())));
         if (build.adds().contains(id) && catalog.get(id) instanceof Relation.View built) {
           Relation.View same = built.renumbered(each -> provisional.getOrDefault(each, each));
