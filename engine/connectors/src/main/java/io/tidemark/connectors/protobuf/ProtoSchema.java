@@ -13,8 +13,10 @@ import io.tidemark.connectors.protobuf.MessageType.Field;
 import io.tidemark.connectors.protobuf.MessageType.Label;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ public final class ProtoSchema {
   private final Map<String, MessageType> messages = new HashMap<>();
   private final Map<String, Map<Integer, String>> enums = new HashMap<>();
   private final List<FieldNumbers> versions;
+
+  /** A schema that a serializer has registered may spell each map as a list of such a type. */
+  private final Set<MessageType> mapEntries = new HashSet<>();
 
   /** Takes the schema's text after those that it imports, and all versions of its subject. */
   ProtoSchema(List<String> texts, List<FieldNumbers> versions) {
@@ -70,13 +75,26 @@ public final class ProtoSchema {
         MessageType type = new MessageType(name);
         messages.put(name, type);
         into.add(type);
+        if (isMapEntry(message)) {
+          mapEntries.add(type);
+        }
         definitions.add(() -> define(type, message, file.getSyntax() == Syntax.PROTO_3));
         declare(file, name + ".", message.getNestedTypes(), type.nested, definitions);
       }
     }
   }
 
+  private static boolean isMapEntry(MessageElement message) {
+    return message.getFields().stream().map(FieldElement::getTag).toList().equals(List.of(1, 2))
+        && message.getOptions().stream()
+            .anyMatch(option -> option.getName().equals("map_entry") && "true".equals(option.getValue()));
+  }
+
   private void define(MessageType type, MessageElement message, boolean isProto3) {
+    if (mapEntries.contains(type)) {
+      defineEntry(type, type.name, message.getFields().getFirst().getType(), message.getFields().getLast().getType());
+      return;
+    }
     List<Field> fields = new ArrayList<>();
     List<GroupElement> groups = new ArrayList<>(message.getGroups());
     message.getFields().forEach(field -> fields.add(fieldOf(type.name, field, -1, isProto3)));
@@ -111,7 +129,7 @@ public final class ProtoSchema {
               mayBePlain && type.message == null && type.kind != FieldType.UNKNOWN
                   ? Label.PLAIN
                   : Label.OPTIONAL;
-          case REPEATED -> Label.REPEATED;
+          case REPEATED -> mapEntries.contains(type.message) ? Label.MAP : Label.REPEATED;
           case REQUIRED -> Label.REQUIRED;
           default -> Label.OPTIONAL;
         };
@@ -142,11 +160,15 @@ public final class ProtoSchema {
   private Resolved entryOf(String owner, FieldElement map) {
     String[] parts = map.getType().split("\\s*[<,>]\\s*", -1);
     MessageType entry = new MessageType(owner + "." + map.getName());
+    defineEntry(entry, owner, parts[1], parts[2]);
+    return new Resolved(FieldType.MESSAGE, entry, Map.of());
+  }
+
+  private void defineEntry(MessageType entry, String scope, String keyType, String valueType) {
     entry.define(
         List.of(
-            resolve(owner, parts[1]).asPlain("key", 1),
-            resolve(owner, parts[2]).asPlain("value", 2)));
-    return new Resolved(FieldType.MESSAGE, entry, Map.of());
+            resolve(scope, keyType).asPlain("key", 1),
+            resolve(scope, valueType).asPlain("value", 2)));
   }
 
   /** Looks for a name from the innermost scope outwards. */

@@ -262,9 +262,10 @@ public final class ProtobufToJson extends JsonTexts {
               .findAny()
               .ifPresentOrElse(
                   symbol -> json.writeNumber(symbol.getKey()), () -> json.writeString(text));
-      default ->
-          json.writeNumber(
-              text.matches("-?0.+") ? BigInteger.valueOf(Long.decode(text)) : new BigInteger(text));
+      default -> {
+        int radix = text.matches("-?0[xX].*") ? 16 : text.matches("-?0.*") ? 8 : 10;
+        json.writeNumber(new BigInteger(text.replaceFirst("0[xX]", ""), radix));
+      }
     }
   }
 

@@ -258,6 +258,35 @@ class ProtobufDecoderTest {
   }
 
   @Test
+  void aMapThatTheRegistrySpellsAsAListOfEntriesIsAnObject() throws Exception {
+    String text =
+        """
+        package shop;
+        message M { repeated .shop.M.AEntry a = 1; repeated Pair b = 2;
+          message AEntry { option map_entry = true; LABEL string key = 1; LABEL int32 value = 2; }
+          message Pair { option map_entry = false; LABEL string key = 1; LABEL int32 value = 2; } }
+        """;
+    schema("syntax = \"proto3\"; " + text.replace("LABEL", ""));
+    answers.put("/schemas/ids/2", entry(text.replace("LABEL", "optional")));
+    columns(SqlType.JSONB, "a b");
+    String message = "0a050a01781004" + "0a030a0179" + "12050a01781004";
+    for (String frame : List.of(FRAME, "000000000200")) {
+      assertThat(read(frame + message).replace("\"", "")).isEqualTo("({x: 4, y: 0}, [{key: x, value: 4}])");
+    }
+  }
+
+  @Test
+  void aDeclaredDefaultMayBeHexadecimalOrOctal() throws Exception {
+    schema(
+        """
+        message M { optional uint64 a = 1 [default = 0xFFFFFFFFFFFFFFFF]; optional int32 b = 2 [default = -010];
+          optional int32 c = 3 [default = -0x10]; optional int32 d = 4 [default = 0]; }
+        """);
+    columns(SqlType.NUMERIC, "a b c d");
+    assertThat(read(FRAME)).isEqualTo("(18446744073709551615, -8, -16, 0)");
+  }
+
+  @Test
   void indexesCountTheMessagesOfTheText() throws Exception {
     String text =
         PROTO3
