@@ -24,6 +24,8 @@ For [an order of eight fields](protobuf.md#decoding), one run with the option to
   that went by the list alone would stop at an old bad event, and could not be resumed.
 - **`reject` must name the event of the stop,** which the failure carries. A slip of the finger then rejects no good event.
 - **That `RESUME` makes no trial fetch.** With a bad event at the head of two partitions, each trial would fail for the other's.
+- **A plain `RESUME` tries only the partition of the stop.** It first tried all. A bad event at the head of another one then refused it,
+  and could not be rejected either, so the only way on was to reject an event that had become readable.
 - **A named event is rejected even if it could be read by then,** since its producer may have sent it again.
 - **The position comes right up to the event first.** It used to stay before a transaction's marker. The trial of a plain `RESUME` reads
   one offset, so it passed, and the source stopped again.

@@ -173,7 +173,8 @@ public final class Resumptions {
           "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
               .formatted(source.name(), gone));
     }
-    return state.whyStopped(source.id()) == null ? GO_ON : tryReading(source, progress, found);
+    SourceFailure stopped = state.failureOf(source.id());
+    return stopped == null ? GO_ON : tryReading(source, progress, found, stopped.event());
   }
 
   /** Makes no trial, which bad events in two partitions would each fail for the other. */
@@ -193,7 +194,7 @@ public final class Resumptions {
       Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
     boolean compacted = missesRecords(state.failureOf(source.id()));
     if (!compacted && found.cleanup().compacts()) {
-      TrialRead trial = watch.trial(source, progress);
+      TrialRead trial = watch.trial(source, progress, _ -> true);
       if (!trial.isOver(found.ends())) {
         return new Wait();
       }
@@ -216,8 +217,12 @@ public final class Resumptions {
   }
 
   private Verdict tryReading(
-      Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
-    TrialRead trial = watch.trial(source, progress);
+      Relation.Source source,
+      SourceProgress progress,
+      SourceMonitor.Found found,
+      @Nullable EventOffset event) {
+    // Another partition's bad event must not bar the way: only a stop at it lets it be rejected.
+    TrialRead trial = watch.trial(source, progress, p -> event == null || p == event.partition());
     if (!trial.isOver(found.ends())) {
       return new Wait();
     }

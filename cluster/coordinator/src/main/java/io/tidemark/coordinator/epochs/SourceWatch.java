@@ -21,6 +21,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -163,8 +164,8 @@ public final class SourceWatch implements AutoCloseable {
     return entry == null ? null : entry.ends;
   }
 
-  /** Returns the source's trial, and begins one if none is under way. */
-  TrialRead trial(Relation.Source source, SourceProgress progress) {
+  /** Returns the source's trial, and begins one of these partitions if none is under way. */
+  TrialRead trial(Relation.Source source, SourceProgress progress, IntPredicate partitions) {
     return trials.computeIfAbsent(
         source.id(),
         id -> {
@@ -173,7 +174,12 @@ public final class SourceWatch implements AutoCloseable {
               EpochPlanner.neededRecords(
                   source, true, progress, starts, progress.completeMillis(), clock.wallMillis());
           return new TrialRead(
-              connectors, source, progress, starts, needs.with(settings(id).uncompacted()));
+              connectors,
+              source,
+              progress,
+              starts,
+              needs.with(settings(id).uncompacted()),
+              partitions);
         });
   }
 
@@ -181,7 +187,7 @@ public final class SourceWatch implements AutoCloseable {
    * Begins a trial at another source's offsets, which needs no record. The caller has to close it.
    */
   TrialRead trialAt(Relation.Source source, SourceProgress other) {
-    return new TrialRead(connectors, source, other, other.offsets(), NeededRecords.NONE);
+    return new TrialRead(connectors, source, other, other.offsets(), NeededRecords.NONE, _ -> true);
   }
 
   void endTrial(RelationId source) {

@@ -8,6 +8,7 @@ import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,18 +16,21 @@ import org.jspecify.annotations.Nullable;
 final class TrialRead implements SourceReader.Sink, AutoCloseable {
   private final SourceReader reader;
   private final long[] starts;
+  private final int[] partitions;
 
   TrialRead(
       Connectors connectors,
       Relation.Source source,
       SourceProgress progress,
       long[] starts,
-      NeededRecords needs) {
+      NeededRecords needs,
+      IntPredicate tried) {
     this.starts = starts;
+    partitions = IntStream.range(0, starts.length).filter(tried).toArray();
     reader = connectors.reader(source, new BitSet());
     reader.needs(needs);
     int[] marks = EpochPlanner.marksAt(progress, starts);
-    for (int partition = 0; partition < starts.length; partition++) {
+    for (int partition : partitions) {
       reader.seek(progress.identity(), partition, starts[partition]);
       reader.expect(partition, partition < marks.length ? marks[partition] : SourceReader.NO_MARK);
       reader.limit(partition, starts[partition] + 1);
@@ -35,7 +39,7 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
 
   /**
    * Reads a little more, and returns whether it has failed or waits, or has passed the next record
-   * of each partition that has one before these ends.
+   * of each tried partition that has one before these ends.
    */
   boolean isOver(long[] ends) {
     boolean answered = reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN;
@@ -43,7 +47,8 @@ final class TrialRead implements SourceReader.Sink, AutoCloseable {
     return failure() != null
         || reader.obstacle().isPresent()
         || (answered
-            && IntStream.range(0, Math.min(starts.length, ends.length))
+            && IntStream.of(partitions)
+                .filter(p -> p < ends.length)
                 .allMatch(p -> reader.position(p) >= Math.min(ends[p], starts[p] + 1)));
   }
 

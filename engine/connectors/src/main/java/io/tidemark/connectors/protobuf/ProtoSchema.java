@@ -87,12 +87,17 @@ public final class ProtoSchema {
   private static boolean isMapEntry(MessageElement message) {
     return message.getFields().stream().map(FieldElement::getTag).toList().equals(List.of(1, 2))
         && message.getOptions().stream()
-            .anyMatch(option -> option.getName().equals("map_entry") && "true".equals(option.getValue()));
+            .anyMatch(
+                option -> option.getName().equals("map_entry") && "true".equals(option.getValue()));
   }
 
   private void define(MessageType type, MessageElement message, boolean isProto3) {
     if (mapEntries.contains(type)) {
-      defineEntry(type, type.name, message.getFields().getFirst().getType(), message.getFields().getLast().getType());
+      defineEntry(
+          type,
+          type.name,
+          message.getFields().getFirst().getType(),
+          message.getFields().getLast().getType());
       return;
     }
     List<Field> fields = new ArrayList<>();

@@ -271,7 +271,8 @@ class ProtobufDecoderTest {
     columns(SqlType.JSONB, "a b");
     String message = "0a050a01781004" + "0a030a0179" + "12050a01781004";
     for (String frame : List.of(FRAME, "000000000200")) {
-      assertThat(read(frame + message).replace("\"", "")).isEqualTo("({x: 4, y: 0}, [{key: x, value: 4}])");
+      assertThat(read(frame + message).replace("\"", ""))
+          .isEqualTo("({x: 4, y: 0}, [{key: x, value: 4}])");
     }
   }
 

@@ -87,6 +87,22 @@ class StopAtErrorsTest {
   }
 
   @Test
+  void anEventThatHasBecomeReadableIsKeptAlthoughAnotherPartitionBeginsWithABadOne()
+      throws Exception {
+    create("wide", 2, "stop");
+    rig.producer.send(new ProducerRecord<>("wide", 1, null, "{\"n\":5000000000}")).get();
+    assertThat(awaitStop("wide")).isEqualTo("1:0");
+    rig.run("ALTER SOURCE wide ALTER COLUMN n TYPE bigint");
+    rig.producer.send(new ProducerRecord<>("wide", 0, null, BAD)).get();
+    rig.run("ALTER SOURCE wide RESUME");
+    rig.await(
+        "SELECT state FROM tidemark.sources WHERE name = 'wide' AND error LIKE '%''0:0''%'",
+        "stopped");
+    rig.run("ALTER SOURCE wide RESUME WITH (reject = '0:0')");
+    rig.await("SELECT * FROM wide_sum", "5000000000");
+  }
+
+  @Test
   void aBackfillPassesMoreRejectionsThanTheSourceCanName() throws Exception {
     create("mixed", 1, "reject");
     for (int i = 0; i < 400; i++) {
