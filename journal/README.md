@@ -160,6 +160,7 @@ The [bugs](bugs.md) have a short page each.
 | [Constants as parameters](lifting-constants.md) | A constant in plain text becomes a parameter if it is compared with or has varied. |
 | [The slowest queries and events](tail-latency.md) | Heavy threads have a lower priority, and each gateway loop has CPUs of its own. |
 | [Subscriptions](subscriptions.md) | The gateway computes changes as the difference between two committed epochs. |
+| [Thousands of subscribers with a query each](many-own-subscriptions.md) | They share a plan also under `COPY`, and their look-ups take turns with new feeds. |
 | [Sinks](sinks.md) | Changes commit into outboxes, and each slice sends them in one Kafka transaction with its position. |
 
 ## Overload and limits

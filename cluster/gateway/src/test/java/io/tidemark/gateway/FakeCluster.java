@@ -84,6 +84,7 @@ final class FakeCluster implements Cluster {
 
   volatile boolean shardsSilent;
   volatile boolean replicasTrail;
+  volatile Runnable atEachLocalRead = () -> {};
   final Set<String> readingThreads = ConcurrentHashMap.newKeySet();
 
   /** Once this is set, {@code notes} keeps its rows in it. */
@@ -287,6 +288,7 @@ final class FakeCluster implements Cluster {
     @Override
     public ShardReader local(int shard) {
       readingThreads.add(Thread.currentThread().getName());
+      atEachLocalRead.run();
       return shardsSilent ? null : shard();
     }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -42,6 +43,61 @@ class SubscribeTest extends GatewayFixture {
       }
       assertThat(cluster.holds.get()).isOne();
       assertThat(slow.untilReady().reversed().get(1)).contains("53000");
+    }
+  }
+
+  @Test
+  void newcomersDoNotWaitForWholeRoundsOfTheOthersLookUps() throws Exception {
+    int established = 50;
+    List<WireClient> all = new ArrayList<>();
+    try {
+      while (all.size() < 3 * established) {
+        all.add(connect());
+      }
+      for (int n = 0; n < established; n++) {
+        all.get(n).message('Q', "SUBSCRIBE (SELECT * FROM notes WHERE n = " + n + ")").send();
+        nextEpoch(all.get(n));
+      }
+      // From here on, epochs count the look-ups, and so the next round is always due.
+      cluster.atEachLocalRead =
+          () -> {
+            cluster.epoch.incrementAndGet();
+            LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+          };
+      for (int n = established; n < all.size(); n++) {
+        all.get(n).message('Q', "SUBSCRIBE (SELECT * FROM numbers WHERE n = " + n + ")").send();
+      }
+      List<WireClient> newcomers = all.subList(established, all.size());
+      for (WireClient newcomer : newcomers) {
+        newcomer.next();
+      }
+      long allHaveCome = cluster.epoch.get();
+
+      for (WireClient newcomer : newcomers) {
+        assertThat(nextEpoch(newcomer) - allHaveCome).isLessThan(5L * established);
+      }
+    } finally {
+      cluster.atEachLocalRead = () -> {};
+      for (WireClient each : all) {
+        each.close();
+      }
+    }
+  }
+
+  @Test
+  void copiesThatShareAPlanKeepTheirOwnConstantsAndOptions() throws Exception {
+    for (int n = 1; n <= 5; n++) {
+      char delimiter = ",,|;,".charAt(n - 1);
+      String copy =
+          "COPY (SUBSCRIBE (SELECT * FROM numbers WHERE n = %d)) TO STDOUT (DELIMITER '%c')"
+              .formatted(n, delimiter);
+      try (WireClient own = connect()) {
+        own.message('Q', copy).send();
+        assertThat(untilCommit(own))
+            .last()
+            .asString()
+            .contains("insert" + delimiter + n + delimiter + "number " + n);
+      }
     }
   }
 
@@ -200,6 +256,14 @@ class SubscribeTest extends GatewayFixture {
     Statement bound =
         ParsedStatement.parseAll(definition).getFirst().bind(catalog, List.of()).statement();
     return Transactions.applyAtOnce(catalog, (Statement.Ddl) bound, List.of());
+  }
+
+  private static long nextEpoch(WireClient subscriber) throws IOException {
+    String next = subscriber.next();
+    for (; !next.contains("commit"); next = subscriber.next()) {
+      assertThat(next).doesNotContain("error", "closed");
+    }
+    return Long.parseLong(next.replaceAll("\\D", ""));
   }
 
   /** Returns the messages up to the first commit that follows any. */

@@ -62,7 +62,7 @@ final class LiteralLifter {
 
   Optional<Literals> lift() {
     lexer.next();
-    if (!lexer.is("select") && !lexer.is("with") && !lexer.is("subscribe")) {
+    if (!reachQuery()) {
       return Optional.empty();
     }
     boolean windowed = false;
@@ -84,6 +84,13 @@ final class LiteralLifter {
     return lexer.next() == Lexer.Kind.END && !matchesRowFunction
         ? Optional.of(new Literals(sql.substring(0, end), found, windowed))
         : Optional.empty();
+  }
+
+  /** Moves past the COPY around a subscription, and returns whether a query begins there. */
+  private boolean reachQuery() {
+    return skip("copy")
+        ? skip("(") && lexer.is("subscribe")
+        : lexer.is("select") || lexer.is("with") || lexer.is("subscribe");
   }
 
   private void step() {

@@ -31,6 +31,15 @@ class FingerprintTest {
   }
 
   @Test
+  void aSubscriptionInACopyIsLiftedToo() {
+    Literals found =
+        Literals.of("COPY (SUBSCRIBE (SELECT a FROM t WHERE k = 7)) TO STDOUT (DELIMITER ',')")
+            .orElseThrow();
+    assertThat(found.lift(found.compared()).values()).containsExactly("7");
+    assertThat(Literals.of("COPY t FROM STDIN (DELIMITER ',')")).isEmpty();
+  }
+
+  @Test
   void constantsInCastsAreLiftedToo() {
     Fingerprint lifted =
         of(

@@ -2,6 +2,7 @@ package io.tidemark.gateway.subscribe;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.PlanCache;
@@ -58,11 +59,13 @@ public final class Subscriptions implements AutoCloseable {
   private final ScheduledExecutorService thread;
   private final Map<SubscriptionRequest, SubscriptionFeed> feeds = new LinkedHashMap<>();
   private final Deque<SubscriptionFeed> waitingToScan = new ArrayDeque<>();
+  private final Deque<SubscriptionFeed> waitingToLookUp = new ArrayDeque<>();
   private final RecentValues<PlanKey, Followed.Planned> plans;
   private @Nullable Snapshot confirmed;
   private boolean confirming;
   private boolean joined;
   private boolean ticking;
+  private boolean lookUpsScheduled;
   private long roundsBegun;
   private long confirmedRound;
   private long ticks;
@@ -197,6 +200,29 @@ public final class Subscriptions implements AutoCloseable {
     }
   }
 
+  private void scheduleLookUps() {
+    if (!lookUpsScheduled && !waitingToLookUp.isEmpty()) {
+      lookUpsScheduled = true;
+      long sinceNanos = System.nanoTime();
+      thread.execute(() -> startLookUps(System.nanoTime() - sinceNanos));
+    }
+  }
+
+  /**
+   * Takes one turn on the thread. Scans and new feeds need several turns for a step, and must not
+   * wait for all look-ups before each. A turn may last as long as it was waited for, so those
+   * cannot starve the look-ups either.
+   */
+  private void startLookUps(long waitedNanos) {
+    lookUpsScheduled = false;
+    long endNanos = System.nanoTime() + Math.max(Admission.SLICE_NANOS, waitedNanos);
+    do {
+      SubscriptionFeed feed = waitingToLookUp.remove();
+      var _ = feed.step(requireNonNull(confirmed), confirmedRound).thenRun(() -> feed.busy = false);
+    } while (!waitingToLookUp.isEmpty() && System.nanoTime() - endNanos < 0);
+    scheduleLookUps();
+  }
+
   private final class Round implements Cluster.Confirmation {
     @Override
     public void confirmed(Snapshot epoch) {
@@ -208,12 +234,9 @@ public final class Subscriptions implements AutoCloseable {
           continue;
         }
         feed.busy = true;
-        if (feed.scans()) {
-          waitingToScan.add(feed);
-        } else {
-          var _ = feed.step(epoch, confirmedRound).thenRun(() -> feed.busy = false);
-        }
+        (feed.scans() ? waitingToScan : waitingToLookUp).add(feed);
       }
+      scheduleLookUps();
       startScans();
     }
 
