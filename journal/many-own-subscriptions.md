@@ -27,6 +27,7 @@ the second between a quiet stream's commits.
 | 2 | Turns alone | 2,550 | 25 s | 2.5, 3.9 s |
 | 2 | Lifting alone | 0 | 0.6 s | 1.2, 1.4 s |
 | 2 | Both changes | 0 | 0.5 s | 1.4, 1.7 s |
+| 2 | Both, with a build and tests on the same CPUs for part of the run | 0 | 1.4 s | 3.5, 3.8 s |
 
 Each row is one run. Lifting is enough for this load. The turns help where plans cannot be shared.
 
