@@ -58,7 +58,7 @@ The [bugs](bugs.md) have a short page each.
 | [Moving work off a slow worker](balancing.md) | Release 0.1.0 had four rules for that, which the one rule has replaced. |
 | [From 4 workers to 1,000](scaling.md) | From 96 workers on, rows and barriers travel through groups. |
 | [Many nodes on few cores](many-nodes-on-few-cores.md) | Long time slices and fewer polls take 200 nodes from 20 to 16 cores, not to 8. What would break at 1,000 workers. |
-| [A thousand workers](a-thousand-workers.md) | Whether 1,000 workers on 100 machines hold the full load, and which limit comes first. |
+| [A thousand workers](a-thousand-workers.md) | On 100 machines they take a third of the full load. Readers connect to every worker, and each epoch waits for the slowest. |
 | [Stages, hops and wake-ups](stages-and-wake-ups.md) | A stage involves only its senders and receivers, and is skipped when empty. The goals for CPU time were missed. |
 
 ## Storage
