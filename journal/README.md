@@ -144,7 +144,6 @@ The [bugs](bugs.md) have a short page each.
 | [Adding a column to an upsert source](added-columns-of-upserts.md) | A row has the default only if its record had no such field. |
 | [Changes that Debezium sends again](repeated-changes.md) | A change is passed over only if its key remembers having had it. |
 | [A backfill across a changed unit or encoding](changed-reading-options.md) | It is refused, until the user declares the change a correction. |
-| [Changes that Debezium sends again](repeated-changes.md) | A change is passed over only if two measures show it to be older than its row. |
 | [Untidy CSV and JSON](untidy-input.md) | An untidy file gives the clean result or a clear error, and nothing is guessed. |
 
 ## Serving queries
