@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.compiler.NewViews;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.Optimization;
@@ -306,7 +307,7 @@ final class Engine {
     long[] weights = rows.stream().mapToLong(_ -> weight).toArray();
     Batch changes = Rows.toBatch(relation.types(), rows, weights);
     writes.add(() -> {
-      StoredLayout.of(catalog, relation.id()).newWriter().write(changes, shards.getFirst());
+      StoredLayouts.of(catalog, relation.id()).newWriter().write(changes, shards.getFirst());
       anyLane().tableChanged(relation.id(), changes, shards.getFirst(), context());
     });
     return this;
@@ -513,7 +514,7 @@ final class Engine {
   }
 
   List<List<String>> rows(Relation relation) {
-    StoredLayout layout = StoredLayout.of(catalog, relation.id());
+    StoredLayout layout = StoredLayouts.of(catalog, relation.id());
     List<List<String>> rows = new ArrayList<>();
     for (int shard = 0; shard < (layout.isSingleton() ? 1 : shards.size()); shard++) {
       rows.addAll(scan(layout, shard, KeyRange.ALL));
@@ -523,7 +524,7 @@ final class Engine {
 
   /** Reads one column, with a decoder that wants no other. */
   List<String> readColumn(String name, int column) {
-    StoredLayout layout = StoredLayout.of(catalog, relation(name).id());
+    StoredLayout layout = StoredLayouts.of(catalog, relation(name).id());
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     shards.forEach(
@@ -539,7 +540,7 @@ final class Engine {
 
   /** Reads the rows whose key starts with these values, from the one shard that has them. */
   List<String> lookUp(String name, String... key) {
-    StoredLayout layout = StoredLayout.of(catalog, relation(name).id());
+    StoredLayout layout = StoredLayouts.of(catalog, relation(name).id());
     Vector[] columns = new Vector[key.length];
     Arrays.setAll(
         columns,

@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
 import java.util.stream.Collectors;
@@ -78,7 +79,7 @@ class InheritedKeyTest {
 
   private String key() {
     Relation view = engine.relation("v");
-    StoredLayout layout = StoredLayout.of(engine.catalog(), view.id());
+    StoredLayout layout = StoredLayouts.of(engine.catalog(), view.id());
     assertThat(layout.spreadOf(1, SHARDS)).isOne();
     return layout.keyColumns().stream()
         .map(column -> view.columns().get(column).name())

@@ -2,7 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
@@ -243,7 +243,7 @@ class PackedGroupsTest {
   }
 
   private static List<byte[]> states(Engine engine) {
-    TableId table = StoredLayout.of(engine.catalog(), engine.relation("totals").id()).table();
+    TableId table = StoredLayouts.of(engine.catalog(), engine.relation("totals").id()).table();
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     for (int shard = 0; shard < engine.shardCount(); shard++) {

@@ -2,7 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.plan.Relation;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -134,6 +134,6 @@ class SlicesTest {
   }
 
   private int spreadOf(String view) {
-    return StoredLayout.of(engine.catalog(), engine.relation(view).id()).spreadOf(0, SHARDS);
+    return StoredLayouts.of(engine.catalog(), engine.relation(view).id()).spreadOf(0, SHARDS);
   }
 }

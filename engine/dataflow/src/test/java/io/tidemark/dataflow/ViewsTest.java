@@ -3,6 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
@@ -233,7 +234,7 @@ class ViewsTest {
             .formatted(options, keys));
     Relation.View view = (Relation.View) engine.relation("v");
     engine.adopt(engine.catalog().updating(view.inheriting(view.plan(), version, null)));
-    StoredLayout layout = StoredLayout.of(engine.catalog(), view.id());
+    StoredLayout layout = StoredLayouts.of(engine.catalog(), view.id());
     engine.drop("v");
     return layout;
   }

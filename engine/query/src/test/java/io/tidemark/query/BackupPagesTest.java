@@ -2,7 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.storage.TableId;
 import org.junit.jupiter.api.Test;
@@ -14,7 +14,7 @@ class BackupPagesTest {
         new Client(Database.onHeap(1).create("CREATE TABLE t (id int PRIMARY KEY, body text)"));
     client.write("INSERT INTO t SELECT i, repeat('x', 100000) FROM generate_series(1, 130) i");
     TableId table =
-        StoredLayout.of(client.database.catalog(), client.database.relation("t").id()).table();
+        StoredLayouts.of(client.database.catalog(), client.database.relation("t").id()).table();
     byte[] start = new WireWriter().writeTable(table).writeBytes(null).toBytes();
 
     byte[] page =

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.exchange.BlockDecoder;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
@@ -127,7 +128,7 @@ public final class LocalDataflow implements Dataflow {
 
   @Override
   public void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch) {
-    StoredLayout layout = StoredLayout.of(catalog, table);
+    StoredLayout layout = StoredLayouts.of(catalog, table);
     wiring.enterShard(state, epoch);
     loaderOf(layout, state, epoch).tuneIn(activeRoutes);
     activeRoutes.publish(changes, layout);
@@ -336,7 +337,7 @@ public final class LocalDataflow implements Dataflow {
   private void loadTablesAndConstants(ShardWriter state, EpochContext epoch) {
     for (Relation relation : catalog.userRelations()) {
       if (relation instanceof Relation.Table table) {
-        StoredLayout layout = StoredLayout.of(table);
+        StoredLayout layout = StoredLayouts.of(table);
         loaderOf(layout, state, epoch).advance(() -> StoredRows.of(layout));
       }
     }

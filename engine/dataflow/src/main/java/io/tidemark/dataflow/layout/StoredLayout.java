@@ -1,25 +1,18 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.Upserts;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
-import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,16 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface StoredLayout
     permits GroupedLayout, ListedLayout, ChunkedLayout, CountedLayout, KeyedLayout {
-  static StoredLayout of(Catalog catalog, RelationId relation) {
-    return switch (catalog.get(relation)) {
-      case Relation.View view -> of(new ViewGraphs(catalog).of(view));
-      case Relation.Table table -> of(table);
-      case Relation.Source source when Upserts.feed(source) -> of(ViewGraphs.of(source));
-      case Relation.Source _, Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ ->
-          throw new InvariantViolation("relation %s is not stored".formatted(relation));
-    };
-  }
-
   static StoredLayout of(ViewGraph graph) {
     return switch (graph.nodes().getLast()) {
       case OperatorNode.Grouping grouping ->
@@ -62,15 +45,8 @@ public sealed interface StoredLayout
     };
   }
 
-  static StoredLayout of(Relation.Table table) {
-    Optional<RelationId> skippingView = SkippedRows.viewOf(table.id());
-    if (skippingView.isPresent()) {
-      RelationId owner = skippingView.get();
-      return of(
-          table.equals(LateEvents.of(owner))
-              ? ViewGraphs.lateEventsOf(owner)
-              : ViewGraphs.skippedRowsOf(owner));
-    }
+  /** Returns the layout of a table that statements write. */
+  static StoredLayout ofWritten(Relation.Table table) {
     boolean keyed = !table.primaryKey().isEmpty();
     TableId id = new TableId(table.id(), ViewGraph.STORED_PART, keyed);
     return keyed

@@ -1,5 +1,6 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -31,7 +32,7 @@ public final class FragmentPlan {
       columns = Steps.inputColumns(unary, columns);
       bottom = unary.input();
     }
-    layout = StoredLayout.of(fragment.catalog(), ((Rel.Scan) bottom).relation());
+    layout = StoredLayouts.of(fragment.catalog(), ((Rel.Scan) bottom).relation());
     storedColumns = columns;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -25,7 +26,7 @@ final class Layouts {
       case Relation.Virtual _, Relation.PlainView _, Relation.SqlFunction _ -> Optional.empty();
       case Relation.Source source when !Upserts.feed(source) -> Optional.empty();
       case Relation.Source _, Relation.Table _, Relation.View _ ->
-          Optional.of(known.computeIfAbsent(relation, id -> StoredLayout.of(catalog, id)));
+          Optional.of(known.computeIfAbsent(relation, id -> StoredLayouts.of(catalog, id)));
     };
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.query.planning;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -33,7 +34,7 @@ public final class ViewExplanation {
                 lines.add("  from %s, %s".formatted(originOf(route, with), travelOf(route))));
       }
     }
-    lines.add(storageOf(StoredLayout.of(with, id)));
+    lines.add(storageOf(StoredLayouts.of(with, id)));
     return lines;
   }
 

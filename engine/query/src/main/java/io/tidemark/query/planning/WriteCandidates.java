@@ -1,6 +1,6 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -26,7 +26,7 @@ public final class WriteCandidates {
     Stream<Expr> named =
         KeyAccess.find(
                 new ScanChain(
-                    new Rel.Filter(scan, condition), scan, StoredLayout.of(table), List.of()))
+                    new Rel.Filter(scan, condition), scan, StoredLayouts.of(table), List.of()))
             .stream()
             .flatMap(access -> access.keyConditions().stream());
     Stream<Expr> bounds = condition.operands("and").filter(each -> boundsKey(each, table));

@@ -1,6 +1,7 @@
 package io.tidemark.query.write;
 
 import io.tidemark.dataflow.bytes.KeyTable;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.operator.Shape;
@@ -31,7 +32,7 @@ final class Constraints {
 
   Constraints(Relation.Table table) {
     this.table = table;
-    this.layout = StoredLayout.of(table);
+    this.layout = StoredLayouts.of(table);
     this.keyCodec = KeyCodec.of(table.types(), table.primaryKey());
   }
 

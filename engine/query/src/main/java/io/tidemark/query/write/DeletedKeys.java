@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Catalog;
@@ -39,7 +40,7 @@ record DeletedKeys(RelationId table, BytesVector keys) {
           Relation.Table table = TableChange.tableIn(catalog, delete.table());
           RowEdit edit = new RowEdit(delete, table, context, EvaluationSlices.unhurried());
           PreparedQuery matching = new PlannedQuery(edit.matching(), catalog);
-          StoredLayout layout = StoredLayout.of(table);
+          StoredLayout layout = StoredLayouts.of(table);
           BytesVector found = new BytesVector();
           return run.drain(
                   matching,
@@ -96,7 +97,7 @@ record DeletedKeys(RelationId table, BytesVector keys) {
     if (target.catalog().withDependents(table).size() == 1) {
       return 0;
     }
-    StoredLayout layout = StoredLayout.of(TableChange.tableIn(target.catalog(), table));
+    StoredLayout layout = StoredLayouts.of(TableChange.tableIn(target.catalog(), table));
     Entries rows = new Entries(target.shard(), layout.table());
     RowCost cost = target.listener().costOf(table);
     long bytes = 0;

@@ -2,6 +2,7 @@ package io.tidemark.query.write;
 
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.expression.Condition;
@@ -68,7 +69,7 @@ final class Merge {
     this.stored = stored;
     this.pace = pace;
     this.maxBytes = maxBytes;
-    layout = StoredLayout.of(table);
+    layout = StoredLayouts.of(table);
     decoder = layout.newDecoder(Shape.whole(table.types()).needed());
     codec = RowCodec.of(table.types());
   }

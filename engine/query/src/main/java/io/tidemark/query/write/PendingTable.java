@@ -1,8 +1,8 @@
 package io.tidemark.query.write;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.layout.RowWriter;
-import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -94,7 +94,7 @@ final class PendingTable {
     this.budget = new WriteBudget(whole);
     this.constraints = new Constraints(table);
     this.rowCodec = RowCodec.of(table.types());
-    this.writer = StoredLayout.of(table).newWriter();
+    this.writer = StoredLayouts.of(table).newWriter();
     this.removed = new RowLog(table, budget);
     this.unchecked = new RowLog(table, budget);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -62,7 +63,7 @@ final class RowEdit {
             ? new Formula(execution, wholeRow(update, table))
             : null;
     this.pace = pace;
-    layout = StoredLayout.of(table);
+    layout = StoredLayouts.of(table);
     Shape shape = Shape.whole(table.types());
     run = new RowBuffer(shape);
     matches = new RowBuffer(shape);

@@ -1,7 +1,7 @@
 package io.tidemark.query.write;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowWriter;
-import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
@@ -216,7 +216,7 @@ public final class ShardWrites {
 
   /** Stores batches of changes that have been checked, and tells the table's views. */
   static void apply(Relation.Table table, Consumer<Consumer<Batch>> batches, WriteTarget target) {
-    RowWriter writer = StoredLayout.of(table).newWriter();
+    RowWriter writer = StoredLayouts.of(table).newWriter();
     try {
       batches.accept(rows -> {
         writer.write(rows, target.shard());

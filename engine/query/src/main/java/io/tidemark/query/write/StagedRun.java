@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -252,7 +253,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   /** Is the {@link Removal} of some sorted keys. Those that an earlier epoch got to have no row. */
   private byte @Nullable [] removeNextOf(
       BytesVector all, Relation.Table table, Consumer<byte[]> steps) {
-    StoredLayout layout = StoredLayout.of(table);
+    StoredLayout layout = StoredLayouts.of(table);
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     byte[] after = write.truncatedUpTo;
@@ -278,7 +279,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
 
   /** Is the {@link Removal} of all rows. */
   private byte @Nullable [] removeNextRows(Relation.Table table, Consumer<byte[]> steps) {
-    StoredLayout layout = StoredLayout.of(table);
+    StoredLayout layout = StoredLayouts.of(table);
     RowDecoder decoder = layout.newDecoder(Shape.whole(table.types()).needed());
     byte[] after = write.truncatedUpTo;
     long bytes = 0;

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.BytesVector;
@@ -33,7 +34,7 @@ record WrittenKeys(long[] vacated, long[] rewritten, long[] added) {
   }
 
   static long[] hashes(Relation.Table table, RowLog rows) {
-    StoredLayout layout = StoredLayout.of(table);
+    StoredLayout layout = StoredLayouts.of(table);
     return sorted(rows.batches().map(layout::keysOf).flatMapToLong(WrittenKeys::hashes));
   }
 
