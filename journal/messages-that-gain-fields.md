@@ -17,9 +17,3 @@ earlier build refuses it once it is set.
 
 **Limits.** Each added value is encoded apart and looked up in a map. That suits a field of a message, and not one of each row. Builds between two
 releases are not told apart by their additions.
-
-## Time zone rules
-
-They still come from the JDK, and their release is still part of the protocol version. We looked at shipping ThreeTen-Backport's. Its three latest
-releases have 2026b, 2026c and 2026e of the fork `gtz`, while the JDK that stored our clusters has 2026a. Any shipped set differs from what some cluster's
-views were computed with, and would fail those views at the upgrade. A cluster should rather keep its own rules in its log, and change them on command.

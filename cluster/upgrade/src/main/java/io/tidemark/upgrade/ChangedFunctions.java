@@ -63,8 +63,8 @@ final class ChangedFunctions {
 
   private ChangedFunctions() {}
 
-  /** Judges an operator that 0.1.0 may have filled. */
-  static Optional<Defect> at(OperatorNode node, int operator, Catalog catalog, ViewGraphs graphs) {
+  /** Returns what an operator's inputs and its join compute once more when a row is retracted. */
+  static List<Expr> recomputed(OperatorNode node, Catalog catalog, ViewGraphs graphs) {
     List<Expr> computed = new ArrayList<>();
     for (Edge edge : node.edges()) {
       if (edge.atOrigin().retractable()) {
@@ -80,7 +80,12 @@ final class ChangedFunctions {
     if (node instanceof OperatorNode.Joining joining && joining.retracts().contains(true)) {
       Optional.ofNullable(joining.join().condition()).ifPresent(computed::add);
     }
-    return ExprTrees.nodes(computed).stream()
+    return computed;
+  }
+
+  /** Judges an operator that 0.1.0 may have filled. */
+  static Optional<Defect> at(int operator, List<Expr> recomputed) {
+    return ExprTrees.nodes(recomputed).stream()
         .flatMap(expr -> Stream.ofNullable(changedValues(expr)))
         .findFirst()
         .map(values ->

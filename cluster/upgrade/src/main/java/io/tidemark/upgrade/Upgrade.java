@@ -137,9 +137,17 @@ public final class Upgrade implements Migration {
     List<Defect> defects = new ArrayList<>();
     for (int operator : provenance.ofFirstRelease(view, graph)) {
       OperatorNode node = graph.operators().get(operator - 1).node();
-      ChangedFunctions.at(node, operator, catalog, graphs).ifPresent(defects::add);
+      ChangedFunctions.at(operator, ChangedFunctions.recomputed(node, catalog, graphs))
+          .ifPresent(defects::add);
       SplitTies.at(node, operator, view, graph, catalog).ifPresent(defects::add);
       MisreadDurations.at(node, operator, catalog, provenance).forEach(defects::add);
+    }
+    if (view.isOfEarlierRelease()) {
+      for (int operator = 1; operator <= graph.operators().size(); operator++) {
+        OperatorNode node = graph.operators().get(operator - 1).node();
+        ChangedZones.at(node, operator, ChangedFunctions.recomputed(node, catalog, graphs))
+            .ifPresent(defects::add);
+      }
     }
     return List.copyOf(defects);
   }

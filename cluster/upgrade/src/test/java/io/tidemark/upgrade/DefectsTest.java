@@ -3,6 +3,7 @@ package io.tidemark.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.pipeline.ZoneUses;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.RejectedOffsets;
@@ -80,6 +81,25 @@ class DefectsTest {
       })
   void anyOtherViewOfTheFirstReleaseIsNot(String query) {
     assertThat(cluster.run(VIEW + "v AS " + query).spoiled()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"America/Vancouver", "America/Winnipeg", ZoneUses.ANY_ZONE})
+  void aViewWithoutNotesIsMarkedIfTheJdkHasOtherRulesForItsZone(String zone) {
+    String days = " AS SELECT (at AT TIME ZONE %s)::date, count(*) FROM t GROUP BY 1";
+    String argument = zone.equals(ZoneUses.ANY_ZONE) ? "s" : "'" + zone + "'";
+    cluster
+        .under(2)
+        .run(VIEW + "changed" + days.formatted(argument))
+        .run(VIEW + "same" + days.formatted("'Europe/Amsterdam'"))
+        .run(VIEW + "adds AS SELECT max(to_timestamp(x) AT TIME ZONE 'America/Vancouver') FROM e")
+        .under(3)
+        .run(VIEW + "noted" + days.formatted(argument));
+    assertThat(cluster.spoiled())
+        .isEqualTo(
+            ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone))
+                ? List.of()
+                : List.of("changed"));
   }
 
   @Test

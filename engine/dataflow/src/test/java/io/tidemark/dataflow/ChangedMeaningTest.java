@@ -7,6 +7,7 @@ import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.text.JdkZones;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,5 +56,33 @@ class ChangedMeaningTest {
     engine.shard(0).put(ViewGraph.zoneTable(own), zone, rules);
     engine.restart();
     assertNeedsReplacing(query, "1969-12-31,1");
+  }
+
+  @Test
+  void theZonesOfACaseAreJudgedByTheJdkIfTheThirdReleaseNotedItsVersion() {
+    createUnderRules(JdkZones.rulesVersion());
+    assertThat(engine.commit().read("v")).containsExactly("1970-01-01,1");
+  }
+
+  @Test
+  void theZonesOfACaseMayHaveChangedSinceAnUnknownVersion() {
+    assertNeedsReplacing(createUnderRules("2019a"), "1970-01-01,1");
+  }
+
+  /** Creates a view with the note that release 0.3.0 made for it, and returns its query. */
+  private String createUnderRules(String version) {
+    String query =
+        "SELECT (to_timestamp(x) AT TIME ZONE CASE WHEN x < 1 THEN 'Asia/Tokyo' END)::date d, count(*) FROM t GROUP BY 1";
+    engine.create("CREATE MATERIALIZED VIEW v AS " + query).insert("t", "1,0,a,1").commit();
+    BytesVector zones = new BytesVector();
+    BytesVector rules = new BytesVector();
+    zones.add("any time zone");
+    rules.add(version);
+    zones.add("Asia/Tokyo");
+    rules.addNull();
+    TableId own = new TableId(engine.relation("v").id(), ViewGraph.STORED_PART, false);
+    engine.shard(0).put(ViewGraph.zoneTable(own), zones, rules);
+    engine.restart();
+    return query;
   }
 }

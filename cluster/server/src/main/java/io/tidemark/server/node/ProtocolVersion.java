@@ -18,10 +18,10 @@ import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.read.Fragment;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.codec.Schema;
+import io.tidemark.types.text.Zone;
 import io.tidemark.worker.exchange.DataMessage;
 import io.tidemark.worker.replicas.FeedMessage;
 import io.tidemark.worker.replicas.ReplicaMessage;
-import java.time.zone.ZoneRulesProvider;
 import java.util.List;
 
 /** Nodes work together only if they have the same. */
@@ -70,7 +70,7 @@ public final class ProtocolVersion {
           .formatted(
               REVISION,
               31 * Schema.checksumWithoutNames(MESSAGES) + Schema.checksum(PAYLOADS),
-              ZoneRulesProvider.getVersions("UTC").lastKey());
+              Zone.rulesVersion());
 
   private ProtocolVersion() {}
 }

@@ -1,40 +1,34 @@
 package io.tidemark.dataflow.lane;
 
+import static io.tidemark.dataflow.pipeline.ZoneUses.ANY_ZONE;
+import static io.tidemark.dataflow.pipeline.ZoneUses.jdkRulesOf;
+import static io.tidemark.dataflow.pipeline.ZoneUses.rulesOf;
+
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.pipeline.ZoneUses;
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.SqlException;
-import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * Notes the rules of the time zones by which an operator computes the rows that it takes back.
- * Under other rules, as after an update of Java, it would take back what it never got.
+ * Under other rules, as a new release may bring, it would take back what it never got.
  */
 final class ZoneRuleNotes {
-  /** Stands for a zone that each row names for itself. */
-  private static final String ANY_ZONE = "any time zone";
-
   private ZoneRuleNotes() {}
 
   /** Fails a task's view if the rules differ from those that a shard has noted. */
   static void check(
       StageSchedule.Task task, StageSchedule schedule, ShardWriter state, ErrorLog errors) {
-    List<String> zones =
-        ExprTrees.nodes(recomputed(task, schedule)).stream()
-            .flatMap(ZoneRuleNotes::zoneOf)
-            .distinct()
-            .toList();
+    List<String> zones = ZoneUses.in(recomputed(task, schedule));
     if (zones.isEmpty()) {
       return;
     }
@@ -46,7 +40,9 @@ final class ZoneRuleNotes {
     zones.forEach(zone -> rules.add(rulesOf(zone)));
     state.get(table, names, noted);
     for (int zone = 0; zone < names.size; zone++) {
-      if (!noted.isNull(zone) && !noted.text(zone).equals(rules.text(zone))) {
+      if (noted.isNull(zone)
+          ? mayHaveChanged(names.text(zone), table, state)
+          : !noted.text(zone).equals(rules.text(zone))) {
         errors.addCondition(
             ViewError.changedMeaning(
                 task.view(), "the rules of %s have changed".formatted(zones.get(zone))));
@@ -80,25 +76,18 @@ final class ZoneRuleNotes {
     return all;
   }
 
-  private static Stream<String> zoneOf(Expr expr) {
-    if (!(expr instanceof Expr.Call(String function, List<Expr> arguments, _))
-        || !(function.equals("timezone")
-            || function.endsWith(Zoning.IN_ZONE)
-            || (function.equals("date_trunc") && arguments.size() == 3))) {
-      return Stream.empty();
+  /**
+   * Returns whether a zone without a note of its own may have changed. For those among which a CASE
+   * chooses, release 0.3.0 noted only the version of the JDK's rules.
+   */
+  private static boolean mayHaveChanged(String zone, TableId table, ShardWriter state) {
+    BytesVector name = new BytesVector();
+    BytesVector version = new BytesVector();
+    name.add(ANY_ZONE);
+    state.get(table, name, version);
+    if (version.isNull(0) || version.text(0).equals(rulesOf(ANY_ZONE))) {
+      return false;
     }
-    Expr zone = function.equals("timezone") ? arguments.getFirst() : arguments.getLast();
-    return zone instanceof Expr.Literal literal
-        ? Stream.ofNullable(literal.text())
-        : Stream.of(ANY_ZONE);
-  }
-
-  private static String rulesOf(String zone) {
-    try {
-      return zone.equals(ANY_ZONE) ? Zone.rulesVersion() : Zone.ofArgument(zone).rulesChecksum();
-    } catch (SqlException _) {
-      // It is an interval, or its rows fail.
-      return "";
-    }
+    return !version.text(0).equals(jdkRulesOf(ANY_ZONE)) || !jdkRulesOf(zone).equals(rulesOf(zone));
   }
 }

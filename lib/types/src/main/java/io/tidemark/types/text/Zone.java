@@ -8,7 +8,6 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
-import java.time.zone.ZoneRulesProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,11 +57,16 @@ public final class Zone {
 
   /** Returns the release of the rules of all zones. */
   public static String rulesVersion() {
-    return ZoneRulesProvider.getVersions("UTC").lastKey();
+    return ZoneDatabase.version();
   }
 
   /** Returns a text that differs if the zone's offset does at any time. */
   public String rulesChecksum() {
+    return checksumOf(rules);
+  }
+
+  /** Shards store the result, so the way to compute it must not change. */
+  static String checksumOf(ZoneRules rules) {
     Instant end = Instant.parse("2200-01-01T00:00:00Z");
     long checksum = rules.getOffset(Instant.MIN).getTotalSeconds();
     for (ZoneOffsetTransition change = rules.nextTransition(Instant.MIN);

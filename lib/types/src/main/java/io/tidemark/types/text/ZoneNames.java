@@ -4,7 +4,6 @@ import io.tidemark.types.Interval;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Timestamps;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Locale;
 import java.util.Map;
@@ -13,16 +12,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Reads PostgreSQL's spellings of time zones. Named zones have the rules of the Java runtime. */
+/** Reads PostgreSQL's spellings of time zones. */
 final class ZoneNames {
-  /** The names of the time zone database that Java leaves out. */
-  private static final Map<String, String> LINKS =
-      Map.of("EST", "-05:00", "MST", "-07:00", "HST", "-10:00", "ROC", "Asia/Taipei");
-
   private static final Map<String, String> NAMES =
-      Stream.concat(ZoneId.getAvailableZoneIds().stream(), LINKS.keySet().stream())
-          .distinct()
-          .collect(Collectors.toUnmodifiableMap(ZoneNames::upper, name -> name));
+      ZoneDatabase.names().collect(Collectors.toUnmodifiableMap(ZoneNames::upper, name -> name));
 
   /** The common ones of PostgreSQL's default set. Each is a fixed offset. */
   private static final Map<String, ZoneOffset> ABBREVIATIONS =
@@ -49,7 +42,7 @@ final class ZoneNames {
   static Zone named(String name) {
     String known = NAMES.get(upper(name));
     if (known != null) {
-      return new Zone(known, ZoneId.of(known, LINKS).getRules());
+      return new Zone(known, ZoneDatabase.rules(known));
     }
     return new Zone(upper(name), PosixZones.parse(upper(name)).orElseThrow(() -> unknown(name)));
   }
