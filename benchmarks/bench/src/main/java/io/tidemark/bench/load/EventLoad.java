@@ -7,6 +7,7 @@ import io.tidemark.connectors.marketplace.Marketplace;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -16,12 +17,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +84,19 @@ public final class EventLoad implements EventSupply {
         }
       }
       admin.listOffsets(ends).all().get();
+    }
+  }
+
+  public static void setRetention(String brokers, Duration retention, EventStream... streams) {
+    var setting = new ConfigEntry("retention.ms", Long.toString(retention.toMillis()));
+    Map<ConfigResource, Collection<AlterConfigOp>> changes = new HashMap<>();
+    for (EventStream stream : streams) {
+      changes.put(
+          new ConfigResource(ConfigResource.Type.TOPIC, stream.sqlName()),
+          List.of(new AlterConfigOp(setting, AlterConfigOp.OpType.SET)));
+    }
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
+      admin.incrementalAlterConfigs(changes).all().toCompletionStage().toCompletableFuture().join();
     }
   }
 

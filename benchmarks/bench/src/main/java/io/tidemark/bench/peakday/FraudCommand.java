@@ -4,23 +4,26 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
+import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.marrowgate.MainJob;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.watch.StalenessWatcher;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** Runs the fraud rules on a calm day, and tells how their state grows. */
+/** Runs the fraud rules on a calm day, and tells their staleness, their cost and their state. */
 @Command(
     name = "fraud",
     description =
@@ -36,17 +39,34 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
         FROM tidemark.storage WHERE purpose = 'live rows' GROUP BY 1) AS sizes
       WHERE megabytes > 0
       """;
+  private static final String COSTS =
+      """
+      SELECT string_agg(name || ' ' || round((cpu_seconds * 1e6 / rows_in)::numeric, 2), ', ' ORDER BY name)
+      FROM tidemark.view_costs WHERE rows_in > 0
+      """;
 
   @Mixin private MainJob mainJob = new MainJob();
 
+  private final List<String> figures = new ArrayList<>();
   private String brokers = "";
+  private Duration usualRetention = Duration.ZERO;
+  private boolean keepsAllEvents;
+  private @Nullable StalenessWatcher staleness;
   private @Nullable Job job;
   private @Nullable Rates rates;
 
   @Override
   public Integer call() throws Exception {
     mainJob.checkOnlyAtEnd();
-    return mainJob.run(this) ? 0 : 1;
+    boolean isRight = mainJob.run(this);
+    figures.forEach(System.out::println);
+    return isRight ? 0 : 1;
+  }
+
+  @Override
+  public Duration retention(EventStream stream, Duration usual) {
+    usualRetention = usual;
+    return usual;
   }
 
   @Override
@@ -59,19 +79,55 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
   @Override
   public void loadStarts(Job started) {
     job = started;
+    staleness = new StalenessWatcher(started.gateways());
     rates = new Rates(brokers, started.marketplace().schedule().startMillis());
   }
 
   @Override
   public void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {
-    if (second % PERIOD_SECONDS != 0) {
-      return;
+    StalenessWatcher watcher = requireNonNull(staleness);
+    keepAllEvents(watcher.ofStalestSource().compareTo(usualRetention.dividedBy(3)) > 0);
+    if (second == 0) {
+      watcher.reset();
     }
+    if (second % PERIOD_SECONDS == 0) {
+      System.out.println(sizes());
+    }
+  }
+
+  /** Prints the figures now too, since an engine that is too slow takes long to catch up. */
+  @Override
+  public Told loadEnded() {
+    StalenessWatcher watcher = requireNonNull(staleness);
+    keepAllEvents(true);
+    watcher.close();
+    FraudRules.VIEWS.forEach(
+        view -> figures.add("%-17s%s".formatted(view, watcher.describe(view))));
+    figures.add("CPU microseconds for a row: " + figure(COSTS));
+    figures.add(sizes());
+    figures.forEach(System.out::println);
+    return Scenario.super.loadEnded();
+  }
+
+  /** A source stops if Kafka deletes events that it has not read, and nothing could be checked. */
+  private void keepAllEvents(boolean wanted) {
+    if (wanted != keepsAllEvents) {
+      keepsAllEvents = wanted;
+      EventLoad.setRetention(
+          brokers, wanted ? Duration.ofDays(1) : usualRetention, EventStream.values());
+    }
+  }
+
+  private String sizes() {
+    return "Live rows in MB: " + figure(SIZES);
+  }
+
+  private String figure(String query) {
     try (Connection sql =
         requireNonNull(job).gateways().getFirst().connect(Duration.ofSeconds(10))) {
-      System.out.println("Live rows in MB: " + Scripts.value(sql, SIZES));
+      return Scripts.value(sql, query);
     } catch (SQLException e) {
-      System.out.println("No sizes: " + e.getMessage());
+      return "unknown: " + e.getMessage();
     }
   }
 

@@ -20,8 +20,20 @@ import java.util.stream.LongStream;
 final class FraudRules {
   static final String SCRIPT = "examples/marrowgate/fraud.sql";
 
-  /** How long the rules may take to catch up once the load has ended. */
-  static final Duration PATIENCE = Duration.ofMinutes(5);
+  static final List<String> VIEWS =
+      List.of("buyer_bursts", "country_hops", "seller_dollars", "closed_minutes");
+
+  /** The rules may take any time to catch up, unless they make no progress for so long. */
+  private static final Duration STANDSTILL = Duration.ofMinutes(1);
+
+  private static final String PROGRESS =
+      """
+      SELECT concat_ws('; ',
+        (SELECT string_agg(concat_ws(' ', name, state, lag_events, error), ', ' ORDER BY name) FROM tidemark.sources),
+        (SELECT string_agg(concat_ws(' ', name, state, rows_in, rows_out), ', ' ORDER BY name)
+         FROM tidemark.relations JOIN tidemark.view_costs USING (name) WHERE name IN ('%s')))
+      """
+          .formatted(String.join("', '", VIEWS));
 
   private FraudRules() {}
 
@@ -53,15 +65,17 @@ final class FraudRules {
         SELECT (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'timed_orders') = %d
           AND (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'rates') = %d
           AND (SELECT watermark FROM tidemark.sources WHERE name = 'timed_orders') >= '%s'
-          AND (SELECT count(*) FROM tidemark.relations
-               WHERE name IN ('buyer_bursts', 'country_hops', 'seller_dollars', 'closed_minutes') AND state = 'live') = 4
+          AND (SELECT count(*) FROM tidemark.relations WHERE name IN ('%s') AND state = 'live') = %d
         """
             .formatted(
                 LongStream.of(ends).sum(),
                 rateCount,
-                Instant.ofEpochMilli(expected.watermarks().getMin()));
+                Instant.ofEpochMilli(expected.watermarks().getMin()),
+                String.join("', '", VIEWS),
+                VIEWS.size());
     if (!await(client, caughtUp)) {
-      verdict.addWrong("the fraud rules did not catch up, so they could not be checked");
+      verdict.addWrong(
+          "the fraud rules stood still, so they could not be checked: " + client.value(PROGRESS));
       return;
     }
     var closed = client.call("closed_minutes", ClosedMinutes::readView);
@@ -103,9 +117,14 @@ final class FraudRules {
 
   private static boolean await(RetryingClient client, String condition)
       throws SQLException, InterruptedException {
-    long deadlineMillis = System.currentTimeMillis() + PATIENCE.toMillis();
+    String progress = "";
+    long movedMillis = System.currentTimeMillis();
     while (!Objects.equals(client.value(condition), "t")) {
-      if (System.currentTimeMillis() > deadlineMillis) {
+      String now = client.value(PROGRESS);
+      if (!now.equals(progress)) {
+        progress = now;
+        movedMillis = System.currentTimeMillis();
+      } else if (System.currentTimeMillis() - movedMillis > STANDSTILL.toMillis()) {
         return false;
       }
       Thread.sleep(200);

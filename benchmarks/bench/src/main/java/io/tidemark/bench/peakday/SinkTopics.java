@@ -23,6 +23,8 @@ final class SinkTopics {
     void take(long epoch, String key, @Nullable String value);
   }
 
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
   private SinkTopics() {}
 
   /** Hands over all committed records, and returns their number. */
@@ -47,7 +49,7 @@ final class SinkTopics {
       // The consumer's own end offsets lack a commit whose markers are still on their way.
       var ends =
           admin.listOffsets(partitions).all().toCompletionStage().toCompletableFuture().join();
-      long deadlineMillis = System.currentTimeMillis() + FraudRules.PATIENCE.toMillis();
+      long deadlineMillis = System.currentTimeMillis() + PATIENCE.toMillis();
       while (ends.entrySet().stream()
           .anyMatch(end -> consumer.position(end.getKey()) < end.getValue().offset())) {
         if (System.currentTimeMillis() > deadlineMillis) {
