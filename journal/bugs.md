@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says how a bug was found, its cause and its fix, what was tried in vain, and what is left. The open ones are the
-[known issues](../README.md#known-issues). The testers and reviews that the pages name were models.
+[known issues](../docs/known-issues.md). The testers and reviews that the pages name were models.
 
 ## Lost data
 

@@ -3,7 +3,7 @@
 **Problem.** Tidemark was built to promise five things: each event counts once, a query reads one epoch and epochs never go back, tables are fresh within 2 s or
 else the cluster pushes back, reprocessing is atomic, and a pin lasts 10 minutes. A review of release 0.2.0 found eleven places where the manual narrowed these with a caveat.
 
-**Today.** The promises stand as they were. Each caveat is gone, cannot go, or is a [known issue](../README.md#known-issues), but for one missed goal of speed in W6.
+**Today.** The promises stand as they were. Each caveat is gone, cannot go, or is a [known issue](../docs/known-issues.md), but for one missed goal of speed in W6.
 
 | | The caveat | What became of it |
 | --- | --- | --- |

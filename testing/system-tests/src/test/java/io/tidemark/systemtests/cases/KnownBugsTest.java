@@ -67,14 +67,10 @@ class KnownBugsTest {
   }
 
   @Test
-  void theReadmeDescribesExactlyTheOpenBugs() throws IOException {
-    String readme = Files.readString(Commands.home().resolve("README.md"));
+  void theManualDescribesExactlyTheOpenBugs() throws IOException {
+    String page = Files.readString(Commands.home().resolve("docs/known-issues.md"));
 
-    assertThat(
-            ISSUE
-                .matcher(readme.substring(readme.indexOf("## Known issues")))
-                .results()
-                .map(found -> found.group(1)))
+    assertThat(ISSUE.matcher(page).results().map(found -> found.group(1)))
         .containsExactlyElementsOf(open().stream().map(Reproduction::bug).distinct().toList());
   }
 
