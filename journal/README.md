@@ -115,6 +115,7 @@ The [bugs](bugs.md) have a short page each.
 | [As-of joins](as-of-joins.md) | An as-of join is a window over both sides, in which the right rows are marked. |
 | [Approximate aggregates](approximate-aggregates.md) | Both sketches depend only on the rows, also under retraction. |
 | [Padded text](padded-text.md) | A `char(n)` is held without its spaces, and padded on output. |
+| [Times of day](times-of-day.md) | A `time` is a count since midnight, and a source never guesses its unit. |
 | [Timestamps with a precision](timestamp-precision.md) | A value is rounded where it gets the type, and compared without it. |
 | [Windows, percentiles and variances](windows-in-queries.md) | One sorting operator on the gateway computes windows and percentiles, and variances are exact sums. |
 | [PostgreSQL's system catalog](catalog-tables.md) | The catalog is ordinary tables, which the ordinary planner reads. |

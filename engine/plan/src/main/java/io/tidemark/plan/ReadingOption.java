@@ -48,10 +48,11 @@ public enum ReadingOption {
 
   /** Returns whether two values read a column differently. */
   public boolean differFor(Column column, String one, String other) {
-    Kind kind = requireNonNullElse(column.type().element(), column.type()).kind();
+    Kind kind = kindOf(column);
     boolean applies =
         switch (this) {
-          case TIMESTAMP_UNIT -> kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+          case TIMESTAMP_UNIT ->
+              kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
           case BINARY_HANDLING_MODE -> kind == Kind.BYTEA;
         };
     return applies && !wordFor(column, one).equalsIgnoreCase(wordFor(column, other));
@@ -80,6 +81,11 @@ public enum ReadingOption {
         return entry.substring(sign + 1).strip();
       }
     }
-    return common;
+    // A time of day takes only a unit of its own.
+    return kindOf(column) == Kind.TIME ? UNSET : common;
+  }
+
+  private static Kind kindOf(Column column) {
+    return requireNonNullElse(column.type().element(), column.type()).kind();
   }
 }

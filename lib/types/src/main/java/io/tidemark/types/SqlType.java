@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A SQL type.
  *
- * @param precision the declared digits of a numeric or of a timestamp's fraction, the length of a
+ * @param precision the declared digits of a numeric or of a second's fraction, the length of a
  *     varchar, or {@link #ANY}
  * @param scale the declared scale of a numeric, the width of {@linkplain #isPadded padded} text, or
  *     {@link #ANY}
@@ -25,6 +25,7 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
   public static final SqlType BYTEA = of(Kind.BYTEA);
   public static final SqlType UUID = of(Kind.UUID);
   public static final SqlType DATE = of(Kind.DATE);
+  public static final SqlType TIME = of(Kind.TIME);
   public static final SqlType TIMESTAMP = of(Kind.TIMESTAMP);
   public static final SqlType TIMESTAMPTZ = of(Kind.TIMESTAMPTZ);
   public static final SqlType INTERVAL = of(Kind.INTERVAL);
@@ -67,7 +68,9 @@ public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType ele
     /** Valid JSON as it was written, in a {@link BytesVector}. */
     JSON,
     /** A normalized {@link io.tidemark.types.Json} in an {@link ObjectVector}. */
-    JSONB
+    JSONB,
+    /** Microseconds since midnight in a {@link LongVector}. */
+    TIME
   }
 
   public static SqlType of(Kind kind) {

@@ -15,6 +15,7 @@ public final class TypeNames {
       case DOUBLE -> "double precision";
       case INTEGER -> CatalogType.of(type).map(CatalogType::sqlName).orElse("integer");
       case VARCHAR -> type.isPadded() ? "character" : "character varying";
+      case TIME -> "time without time zone";
       case TIMESTAMP -> "timestamp without time zone";
       case TIMESTAMPTZ -> "timestamp with time zone";
       case ARRAY -> of(requireNonNull(type.element())) + "[]";
@@ -30,8 +31,8 @@ public final class TypeNames {
     if (type.precision() == SqlType.ANY || CatalogType.occursIn(type)) {
       return of(type);
     }
-    if (type.isRoundedTimestamp()) {
-      return of(type).replace("timestamp", "timestamp(" + type.precision() + ")");
+    if (type.isRoundedTimestamp() || type.kind() == SqlType.Kind.TIME) {
+      return of(type).replace(" with", "(" + type.precision() + ") with");
     }
     return of(type)
         + "("
@@ -57,6 +58,7 @@ public final class TypeNames {
           case "uuid" -> SqlType.UUID;
           case "json" -> SqlType.JSON;
           case "jsonb" -> SqlType.JSONB;
+          case "time without time zone", "time" -> SqlType.TIME;
           case "date" -> SqlType.DATE;
           case "timestamp without time zone", "timestamp" -> SqlType.TIMESTAMP;
           case "timestamp with time zone", "timestamptz" -> SqlType.TIMESTAMPTZ;

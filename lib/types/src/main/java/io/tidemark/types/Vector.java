@@ -28,7 +28,8 @@ public abstract sealed class Vector
   /** Returns an empty vector that holds values of the type. */
   public static Vector of(SqlType type) {
     return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ -> new LongVector();
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          new LongVector();
       case REAL, DOUBLE -> new DoubleVector();
       case NUMERIC -> new DecimalVector();
       case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN, JSON -> new BytesVector();

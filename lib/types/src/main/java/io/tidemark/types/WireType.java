@@ -21,6 +21,7 @@ public enum WireType {
   BYTEA(SqlType.Kind.BYTEA, 17, 1001, -1),
   UUID(SqlType.Kind.UUID, 2950, 2951, 16),
   DATE(SqlType.Kind.DATE, 1082, 1182, 4),
+  TIME(SqlType.Kind.TIME, 1083, 1183, 8),
   TIMESTAMP(SqlType.Kind.TIMESTAMP, 1114, 1115, 8),
   TIMESTAMPTZ(SqlType.Kind.TIMESTAMPTZ, 1184, 1185, 8),
   INTERVAL(SqlType.Kind.INTERVAL, 1186, 1187, 16),
@@ -95,7 +96,7 @@ public enum WireType {
     return switch (type.kind()) {
       case NUMERIC -> ((type.precision() << 16) | (type.scale() & 0x7ff)) + MODIFIER_HEADER;
       case VARCHAR -> type.precision() + MODIFIER_HEADER;
-      case TIMESTAMP, TIMESTAMPTZ -> type.precision();
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> type.precision();
       default -> -1;
     };
   }
@@ -130,7 +131,7 @@ public enum WireType {
       case NUMERIC -> packed < 0 ? type() : SqlType.numeric(packed >> 16, packed & 0x7ff);
       case BPCHAR -> packed < 0 ? type() : SqlType.character(packed);
       case VARCHAR -> packed < 0 ? type() : type().withPrecision(packed);
-      case TIMESTAMP, TIMESTAMPTZ -> modifier < 0 ? type() : type().withPrecision(modifier);
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> modifier < 0 ? type() : type().withPrecision(modifier);
       default -> type();
     };
   }

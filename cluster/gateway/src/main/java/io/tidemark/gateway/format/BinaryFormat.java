@@ -15,6 +15,7 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TimesOfDay;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.Utf8;
@@ -144,6 +145,7 @@ public final class BinaryFormat {
         ((LongVector) into)
             .add(endless ? Timestamps.infinity(micros) : Timestamps.timestamp(EPOCH_DAY, micros));
       }
+      case TIME -> ((LongVector) into).add(TimesOfDay.of(type, in.readLong()));
       case INTERVAL -> {
         long micros = in.readLong();
         int days = in.readInt();

@@ -56,20 +56,22 @@ public record TimestampUnits(
               .orElse(null);
       if (unit == null
           || units.put(name, unit) != null
-          || (sign >= 0 && columns.stream().noneMatch(column -> isTimestamp(column, name)))) {
+          || (sign >= 0 && columns.stream().noneMatch(column -> countsTime(column, name)))) {
         throw options.invalid(
             option,
             "one of seconds, milliseconds, microseconds, nanoseconds, or a list that also names"
-                + " timestamp columns, such as 'milliseconds, scanned = microseconds'");
+                + " time or timestamp columns, such as 'milliseconds, scanned = microseconds'");
       }
     }
     return new TimestampUnits(units.remove(""), units, former);
   }
 
-  private static boolean isTimestamp(Column column, String name) {
+  private static boolean countsTime(Column column, String name) {
     SqlType.Kind kind = requireNonNullElse(column.type().element(), column.type()).kind();
     return column.name().equals(name)
-        && (kind == SqlType.Kind.TIMESTAMP || kind == SqlType.Kind.TIMESTAMPTZ);
+        && (kind == SqlType.Kind.TIME
+            || kind == SqlType.Kind.TIMESTAMP
+            || kind == SqlType.Kind.TIMESTAMPTZ);
   }
 
   /** Returns how a column reads numbers, or null if the source does not say. */

@@ -16,6 +16,7 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TimesOfDay;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
@@ -118,8 +119,11 @@ public record ValueParser(
       TextFormat.parse(type, respelled, into);
       return;
     }
-    BigDecimal count = moment ? number(text, from, length) : null;
-    if (count != null && timestamp && counts != null) {
+    BigDecimal count = moment || kind == SqlType.Kind.TIME ? number(text, from, length) : null;
+    if (count != null && !moment) {
+      ((LongVector) into).add(TimesOfDay.of(type, sinceMidnight(count)));
+      return;
+    } else if (count != null && timestamp && counts != null) {
       addCount(type, count, counts, into);
       return;
     } else if (kind == SqlType.Kind.BYTEA && addedEncodedBytes(text, from, length, into)) {
@@ -149,6 +153,17 @@ public record ValueParser(
       counts.checkPlausible(count, micros, rules.rejectsAmbiguous());
     }
     ((LongVector) into).add(Timestamps.round(type, micros));
+  }
+
+  /** Milliseconds would all pass for microseconds, so the source's common unit is not trusted. */
+  private long sinceMidnight(BigDecimal count) {
+    if (counts == null || !counts.isColumnsOwn()) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the number %s is a time only if its column has its own unit, as in timestamp_unit = 'COLUMN = microseconds'"
+              .formatted(count));
+    }
+    return counts.micros(count);
   }
 
   private boolean addedEncodedBytes(byte[] text, int from, int length, Vector into) {
@@ -228,8 +243,8 @@ public record ValueParser(
     if (at == from + length && length > 0 && length <= MAX_LONG_DIGITS) {
       return BigDecimal.valueOf(value);
     }
-    if (at > from && at < from + length && text[at] == '-') {
-      // The usual dates end here.
+    if (at > from && at < from + length && (text[at] == '-' || text[at] == ':')) {
+      // The usual dates and times end here.
       return null;
     }
     String written = new String(text, from, length, ISO_8859_1);

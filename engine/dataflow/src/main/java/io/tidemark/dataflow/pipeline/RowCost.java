@@ -231,7 +231,7 @@ public record RowCost(long fixedBytes, long copies) {
 
   private static boolean hasFixedWidth(SqlType type) {
     return switch (type.kind()) {
-      case BOOLEAN, REAL, DOUBLE, UUID, DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> true;
+      case BOOLEAN, REAL, DOUBLE, UUID, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> true;
       case NUMERIC -> type.precision() != SqlType.ANY && type.precision() <= 38;
       default -> isInteger(type);
     };

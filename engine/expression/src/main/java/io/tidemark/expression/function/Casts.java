@@ -6,10 +6,12 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.DoubleVector;
+import io.tidemark.types.Interval;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.NonFinite;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
+import io.tidemark.types.TimesOfDay;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WorkLimit;
@@ -21,6 +23,7 @@ import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Converts values between types. */
 public final class Casts {
@@ -82,11 +85,25 @@ public final class Casts {
               Timestamps.isFinite(a.integer(0))
                   ? Timestamps.dayOf(localTime(from, a.integer(0), zone))
                   : a.integer(0));
+      case TIME -> Arguments.kernel(a -> timeOfDay(from, to, a, zone));
+      case INTERVAL -> Arguments.kernel(a -> new Interval(0, 0, a.integer(0)));
       case TIMESTAMP -> Arguments.longKernel(a -> localTime(from, a.integer(0), zone));
       case TIMESTAMPTZ ->
           Arguments.longKernel(a -> zone.toInstant(localTime(from, a.integer(0), zone)));
       default -> elementwise(requireNonNull(from.element()), requireNonNull(to.element()), zone);
     };
+  }
+
+  /** An infinite timestamp has no time of day. */
+  private static @Nullable Long timeOfDay(SqlType from, SqlType to, Arguments value, Zone zone) {
+    if (from.kind() == Kind.TIME) {
+      return TimesOfDay.of(to, value.integer(0));
+    } else if (from.kind() == Kind.INTERVAL) {
+      return TimesOfDay.of(to, Timestamps.microsOfDay(value.interval(0).micros()));
+    }
+    return Timestamps.isFinite(value.integer(0))
+        ? TimesOfDay.of(to, Timestamps.microsOfDay(localTime(from, value.integer(0), zone)))
+        : null;
   }
 
   private static long localTime(SqlType type, long value, Zone zone) {

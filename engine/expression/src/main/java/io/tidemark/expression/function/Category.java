@@ -19,7 +19,7 @@ enum Category {
       case BOOLEAN -> BOOLEAN;
       case SMALLINT, INTEGER, BIGINT, NUMERIC, REAL, DOUBLE -> NUMBER;
       case TEXT, VARCHAR -> STRING;
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> DATETIME;
       case INTERVAL -> TIMESPAN;
       case ARRAY -> ARRAY;
       case BYTEA, UUID, JSON, JSONB -> OTHER;

@@ -52,6 +52,14 @@ public final class Coercions {
     if (from.kind() == Kind.JSONB && (target == Category.NUMBER || target == Category.BOOLEAN)) {
       return CastContext.EXPLICIT;
     }
+    if (from.kind() == Kind.TIME && target != Category.STRING) {
+      return to.kind() == Kind.INTERVAL ? CastContext.IMPLICIT : null;
+    }
+    if (to.kind() == Kind.TIME && source != Category.STRING) {
+      return EnumSet.of(Kind.TIMESTAMP, Kind.TIMESTAMPTZ, Kind.INTERVAL).contains(from.kind())
+          ? CastContext.ASSIGNMENT
+          : null;
+    }
     if (source == target && source != Category.OTHER) {
       return WIDENING.indexOf(from.kind()) <= WIDENING.indexOf(to.kind())
           ? CastContext.IMPLICIT
@@ -73,6 +81,10 @@ public final class Coercions {
         continue;
       }
       if (!allows(common, type, CastContext.IMPLICIT)) {
+        if (Category.of(common.kind()) == Category.DATETIME
+            && Category.of(type.kind()) == Category.DATETIME) {
+          throw cannotCast(type, common);
+        }
         throw new SqlException(
             SqlState.DATATYPE_MISMATCH,
             "%s types %s and %s cannot be matched"

@@ -5,6 +5,7 @@ import static io.tidemark.types.SqlType.DOUBLE;
 import static io.tidemark.types.SqlType.INTERVAL;
 import static io.tidemark.types.SqlType.NUMERIC;
 import static io.tidemark.types.SqlType.TEXT;
+import static io.tidemark.types.SqlType.TIME;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static io.tidemark.types.Timestamps.MICROS_PER_HOUR;
@@ -38,7 +39,7 @@ final class Extract {
   private Extract() {}
 
   static void register(FunctionRegistry registry) {
-    for (SqlType type : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
+    for (SqlType type : List.of(DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
       registry.add(
           "extract", List.of(TEXT, type), NUMERIC, withInfinity(true, a -> extract(type, a)));
       if (type.equals(DATE)) {
@@ -85,6 +86,7 @@ final class Extract {
   private static BigDecimal extract(SqlType type, Arguments arguments) {
     return switch (type.kind()) {
       case DATE -> BigDecimal.valueOf(ofDay(field(arguments), type, arguments.integer(1)));
+      case TIME -> ofTimeOfDay(field(arguments), arguments.integer(1));
       case INTERVAL -> ofInterval(field(arguments), arguments.interval(1));
       default -> ofTimestamp(field(arguments), type, arguments.integer(1));
     };
@@ -114,6 +116,16 @@ final class Extract {
     return time != null
         ? time
         : BigDecimal.valueOf(ofDay(field, type, Timestamps.dayOf(timestamp)));
+  }
+
+  private static BigDecimal ofTimeOfDay(String field, long micros) {
+    BigDecimal value =
+        field.equals("epoch") ? BigDecimal.valueOf(micros, 6) : ofTime(field, micros);
+    if (value == null) {
+      var _ = unit(field, TIME);
+      throw notFor(field, TIME);
+    }
+    return value;
   }
 
   private static @Nullable BigDecimal ofTime(String field, long micros) {

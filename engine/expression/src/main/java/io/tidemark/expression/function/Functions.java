@@ -151,6 +151,9 @@ public final class Functions {
     if (result == null) {
       throw Library.noMatch(name, List.of(argument), kind == Kind.UNKNOWN);
     }
+    if (kind == Kind.TIME && result.equals(SqlType.INTERVAL)) {
+      return new Signature(List.of(result), result);
+    }
     return new Signature(List.of(kind == Kind.UNKNOWN ? SqlType.TEXT : argument), result);
   }
 
@@ -161,7 +164,7 @@ public final class Functions {
       case BIGINT, NUMERIC -> SqlType.NUMERIC;
       case REAL -> sum ? SqlType.REAL : SqlType.DOUBLE;
       case DOUBLE -> SqlType.DOUBLE;
-      case INTERVAL -> SqlType.INTERVAL;
+      case TIME, INTERVAL -> SqlType.INTERVAL;
       default -> null;
     };
   }

@@ -22,7 +22,7 @@ public final class Library {
           array_agg clock_timestamp
           convert_from convert_to decode encode gen_random_uuid generate_series
           justify_days justify_hours justify_interval make_interval
-          make_time make_timestamp make_timestamptz nextval overlay pg_sleep random
+          make_timestamp make_timestamptz nextval overlay pg_sleep random
           regexp_match regexp_matches regexp_split_to_array row_to_json string_agg
           timeofday to_number
           acosd acosh array_dims array_fill array_ndims array_positions array_replace asind asinh atand atanh
@@ -47,6 +47,7 @@ public final class Library {
     NumericArithmetic.register(REGISTRY);
     FloatArithmetic.register(REGISTRY);
     TimeArithmetic.register(REGISTRY);
+    TimeOfDayFunctions.register(REGISTRY);
     DateTrunc.register(REGISTRY);
     Extract.register(REGISTRY);
     TimeFunctions.register(REGISTRY);

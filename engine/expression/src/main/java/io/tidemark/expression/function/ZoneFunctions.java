@@ -5,6 +5,7 @@ import static io.tidemark.types.SqlType.DOUBLE;
 import static io.tidemark.types.SqlType.INTERVAL;
 import static io.tidemark.types.SqlType.NUMERIC;
 import static io.tidemark.types.SqlType.TEXT;
+import static io.tidemark.types.SqlType.TIME;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
@@ -83,7 +84,7 @@ final class ZoneFunctions {
         3,
         SqlType.arrayOf(TIMESTAMPTZ),
         Sequences::inZone);
-    for (SqlType element : List.of(TEXT, DATE, TIMESTAMP, TIMESTAMPTZ)) {
+    for (SqlType element : List.of(TEXT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ)) {
       for (SqlType to : List.of(element, SqlType.arrayOf(element))) {
         registry.addGeneric(
             Zoning.castName(to),

@@ -144,6 +144,6 @@ public final class Zoning {
   }
 
   private static boolean isLocalTime(SqlType type) {
-    return type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP;
+    return type.kind() == Kind.DATE || type.kind() == Kind.TIME || type.kind() == Kind.TIMESTAMP;
   }
 }

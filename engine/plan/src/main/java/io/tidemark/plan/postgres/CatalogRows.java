@@ -285,7 +285,7 @@ public final class CatalogRows {
     return switch (type.kind()) {
       case ARRAY -> 'A';
       case BOOLEAN -> 'B';
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> 'D';
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> 'D';
       case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> 'N';
       case TEXT, VARCHAR, UNKNOWN -> 'S';
       case INTERVAL -> 'T';

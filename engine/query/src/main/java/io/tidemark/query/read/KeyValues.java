@@ -63,7 +63,7 @@ public final class KeyValues {
                   .contains(kind);
           case BIGINT, NUMERIC -> kind == SqlType.Kind.NUMERIC;
           case REAL -> kind == SqlType.Kind.DOUBLE;
-          case TIMESTAMP, TIMESTAMPTZ -> kind == column.kind();
+          case TIME, TIMESTAMP, TIMESTAMPTZ -> kind == column.kind();
           case TEXT, VARCHAR -> kind == SqlType.Kind.TEXT || kind == SqlType.Kind.VARCHAR;
           default -> false;
         };

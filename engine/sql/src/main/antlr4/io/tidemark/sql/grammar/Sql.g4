@@ -296,7 +296,7 @@ primary
       (characters=expression? 'from')? expressions ')'                        # trim
   | functionName '(' (star='*' | ('all' | distinct='distinct')? expressions orderBy?)? ')'
       withinGroup? ('filter' '(' 'where' filter=expression ')')? window?                   # call
-  | keyword=('current_timestamp' | 'localtimestamp') modifiers?               # sessionValue
+  | keyword=('current_timestamp' | 'localtime' | 'localtimestamp') modifiers? # sessionValue
   | keyword=('current_date' | 'current_user' | 'user'
       | 'current_role' | 'session_user' | 'current_catalog' | 'current_schema') # sessionValue
   | qualifiedName '.' '*'                                                     # wholeRow

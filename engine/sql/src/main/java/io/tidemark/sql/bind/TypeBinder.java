@@ -35,7 +35,7 @@ public final class TypeBinder {
                   bigserial bit box bpchar char cidr circle daterange inet int4range \
                   int8range jsonpath line lseg macaddr money name nchar numrange oid \
                   path pg_lsn point polygon record regclass regnamespace regproc regtype serial \
-                  serial2 serial4 serial8 smallserial time timetz tsquery tsrange tstzrange \
+                  serial2 serial4 serial8 smallserial timetz tsquery tsrange tstzrange \
                   tsvector varbit xid xml\
                   """));
 
@@ -98,11 +98,10 @@ public final class TypeBinder {
           type.isPadded()
               ? character(first)
               : type.withPrecision(within(first, MAX_VARCHAR_LENGTH, "length for type varchar"));
-      case TIMESTAMP, TIMESTAMPTZ -> {
+      case TIME, TIMESTAMP, TIMESTAMPTZ -> {
         if (first < 0) {
           throw Errors.of(
-              SqlState.INVALID_PARAMETER_VALUE,
-              "the precision of a timestamp must not be negative");
+              SqlState.INVALID_PARAMETER_VALUE, "the precision of a %s must not be negative", name);
         }
         yield first < Timestamps.FRACTION_DIGITS ? type.withPrecision(first) : type;
       }

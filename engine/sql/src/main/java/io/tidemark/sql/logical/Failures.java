@@ -27,6 +27,7 @@ public final class Failures {
           SqlType.Kind.TIMESTAMP,
           SqlType.Kind.TIMESTAMPTZ,
           SqlType.Kind.DATE,
+          SqlType.Kind.TIME,
           SqlType.Kind.INTERVAL);
 
   /** A cast to a later kind of the same list takes every value. */

@@ -197,7 +197,7 @@ public final class KeyCodec extends TupleCodec {
       return at + 1;
     }
     return switch (field.type().kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           Varints.skip(data, at);
       case TEXT, VARCHAR, BYTEA, UUID ->
           field.descending() ? super.skip(field, data, at) : TextKeys.skip(data, at);

@@ -259,7 +259,8 @@ public final class RowCodec extends TupleCodec {
     }
     int next = Varints.skip(data, at);
     return switch (field.type().kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ, REAL, DOUBLE -> next;
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, REAL, DOUBLE ->
+          next;
       case TEXT, VARCHAR, BYTEA, UUID, UNKNOWN, JSON, JSONB -> next + (int) Varints.read(data, at);
       case NUMERIC ->
           Varints.skip(data, next)

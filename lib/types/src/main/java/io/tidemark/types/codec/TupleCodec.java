@@ -188,7 +188,7 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
   /** Does the same for {@link #skip}. */
   int skipUsual(Field field, byte[] data, int[] cursors, int count) {
     return switch (field.type().kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, TIMESTAMPTZ ->
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
           skipLongs(data, cursors, count);
       default -> 0;
     };

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Dates and timestamps as text. */
+/** Dates, times and timestamps as text. */
 final class DateTimeText {
   private static final Pattern GENERAL =
       Pattern.compile(
@@ -27,6 +27,15 @@ final class DateTimeText {
             | \\s* (?<zone> Z | UTC | GMT | [A-Z]+/[A-Z_/-]+ ) )?
           (?<era2> \\s+ (?:BC|AD) )?
           """);
+
+  /** A time with no date before it. With a fraction, two numbers are minutes and seconds. */
+  private static final Pattern BARE_TIME =
+      Pattern.compile(
+          """
+          (?isx) T? (?<time> (?: (?<minutes> \\d\\d? : \\d\\d? \\. ) | \\d\\d? : ) .*
+            | \\d{4} (?:\\d\\d)? (?! \\d | [-/]\\d\\d?[-/] ) .* )
+          """);
+
   private static final Set<String> SPECIAL_VALUES = Set.of("now", "today", "tomorrow", "yesterday");
   private static final int MAX_TEXT_BYTES = 40;
 
@@ -73,6 +82,32 @@ final class DateTimeText {
         });
   }
 
+  /** Reads a time of day. A date before it and a zone after it are checked, and then ignored. */
+  static long parseTime(String text) {
+    String word = text.trim();
+    if (word.equalsIgnoreCase("allballs")) {
+      return 0;
+    } else if (word.equalsIgnoreCase("now")) {
+      throw SqlException.unsupported("the time 'now'");
+    }
+    Matcher bare = BARE_TIME.matcher(word);
+    String dated =
+        bare.matches()
+            ? "2000-01-01 " + (bare.group("minutes") == null ? "" : "0:") + bare.group("time")
+            : word;
+    Matcher parts = partsOf(SqlType.TIME, dated, text);
+    if (parts.group("hour") == null) {
+      throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, SqlType.TIME, text);
+    }
+    return reading(parts, text, Zone.UTC).micros();
+  }
+
+  static String formatTime(long micros) {
+    StringBuilder text = new StringBuilder();
+    appendTime(text, micros);
+    return text.toString();
+  }
+
   private static Reading read(SqlType type, String text, Zone zone) {
     String word = text.trim().toLowerCase(Locale.ROOT);
     if (word.equals("epoch")) {
@@ -81,10 +116,18 @@ final class DateTimeText {
     if (SPECIAL_VALUES.contains(word)) {
       throw SqlException.unsupported("the date or time '" + word + "'");
     }
-    Matcher parts = GENERAL.matcher(text.trim());
-    if (!parts.matches() && !parts.reset(DateSpellings.usual(text.trim())).matches()) {
-      throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, text);
+    return reading(partsOf(type, text.trim(), text), text, zone);
+  }
+
+  private static Matcher partsOf(SqlType type, String dated, String written) {
+    Matcher parts = GENERAL.matcher(dated);
+    if (!parts.matches() && !parts.reset(DateSpellings.usual(dated)).matches()) {
+      throw TextFormat.invalid(SqlState.INVALID_DATETIME_FORMAT, type, written);
     }
+    return parts;
+  }
+
+  private static Reading reading(Matcher parts, String text, Zone zone) {
     try {
       LocalDate date = date(parts);
       long micros = time(parts);

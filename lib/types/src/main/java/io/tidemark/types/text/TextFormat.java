@@ -13,6 +13,7 @@ import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.TimesOfDay;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.Utf8;
@@ -73,6 +74,9 @@ public final class TextFormat {
       case REAL, DOUBLE ->
           ((DoubleVector) into).add(NumberText.parseFloat(type, utf8, offset, end));
       case DATE -> ((LongVector) into).add(DateTimeText.parseDate(utf8, offset, end));
+      case TIME ->
+          ((LongVector) into)
+              .add(TimesOfDay.of(type, DateTimeText.parseTime(string(utf8, offset, end))));
       case INTERVAL -> ((ObjectVector) into).add(IntervalText.parse(string(utf8, offset, end)));
       case ARRAY ->
           ((ObjectVector) into)
@@ -136,6 +140,7 @@ public final class TextFormat {
           into.add(NumberText.formatFloat(type, ((DoubleVector) vector).values[row]));
       case DATE, TIMESTAMP, TIMESTAMPTZ ->
           DateTimeText.format(type, longAt(vector, row), zone, into);
+      case TIME -> into.add(DateTimeText.formatTime(longAt(vector, row)));
       case UUID -> into.add(BinaryText.formatUuid(((BytesVector) vector).bytes(row)));
       case BYTEA -> into.add(BinaryText.formatBytea(((BytesVector) vector).bytes(row)));
       case INTERVAL ->

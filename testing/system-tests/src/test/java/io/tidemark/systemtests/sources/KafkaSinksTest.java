@@ -41,18 +41,18 @@ class KafkaSinksTest {
   private static final String COLUMNS =
       """
       id BIGINT, name TEXT, b BOOLEAN, s SMALLINT, r REAL, d DOUBLE PRECISION, n NUMERIC, price NUMERIC(30, 2),
-      v VARCHAR(9), bytes BYTEA, u UUID, day DATE, t TIMESTAMP, tz TIMESTAMPTZ, span INTERVAL, j JSON,
+      v VARCHAR(9), bytes BYTEA, u UUID, day DATE, clock TIME, t TIMESTAMP, tz TIMESTAMPTZ, span INTERVAL, j JSON,
       jb JSONB, numbers INT[], words TEXT[], prices NUMERIC(5, 1)[]\
       """;
   private static final String ROWS =
       """
       (1, E'é"\\n\\\\', true, -3, 1.1, 1e300, 1.500, 1234.50, 'abc', '\\x00ff', 'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11',
-       '2027-01-08', '2027-01-08 01:02:03.000004', '2027-01-08 01:02:03+02', '1 mon -2 days 00:00:03.5',
+       '2027-01-08', '01:02:03.000004', '2027-01-08 01:02:03.000004', '2027-01-08 01:02:03+02', '1 mon -2 days 00:00:03.5',
        '{"b": 1,  "a": [2]}', '{"a": "x"}', '{1,NULL}', '{"a,b",NULL,""}', '{1.5}'),
       (2, '', false, 0, 'NaN', '-Infinity', 'NaN', -1234567890123456789012345.01, '', '', NULL,
-       'infinity', '-infinity', 'infinity', '0', '"text"', 'null', '{}', '{}', '{}'),
+       'infinity', '00:00', '-infinity', 'infinity', '0', '"text"', 'null', '{}', '{}', '{}'),
       (3, 'null', NULL, NULL, '-0', '-0', 1234, 0, NULL, NULL, NULL,
-       '0044-03-15 BC', '0044-03-15 12:00 BC', '12027-01-08 01:02:03+00', NULL, NULL, '"7"', NULL, NULL, NULL)\
+       '0044-03-15 BC', '24:00', '0044-03-15 12:00 BC', '12027-01-08 01:02:03+00', NULL, NULL, '"7"', NULL, NULL, NULL)\
       """;
 
   @TempDir static Path dir;

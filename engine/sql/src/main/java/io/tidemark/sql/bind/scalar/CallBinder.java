@@ -206,6 +206,7 @@ final class CallBinder {
     return switch (keyword) {
       case "current_timestamp" -> function("now", List.of());
       case "current_date" -> typing.cast(function("now", List.of()), SqlType.DATE);
+      case "localtime" -> typing.cast(function("now", List.of()), SqlType.TIME);
       case "localtimestamp" -> typing.cast(function("now", List.of()), SqlType.TIMESTAMP);
       case "current_catalog" -> function("current_database", List.of());
       case "user", "current_role", "session_user" -> function("current_user", List.of());
@@ -215,7 +216,8 @@ final class CallBinder {
 
   /** In UTC this is only a plan's own cast, which knows no zone. */
   Expr atTimeZone(Expr time, Expr zone) {
-    if (!(zone instanceof Expr.Literal name && "utc".equalsIgnoreCase(name.text()))) {
+    if (time.type().kind() == SqlType.Kind.TIME
+        || !(zone instanceof Expr.Literal name && "utc".equalsIgnoreCase(name.text()))) {
       return function("timezone", List.of(zone, time));
     }
     if (time.type().kind() == SqlType.Kind.TIMESTAMP) {

@@ -92,7 +92,7 @@ final class FrameBinder {
           case SMALLINT, INTEGER, BIGINT -> SqlType.BIGINT;
           case NUMERIC -> SqlType.NUMERIC;
           case REAL, DOUBLE -> SqlType.DOUBLE;
-          case DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlType.INTERVAL;
+          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> SqlType.INTERVAL;
           default -> null;
         };
     if (offsetType == null || !Functions.canCast(given.type(), offsetType, CastContext.IMPLICIT)) {
@@ -100,7 +100,15 @@ final class FrameBinder {
           "RANGE with an offset of type %s for a column of type %s"
               .formatted(TypeNames.of(given.type()), TypeNames.of(key.type())));
     }
-    Expr offset = checked(typing.implicit(given, offsetType));
+    Expr offset = typing.implicit(given, offsetType);
+    if (key.type().kind() == SqlType.Kind.TIME) {
+      // The frame does not wrap at midnight, and PostgreSQL ignores the offset's days and months.
+      key = typing.implicit(key, SqlType.INTERVAL);
+      offset =
+          typing.call(
+              "-", offset, typing.call("date_trunc", ExpressionBinder.quoted("day"), offset));
+    }
+    offset = checked(offset);
     if (offsetType.equals(SqlType.NUMERIC) || offsetType.equals(SqlType.DOUBLE)) {
       offset = finite(offset);
     }
