@@ -10,6 +10,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -66,6 +67,19 @@ public record EpochPlan(
         loads,
         caution,
         watermarks);
+  }
+
+  /** Returns the positions of the members that have partitions. */
+  public BitSet readers() {
+    BitSet all = new BitSet();
+    for (Feed feed : feeds) {
+      for (int reader : feed.readers()) {
+        if (reader != Feed.NOBODY) {
+          all.set(reader);
+        }
+      }
+    }
+    return all;
   }
 
   /** Returns the largest {@linkplain Replay#budget budget} of a replay, or 0. */

@@ -255,7 +255,7 @@ public final class EpochPipeline {
             plan,
             program,
             duties,
-            new Exchange(context.network(), routes, plan.stamp()),
+            new Exchange(context.network(), routes, plan.stamp(), plan.readers()),
             pumps.size());
     if (assignment != null) {
       epoch.inherited =

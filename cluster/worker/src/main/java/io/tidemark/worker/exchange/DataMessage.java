@@ -44,8 +44,9 @@ public sealed interface DataMessage {
    *
    * @param total 0, unless this is also the sender's barrier: then how many messages it sent
    * @param busyStages those that the sender knows to have work somewhere in this epoch
+   * @param overflows whether the sender knows that the stage has a {@link Round#OVERFLOW}
    */
-  record Rows(Leg leg, Parcels parcels, int total, BitSet busyStages) implements Payload {
+  record Rows(Leg leg, Parcels parcels, int total, BitSet busyStages, boolean overflows) implements Payload {
     @Override
     public long heapBytes() {
       long bytes = OVERHEAD_BYTES;

@@ -20,11 +20,15 @@ import java.util.Objects;
  *
  * <p>Each barrier also names the stages that its sender knows to have work. A stage is skipped only
  * if the word of every member has reached every other, and none has named it.
+ *
+ * <p>Rows that would be too many for a group's first relay wait for a {@link Round#OVERFLOW}. The
+ * first round's barriers tell all members of it, and each joins it when its own first round ends.
  */
 public final class Exchange {
   private final Network network;
   private final Routes routes;
   private final Stamp stamp;
+  private final BitSet readers;
   private final BitSet busyStages = new BitSet();
   private final Map<Integer, Traffic> trafficByStage = new HashMap<>();
   private final Map<Integer, Map<Integer, List<byte[]>>> parcelsByStage = new HashMap<>();
@@ -32,13 +36,44 @@ public final class Exchange {
   /** One stage's output on one hop. */
   private record Passage(StageSender out, StageReceiver in) {}
 
-  /** One stage's output on all its ways. */
-  private record Traffic(List<Dataflow.Parcel> unsent, List<Passage> passages, Bypass bypass) {}
+  /** One stage's output on all its hops. */
+  private final class Traffic {
+    final int stage;
+    final List<Passage> passages = new ArrayList<>();
+    long roomBytes;
+    boolean overflows;
 
-  public Exchange(Network network, Routes routes, Stamp stamp) {
+    Traffic(int stage) {
+      this.stage = stage;
+      roomBytes = routes.firstRoundBytes(stage, readers);
+      addRound(routes.hops(stage));
+    }
+
+    void overflow() {
+      if (!overflows) {
+        overflows = true;
+        addRound(routes.overflowHops(stage));
+      }
+    }
+
+    private void addRound(List<Routes.Hop> hops) {
+      int first = passages.size();
+      for (Routes.Hop hop : hops) {
+        DataMessage.Leg leg = new DataMessage.Leg(stamp, stage, passages.size());
+        passages.add(
+            new Passage(
+                new StageSender(network, hop, leg, leg.hop() > first),
+                new StageReceiver(hop.senders())));
+      }
+    }
+  }
+
+  /** Takes the positions of the members that read partitions in this epoch. */
+  public Exchange(Network network, Routes routes, Stamp stamp, BitSet readers) {
     this.network = network;
     this.routes = routes;
     this.stamp = stamp;
+    this.readers = readers;
   }
 
   public Routes routes() {
@@ -61,6 +96,7 @@ public final class Exchange {
 
   /** Takes output of a stage of this member. */
   public void add(int stage, List<Dataflow.Parcel> parcels) {
+    Traffic traffic = traffic(stage);
     for (Dataflow.Parcel parcel : parcels) {
       if (parcel.stage() <= stage || !routes.leadsTo(stage, parcel.shard())) {
         throw new InvariantViolation(
@@ -68,71 +104,75 @@ public final class Exchange {
                 .formatted(stage, parcel.stage(), parcel.shard()));
       }
       busyStages.set(parcel.stage());
+      traffic.roomBytes -= parcel.rows().length;
     }
-    traffic(stage).unsent.addAll(parcels);
+    int hop = 0;
+    if (traffic.roomBytes < 0) {
+      traffic.overflow();
+      hop = routes.hops(stage).size();
+    }
+    StageSender out = traffic.passages.get(hop).out;
+    for (Dataflow.Parcel parcel : parcels) {
+      out.add(parcel.stage(), parcel.shard(), parcel.rows());
+    }
   }
 
   /** Sends what has been added. */
   public void flush(int stage) {
-    loadFirstHop(traffic(stage)).flush();
+    Traffic traffic = traffic(stage);
+    for (Passage passage : traffic.passages) {
+      if (!passage.out.relays()) {
+        passage.out.flush(traffic.overflows);
+      }
+    }
   }
 
   /** Sends what has been added, and the barrier. */
   public void finish(int stage) {
-    loadFirstHop(traffic(stage)).finish(busyStages);
+    Traffic traffic = traffic(stage);
+    traffic.passages.getFirst().out.finish(busyStages, traffic.overflows);
   }
 
   public void receive(NodeId sender, DataMessage.Rows rows) {
     Traffic traffic = traffic(rows.leg().stage());
     busyStages.or(rows.busyStages());
-    int hop = rows.leg().hop();
-    if (hop == Bypass.HOP) {
-      rows.parcels().forEach(this::keep);
-      traffic.bypass.arrived(sender);
-      return;
+    if (rows.overflows()) {
+      traffic.overflow();
     }
+    int hop = rows.leg().hop();
     List<Passage> passages = traffic.passages;
-    if (hop + 1 < passages.size()) {
+    if (hop + 1 < passages.size() && passages.get(hop + 1).out.relays()) {
       rows.parcels().forEach(passages.get(hop + 1).out::add);
     } else {
-      rows.parcels()
-          .forEach((stage, shard, bytes) -> {
-            if (Bypass.isNotice(stage)) {
-              traffic.bypass.noticed(stage);
-            } else {
-              keep(stage, shard, bytes);
-            }
-          });
+      rows.parcels().forEach(this::keep);
     }
     passages.get(hop).in.arrived(sender);
     if (rows.total() > 0) {
       passages.get(hop).in.expect(sender, rows.total());
     }
-    relayIfComplete(passages);
+    relayIfComplete(traffic);
   }
 
   /** Returns whether all output of a stage that is for this member, or passes it, has arrived. */
   public boolean isComplete(int stage) {
-    Traffic traffic = traffic(stage);
-    for (Passage passage : traffic.passages) {
+    for (Passage passage : traffic(stage).passages) {
       if (!passage.in.isComplete()) {
         return false;
       }
     }
-    return traffic.bypass.missing().isEmpty();
+    return true;
   }
 
   /** Returns the first thing that the output of a stage waits for here. */
   public Wait awaited(int stage) {
-    Traffic traffic = traffic(stage);
-    int step = (traffic.passages.size() + 1) * stage;
-    for (Passage passage : traffic.passages) {
+    int step = (Routes.MOST_HOPS + 1) * stage;
+    for (Passage passage : traffic(stage).passages) {
       if (!passage.in.isComplete()) {
         return new Wait(step, passage.in.missing());
       }
       step++;
     }
-    return new Wait(step, traffic.bypass.missing());
+    return new Wait(step, List.of());
   }
 
   /** Removes and returns a stage's input, by shard. */
@@ -147,37 +187,16 @@ public final class Exchange {
         .add(rows);
   }
 
-  private static StageSender loadFirstHop(Traffic traffic) {
-    StageSender out = traffic.passages.getFirst().out;
-    for (Dataflow.Parcel parcel : traffic.bypass.divert(traffic.unsent)) {
-      out.add(parcel.stage(), parcel.shard(), parcel.rows());
-    }
-    traffic.unsent.clear();
-    return out;
-  }
-
-  private void relayIfComplete(List<Passage> passages) {
+  private void relayIfComplete(Traffic traffic) {
+    List<Passage> passages = traffic.passages;
     for (int hop = 1; hop < passages.size(); hop++) {
       if (!passages.get(hop).out.isFinished() && passages.get(hop - 1).in.isComplete()) {
-        passages.get(hop).out.finish(busyStages);
+        passages.get(hop).out.finish(busyStages, traffic.overflows);
       }
     }
   }
 
   private Traffic traffic(int stage) {
-    return trafficByStage.computeIfAbsent(stage, this::open);
-  }
-
-  private Traffic open(int stage) {
-    List<Passage> passages = new ArrayList<>();
-    for (Routes.Hop hop : routes.hops(stage)) {
-      DataMessage.Leg leg = new DataMessage.Leg(stamp, stage, passages.size());
-      passages.add(
-          new Passage(new StageSender(network, hop, leg), new StageReceiver(hop.senders())));
-    }
-    return new Traffic(
-        new ArrayList<>(),
-        passages,
-        new Bypass(network, routes.assignment(), new DataMessage.Leg(stamp, stage, Bypass.HOP)));
+    return trafficByStage.computeIfAbsent(stage, Traffic::new);
   }
 }

@@ -24,7 +24,7 @@ public record Parcels(int[] labels, List<byte[]> rows) {
 
   /**
    * Joins the parcels of each stage and shard in their order, as the shard would. The next hop then
-   * handles one instead of one for each sender. Notices are counted, and so stay apart.
+   * handles one instead of one for each sender.
    */
   Parcels joined(int shardCount) {
     int[] firsts = firstOfEachKind(shardCount);
@@ -54,10 +54,6 @@ public record Parcels(int[] labels, List<byte[]> rows) {
     for (int i = 0; i < firsts.length; i++) {
       int stage = labels[2 * i];
       int shard = labels[2 * i + 1];
-      if (Bypass.isNotice(stage)) {
-        firsts[i] = i;
-        continue;
-      }
       int[] byShard = byStage.get(stage);
       if (byShard == null) {
         byShard = new int[shardCount];

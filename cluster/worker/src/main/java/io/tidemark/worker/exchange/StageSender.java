@@ -12,11 +12,13 @@ final class StageSender {
   private final Network network;
   private final Routes.Hop hop;
   private final DataMessage.Leg leg;
+  private final boolean relays;
   private final Parcels.Builder[] waiting;
   private final int[] sent;
   private boolean finished;
 
-  StageSender(Network network, Routes.Hop hop, DataMessage.Leg leg) {
+  StageSender(Network network, Routes.Hop hop, DataMessage.Leg leg, boolean relays) {
+    this.relays = relays;
     this.network = network;
     this.hop = hop;
     this.leg = leg;
@@ -29,20 +31,25 @@ final class StageSender {
     waiting[hop.receiverByShard()[shard]].add(stage, shard, rows);
   }
 
-  void flush() {
-    send(false, new BitSet());
+  void flush(boolean overflows) {
+    send(false, new BitSet(), overflows);
   }
 
-  void finish(BitSet busyStages) {
+  void finish(BitSet busyStages, boolean overflows) {
     finished = true;
-    send(true, (BitSet) busyStages.clone());
+    send(true, (BitSet) busyStages.clone(), overflows);
+  }
+
+  /** Returns whether it passes on what the hop before brings. */
+  boolean relays() {
+    return relays;
   }
 
   boolean isFinished() {
     return finished;
   }
 
-  private void send(boolean withBarriers, BitSet busyStages) {
+  private void send(boolean withBarriers, BitSet busyStages, boolean overflows) {
     List<NodeId> receivers = hop.receivers();
     // Each sender starts behind itself, so that not all of them turn to one receiver at once.
     int first = receivers.indexOf(network.self()) + 1;
@@ -51,13 +58,13 @@ final class StageSender {
       if (withBarriers || !waiting[i].isEmpty()) {
         sent[i]++;
         Parcels parcels = waiting[i].take();
-        if (leg.hop() > 0) {
+        if (relays) {
           parcels = parcels.joined(hop.receiverByShard().length);
         }
         network.send(
             receivers.get(i),
             Channel.DATA,
-            new DataMessage.Rows(leg, parcels, withBarriers ? sent[i] : 0, busyStages));
+            new DataMessage.Rows(leg, parcels, withBarriers ? sent[i] : 0, busyStages, overflows));
       }
     }
   }

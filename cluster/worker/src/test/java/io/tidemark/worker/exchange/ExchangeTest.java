@@ -21,9 +21,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -76,19 +78,29 @@ class ExchangeTest {
   }
 
   @Test
-  void largeRowsTakeOneHop() {
-    Members members = new Members(new Random(1), 196, 0, true, 1, 1, 1);
-    members.run(-1);
-    assertThat(members.largeParcelsSent)
-        .isEqualTo(members.parcelsByShard.values().stream().mapToInt(count -> count).sum());
+  void aBacklogBringsFewPeersAndSpreadsOverSeveralRelays() {
+    Members members = new Members(new Random(1), 1000, 0, true, 1, 1, 0);
+    members.read(192, 1600);
+    assertThat(members.peers.values()).allMatch(peers -> peers.size() <= 2 * 32);
+    assertThat(members.peers.values().stream().mapToInt(Set::size).sum()).isLessThan(25 * 1000);
+    assertThat(members.messages).isLessThan(17 * 1000);
+    long bytesOfAGroup = 192L * 1000 * 1600 / 32;
+    assertThat(members.bytesSent.values()).allMatch(bytes -> bytes < bytesOfAGroup / 2);
   }
 
   @Test
-  void aRelayJoinsTheParcelsOfEachStageAndShardButNoNotices() {
+  void fewReadersShareTheWholeOfTheFirstRound() {
+    Members members = new Members(new Random(1), 1000, 0, true, 1, 1, 0);
+    members.read(192, 600);
+    assertThat(members.messages).isEqualTo(2 * 1000 + 32 * 32);
+  }
+
+  @Test
+  void aRelayJoinsTheParcelsOfEachStageAndShard() {
     Parcels parcels =
         new Parcels(
-            new int[] {1, 0, 2, 0, 1, 1, -1, 0, 1, 0, -1, 0, 2, 0},
-            Stream.of("ab", "c", "d", "", "efg", "", "h")
+            new int[] {1, 0, 2, 0, 1, 1, 1, 0, 2, 0},
+            Stream.of("ab", "c", "d", "efg", "h")
                 .map(text -> text.getBytes(StandardCharsets.UTF_8))
                 .toList());
     List<String> joined = new ArrayList<>();
@@ -98,7 +110,7 @@ class ExchangeTest {
         .forEach((stage, shard, rows) ->
             joined.add(stage + "/" + shard + new String(rows, StandardCharsets.UTF_8)));
 
-    assertThat(joined).containsExactly("1/0abefg", "2/0ch", "1/1d", "-1/0", "-1/0");
+    assertThat(joined).containsExactly("1/0abefg", "2/0ch", "1/1d");
   }
 
   @Test
@@ -112,20 +124,23 @@ class ExchangeTest {
   }
 
   private static final class Members {
-    private static final byte[] LARGE = new byte[9 << 20];
+    private static final int MOST_LARGE_PARCELS = 2;
 
     final List<NodeId> nodes;
     final List<NodeId> complete = new ArrayList<>();
     int messages;
     int barriers;
-    int largeParcelsSent;
+    final Map<NodeId, Set<NodeId>> peers = new HashMap<>();
+    final Map<NodeId, Long> bytesSent = new HashMap<>();
+    private final BitSet readers = new BitSet();
     private final StageReach reach;
     private final Random random;
     private final Map<NodeId, Exchange> exchanges = new HashMap<>();
-    private final Map<Integer, Integer> parcelsByShard = new HashMap<>();
+    private final Map<Integer, Integer> bytesByShard = new HashMap<>();
     private final List<Runnable> due = new ArrayList<>();
     private final double large;
-    private int lost;
+    private int largeParcels;
+    private int lost = -1;
 
     Members(int seed) {
       this(new Random(seed), 2 + seed * 37 % 198);
@@ -139,7 +154,7 @@ class ExchangeTest {
           seats >= 30 || random.nextBoolean(),
           3 * random.nextDouble() - 0.5,
           3 * random.nextDouble() - 0.5,
-          random.nextDouble());
+          random.nextDouble() - 0.25);
     }
 
     /**
@@ -179,7 +194,8 @@ class ExchangeTest {
             new Exchange(
                 new Wire(node),
                 new Routes(Assignment.of(placement), node, List.of(reach)),
-                new Stamp(1, 1)));
+                new Stamp(1, 1),
+                readers));
       }
     }
 
@@ -193,6 +209,7 @@ class ExchangeTest {
 
     void run(int lostMessage) {
       lost = lostMessage;
+      readers.set(0, nodes.size());
       for (NodeId node : nodes) {
         Exchange exchange = exchanges.get(node);
         List<Dataflow.Parcel> early = parcels(node);
@@ -205,6 +222,25 @@ class ExchangeTest {
           check(node);
         });
       }
+      deliverAll();
+    }
+
+    /** Has some members, which sit evenly apart, send as many bytes to each shard. */
+    void read(int count, int bytes) {
+      IntStream.range(0, count).forEach(i -> readers.set(i * nodes.size() / count));
+      byte[] rows = new byte[bytes];
+      for (int i = 0; i < nodes.size(); i++) {
+        Exchange exchange = exchanges.get(nodes.get(i));
+        if (readers.get(i)) {
+          exchange.add(0, reach.fed().stream().mapToObj(shard -> parcel(shard, rows)).toList());
+        }
+        exchange.finish(0);
+      }
+      deliverAll();
+      assertThat(complete).hasSameSizeAs(nodes);
+    }
+
+    private void deliverAll() {
       while (!due.isEmpty()) {
         Collections.swap(due, random.nextInt(due.size()), due.size() - 1);
         due.removeLast().run();
@@ -216,17 +252,33 @@ class ExchangeTest {
       return random
           .ints(reach.working().get(nodes.indexOf(sender)) ? random.nextInt(4) : 0, 0, fed.length)
           .map(i -> fed[i])
-          .peek(shard -> parcelsByShard.merge(shard, 1, Integer::sum))
-          .mapToObj(shard ->
-              new Dataflow.Parcel(1, shard, random.nextDouble() < large ? LARGE : new byte[1]))
+          .mapToObj(shard -> parcel(shard, new byte[isLarge() ? overShare() : 1]))
           .toList();
+    }
+
+    /** Relays copy them, and one is enough for an overflow. */
+    private boolean isLarge() {
+      return random.nextDouble() < large && largeParcels++ < MOST_LARGE_PARCELS;
+    }
+
+    private int overShare() {
+      return (int) ((12 << 20) / Math.sqrt(nodes.size()));
+    }
+
+    private Dataflow.Parcel parcel(int shard, byte[] rows) {
+      bytesByShard.merge(shard, rows.length, Integer::sum);
+      return new Dataflow.Parcel(1, shard, rows);
     }
 
     /** A member forgets an epoch once it is complete, so nothing may come after that. */
     private void deliver(NodeId from, NodeId to, DataMessage.Rows message) {
-      assertThat(complete).doesNotContain(to);
+      assertThat(complete.contains(to)).isFalse();
       barriers += Integer.signum(message.total());
-      message.parcels().forEach((_, _, rows) -> largeParcelsSent += rows.length / LARGE.length);
+      peers.computeIfAbsent(from, _ -> new HashSet<>()).add(to);
+      peers.computeIfAbsent(to, _ -> new HashSet<>()).add(from);
+      message
+          .parcels()
+          .forEach((_, _, rows) -> bytesSent.merge(from, (long) rows.length, Long::sum));
       exchanges.get(to).receive(from, message);
       check(to);
     }
@@ -238,12 +290,11 @@ class ExchangeTest {
         int shard = nodes.indexOf(to);
         Map<Integer, List<byte[]>> input = exchange.take(1);
         assertThat(input.keySet()).isSubsetOf(shard);
-        // Relays join parcels. Each small one has one byte.
         assertThat(
                 input.getOrDefault(shard, List.of()).stream()
-                    .mapToInt(rows -> rows.length == LARGE.length ? 1 : rows.length)
+                    .mapToInt(rows -> rows.length)
                     .sum())
-            .isEqualTo(parcelsByShard.getOrDefault(shard, 0));
+            .isEqualTo(bytesByShard.getOrDefault(shard, 0));
       }
     }
 
