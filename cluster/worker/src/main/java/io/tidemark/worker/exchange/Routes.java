@@ -5,14 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.types.NodeId;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.function.IntFunction;
 
 /**
  * One member's part in moving each stage's output, under one assignment and one catalog. A stage
@@ -32,36 +31,46 @@ public final class Routes {
 
   private final Assignment assignment;
   private final NodeId self;
-  private final Map<NodeId, RelayGroup> groups = new HashMap<>();
+  private final int position;
+
+  /** By position among the members, as all sets of members here. Empty without groups. */
+  private final RelayGroup[] groups;
+
+  private final BitSet ownGroup = new BitSet();
   private final Map<StageReach, List<Hop>> overflows = new HashMap<>();
   private final List<StageRoute> stages;
   private final BitSet informingAll = new BitSet();
-
-  /** Positions among the members. */
-  private final BitSet ownGroup = new BitSet();
 
   /**
    * This member's part in one hop. Either list may be empty.
    *
    * @param senders those that it hears from
    * @param receivers those that it sends to
-   * @param receiverByShard positions among the receivers, or {@link #NOBODY}
+   * @param leaders for each shard, the position of its leader among the members
+   * @param receiverByLeader positions among the receivers, or {@link #NOBODY}
    */
-  record Hop(List<NodeId> senders, List<NodeId> receivers, int[] receiverByShard) {}
+  record Hop(List<NodeId> senders, List<NodeId> receivers, int[] leaders, int[] receiverByLeader) {}
 
   private record StageRoute(boolean works, StageReach reach, int groupSenders, List<Hop> hops) {}
 
   public Routes(Assignment assignment, NodeId self, List<StageReach> reaches) {
     this.assignment = assignment;
     this.self = self;
-    List<NodeId> nodes = assignment.memberNodes();
-    Set<NodeId> members = new HashSet<>(nodes);
-    List<List<NodeId>> seats = assignment.grid().groups();
-    for (int number = 0; number < seats.size(); number++) {
-      RelayGroup group = new RelayGroup(number, seats.get(number), members);
-      seats.get(number).forEach(node -> groups.put(node, group));
+    Map<NodeId, Integer> positions = positionsOf(assignment.memberNodes());
+    position = requireNonNull(positions.get(self));
+    List<List<NodeId>> grid = assignment.grid().groups();
+    groups = new RelayGroup[grid.isEmpty() ? 0 : positions.size()];
+    for (int number = 0; number < grid.size(); number++) {
+      BitSet present = new BitSet();
+      grid.get(number).stream().map(positions::get).filter(Objects::nonNull).forEach(present::set);
+      if (!present.isEmpty()) {
+        RelayGroup group = new RelayGroup(number, grid.get(number), positions.keySet());
+        present.stream().forEach(member -> groups[member] = group);
+      }
+      if (present.get(position)) {
+        ownGroup.or(present);
+      }
     }
-    IntStream.range(0, nodes.size()).filter(i -> isInOwnGroup(nodes.get(i))).forEach(ownGroup::set);
     Map<StageReach, StageRoute> found = new HashMap<>();
     stages = reaches.stream().map(reach -> found.computeIfAbsent(reach, this::route)).toList();
     BitSet informed = reaches.getFirst().fed();
@@ -119,16 +128,11 @@ public final class Routes {
    */
   long firstRoundBytes(int stage, BitSet readers) {
     StageRoute route = stages.get(stage);
-    if (groups.isEmpty() || route.reach.fed().cardinality() < assignment.leaders().length) {
+    if (groups.length == 0 || route.reach.fed().cardinality() < assignment.leaders().length) {
       return Long.MAX_VALUE;
     }
-    return RELAYED_BYTES / Math.max(1, stage == 0 ? inOwnGroup(readers) : route.groupSenders);
-  }
-
-  private int inOwnGroup(BitSet positions) {
-    BitSet both = (BitSet) positions.clone();
-    both.and(ownGroup);
-    return both.cardinality();
+    int senders = stage == 0 ? inOwnGroup(readers).size() : route.groupSenders;
+    return RELAYED_BYTES / Math.max(1, senders);
   }
 
   /** Returns whether a shard's leader waits for this member's output of a stage. */
@@ -136,33 +140,27 @@ public final class Routes {
     return stages.get(stage).works && stages.get(stage).reach.fed().get(shard);
   }
 
-  Assignment assignment() {
-    return assignment;
-  }
-
   private StageRoute route(StageReach reach) {
-    List<NodeId> senders = leadersOf(reach.working());
-    List<NodeId> receivers = leadersOf(reach.fed());
+    BitSet senders = leadersOf(reach.working());
+    BitSet receivers = leadersOf(reach.fed());
     return new StageRoute(
-        senders.contains(self),
+        senders.get(position),
         reach,
-        (int) senders.stream().filter(this::isInOwnGroup).count(),
-        groups.isEmpty() || senders.isEmpty() || receivers.isEmpty()
-            ? List.of(allToAll(senders, receivers, leader -> leader))
+        inOwnGroup(senders).size(),
+        groups.length == 0 || senders.isEmpty() || receivers.isEmpty()
+            ? List.of(allToAll(nodesAt(senders), nodesAt(receivers), this::nodeAt))
             : relayed(senders, receivers, Round.FIRST));
   }
 
-  private List<Hop> relayed(List<NodeId> senders, List<NodeId> receivers, Round round) {
-    RelayGroup own = groupOf(self);
-    List<RelayGroup> sending = senders.stream().map(this::groupOf).distinct().toList();
-    List<RelayGroup> receiving = receivers.stream().map(this::groupOf).distinct().toList();
-    List<RelayGroup> origins = receiving.contains(own) ? sending : List.of();
-    List<RelayGroup> targets = sending.contains(own) ? receiving : List.of();
+  private List<Hop> relayed(BitSet senders, BitSet receivers, Round round) {
+    RelayGroup own = groups[position];
+    List<RelayGroup> origins = receivers.intersects(ownGroup) ? groupsOf(senders) : List.of();
+    List<RelayGroup> targets = senders.intersects(ownGroup) ? groupsOf(receivers) : List.of();
     return List.of(
         allToAll(
-            senders.stream().filter(this::isInOwnGroup).toList(),
+            inOwnGroup(senders),
             targets.stream().map(to -> own.relayTo(to, round)).distinct().toList(),
-            leader -> own.relayTo(groupOf(leader), round)),
+            leader -> own.relayTo(groups[leader], round)),
         hop(
             origins.stream()
                 .filter(from -> own.relayFrom(from, round).equals(self))
@@ -172,47 +170,62 @@ public final class Routes {
                 .filter(to -> own.relayTo(to, round).equals(self))
                 .map(to -> to.relayFrom(own, round))
                 .toList(),
-            leader -> groupOf(leader).relayFrom(own, round)),
+            leader -> groups[leader].relayFrom(own, round)),
         allToAll(
             origins.stream().map(from -> own.relayFrom(from, round)).distinct().toList(),
-            receivers.stream().filter(this::isInOwnGroup).toList(),
-            leader -> leader));
+            inOwnGroup(receivers),
+            this::nodeAt));
   }
 
   /** Returns this member's part in a hop on which each of some senders has each receiver. */
-  private Hop allToAll(
-      List<NodeId> senders, List<NodeId> receivers, UnaryOperator<NodeId> towards) {
+  private Hop allToAll(List<NodeId> senders, List<NodeId> receivers, IntFunction<NodeId> towards) {
     return hop(
         receivers.contains(self) ? senders : List.of(),
         senders.contains(self) ? receivers : List.of(),
         towards);
   }
 
-  private Hop hop(List<NodeId> heard, List<NodeId> receivers, UnaryOperator<NodeId> towards) {
+  private Hop hop(List<NodeId> heard, List<NodeId> receivers, IntFunction<NodeId> towards) {
     if (receivers.isEmpty()) {
-      return new Hop(heard, receivers, new int[0]);
+      return new Hop(heard, receivers, assignment.leaders(), new int[0]);
     }
-    Map<NodeId, Integer> positions = new HashMap<>();
-    receivers.forEach(node -> positions.put(node, positions.size()));
-    return new Hop(
-        heard,
-        receivers,
-        IntStream.range(0, assignment.leaders().length)
-            .map(shard -> positions.getOrDefault(towards.apply(assignment.leader(shard)), NOBODY))
-            .toArray());
+    Map<NodeId, Integer> positions = positionsOf(receivers);
+    int[] byMember = new int[assignment.members().size()];
+    if (receivers.size() > 1) {
+      Arrays.setAll(byMember, leader -> positions.getOrDefault(towards.apply(leader), NOBODY));
+    }
+    return new Hop(heard, receivers, assignment.leaders(), byMember);
   }
 
-  private List<NodeId> leadersOf(BitSet shards) {
-    return shards.cardinality() == assignment.leaders().length
-        ? assignment.memberNodes()
-        : shards.stream().mapToObj(assignment::leader).distinct().toList();
+  private static Map<NodeId, Integer> positionsOf(List<NodeId> nodes) {
+    Map<NodeId, Integer> positions = HashMap.newHashMap(nodes.size());
+    nodes.forEach(node -> positions.put(node, positions.size()));
+    return positions;
   }
 
-  private RelayGroup groupOf(NodeId member) {
-    return requireNonNull(groups.get(member));
+  private BitSet leadersOf(BitSet shards) {
+    BitSet leaders = new BitSet();
+    if (shards.cardinality() == assignment.leaders().length) {
+      leaders.set(0, assignment.members().size());
+    } else {
+      shards.stream().forEach(shard -> leaders.set(assignment.leaders()[shard]));
+    }
+    return leaders;
   }
 
-  private boolean isInOwnGroup(NodeId member) {
-    return !groups.isEmpty() && groupOf(member).equals(groupOf(self));
+  private List<RelayGroup> groupsOf(BitSet members) {
+    return members.stream().mapToObj(member -> groups[member]).distinct().toList();
+  }
+
+  private List<NodeId> inOwnGroup(BitSet members) {
+    return ownGroup.stream().filter(members::get).mapToObj(this::nodeAt).toList();
+  }
+
+  private List<NodeId> nodesAt(BitSet members) {
+    return members.stream().mapToObj(this::nodeAt).toList();
+  }
+
+  private NodeId nodeAt(int member) {
+    return assignment.members().get(member).node();
   }
 }

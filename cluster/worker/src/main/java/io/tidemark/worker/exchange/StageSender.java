@@ -28,7 +28,7 @@ final class StageSender {
   }
 
   void add(int stage, int shard, byte[] rows) {
-    waiting[hop.receiverByShard()[shard]].add(stage, shard, rows);
+    waiting[hop.receiverByLeader()[hop.leaders()[shard]]].add(stage, shard, rows);
   }
 
   void flush(boolean overflows) {
@@ -59,7 +59,7 @@ final class StageSender {
         sent[i]++;
         Parcels parcels = waiting[i].take();
         if (relays) {
-          parcels = parcels.joined(hop.receiverByShard().length);
+          parcels = parcels.joined(hop.leaders().length);
         }
         network.send(
             receivers.get(i),
