@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Tells from the epochs and the workers' answers whether ingest is short of time. Thread-safe. */
 final class PressureGauge {
-  private static final long BEHIND_FOR_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long STRAINED_FOR_NANOS = Duration.ofMillis(10).toNanos();
 
   private final Clock clock;
@@ -26,7 +25,7 @@ final class PressureGauge {
   void observe(CommittedEpoch epoch, Timings timings) {
     if (observedEpoch.getAndSet(epoch.epoch()) != epoch.epoch()
         && timings.isBehind(epoch.lagMillis())) {
-      behindUntilNanos = clock.nanos() + BEHIND_FOR_NANOS;
+      behindUntilNanos = clock.nanos() + timings.silence().toNanos();
     }
   }
 

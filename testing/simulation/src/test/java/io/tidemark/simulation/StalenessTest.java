@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.router.Snapshot;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,6 +131,41 @@ class StalenessTest {
     Snapshot epoch = await(session.latest());
     assertThat(epoch.staleness(epoch.catalog().find("balances").orElseThrow().id()))
         .isLessThan(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBacklogShowsInEveryEpochAfterARollback(boolean leaderFails) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+    simulation.runFor(Duration.ofSeconds(2));
+    NodeId first = leader(cluster.sessionOn(simulation.nodes().getFirst()));
+    var others = simulation.nodes().stream().filter(node -> !node.id().equals(first)).toList();
+    Session session = cluster.sessionOn(others.getFirst());
+    await(session.define(Bank.SCHEMA.getFirst()));
+    await(session.define("CREATE MATERIALIZED VIEW seen AS SELECT count(*) FROM wires"));
+    Clock clock = others.getFirst().platform().clock();
+    bank.logs.get("wires").append(0, clock.wallMillis(), 1, 2, 3L);
+    simulation.runFor(Duration.ofSeconds(1));
+    await(session.define("ALTER SOURCE wires PAUSE"));
+    simulation.runFor(Duration.ofSeconds(1));
+    // Their times lie past the last proof of freshness, as they do deep in a backlog.
+    for (int event = 0; event < 1_000_000; event++) {
+      bank.logs.get("wires").append(0, clock.wallMillis() + 5000, 1, 2, 3L);
+    }
+    simulation.runFor(Duration.ofMinutes(1));
+    await(session.define("ALTER SOURCE wires RESUME"));
+    simulation.runFor(Duration.ofSeconds(2));
+    long epochBefore = session.cluster().newest().epoch();
+    (leaderFails ? simulation.node(first) : others.getLast()).kill();
+    for (int look = 0; look < 60; look++) {
+      simulation.runFor(Duration.ofMillis(50));
+      Snapshot epoch = await(session.latest());
+      assertThat(epoch.staleness(epoch.catalog().find("seen").orElseThrow().id()))
+          .isGreaterThan(Duration.ofMinutes(1));
+      String lag = "SELECT value FROM tidemark.decisions WHERE name = 'lag_millis'";
+      assertThat(await(session.query(lag, epoch))).allMatch(row -> Long.parseLong(row) > 60_000);
+    }
+    assertThat(session.cluster().newest().epoch()).isGreaterThan(epochBefore + 4);
   }
 
   /** Returns who led in the next seconds, in turn. */
