@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -27,6 +28,7 @@ final class BusyPeers {
   private final Sockets sockets;
   private final Map<Reader, Long> askedNanos = new ConcurrentHashMap<>();
   private final Map<Reader, Long> answeredNanos = new ConcurrentHashMap<>();
+  private final Map<EventLoop, Executor> queues = new ConcurrentHashMap<>();
 
   /** It belongs to the thread that answers. */
   private final Map<EventLoop, ReaderWatch> watches = new HashMap<>();
@@ -40,6 +42,11 @@ final class BusyPeers {
     this.network = network;
     this.sockets = sockets;
     network.listen(Channel.PING, Ping.class, Runnable::run, this::receive);
+  }
+
+  /** Notes that a reader's messages and timers wait in a queue of their own. */
+  void watchQueue(EventLoop reader, Executor queue) {
+    queues.put(reader, queue);
   }
 
   /** See {@link Network#isBusy}. Safe from any thread. */
@@ -66,8 +73,12 @@ final class BusyPeers {
     }
   }
 
+  private ReaderWatch newWatch(EventLoop reader) {
+    return new ReaderWatch(reader, task -> queues.getOrDefault(reader, reader).execute(task));
+  }
+
   private void answer(NodeId asker, Channel channel, EventLoop loop) {
-    ReaderWatch watch = watches.computeIfAbsent(sockets.readerOf(channel), ReaderWatch::new);
+    ReaderWatch watch = watches.computeIfAbsent(sockets.readerOf(channel), this::newWatch);
     watch.begin();
     Runnable check =
         () -> {

@@ -37,6 +37,9 @@ final class Link {
   private volatile boolean lastAttemptFailed;
   private boolean resting;
 
+  /** Whether the waiting messages have already outlasted an attempt that got no answer. */
+  private boolean isSecondTry;
+
   Link(
       Sockets sockets,
       MemoryPool unsent,
@@ -126,10 +129,14 @@ final class Link {
   private void ended(Address target, PeerConnection.End end, String reason) {
     lastAttemptFailed = end != PeerConnection.End.BROKEN;
     connection = null;
+    // One lost packet is enough for an attempt to get no answer.
+    isSecondTry = end == PeerConnection.End.UNANSWERED && !isSecondTry;
     if (end == PeerConnection.End.BROKEN || !target.equals(address)) {
       outbox.rewind();
     } else {
-      outbox.clear();
+      if (!isSecondTry) {
+        outbox.clear();
+      }
       address = addresses.get((addresses.indexOf(target) + 1) % addresses.size());
     }
     if (loop.isShuttingDown()) {
@@ -151,7 +158,7 @@ final class Link {
 
   private static long restMillisAfter(PeerConnection.End end) {
     return switch (end) {
-      case BROKEN -> 0;
+      case BROKEN, UNANSWERED -> 0;
       case UNREACHABLE -> 50;
       case REFUSED -> 1000;
     };

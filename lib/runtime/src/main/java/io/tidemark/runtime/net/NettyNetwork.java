@@ -115,7 +115,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** Returns a loop on the thread that reads a channel. A task that throws ends it. */
   public Loop loopReading(Channel channel, Consumer<Throwable> onFailure) {
-    return new ReadingLoop(sockets.readerOf(channel), onFailure);
+    EventLoop reader = sockets.readerOf(channel);
+    Loop loop = new ReadingLoop(reader, onFailure);
+    busyPeers.watchQueue(reader, loop);
+    return loop;
   }
 
   @Override

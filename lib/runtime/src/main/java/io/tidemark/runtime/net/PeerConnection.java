@@ -3,6 +3,7 @@ package io.tidemark.runtime.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.unix.UnixChannel;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** How a connection ended. */
   enum End {
+    UNANSWERED,
     UNREACHABLE,
     REFUSED,
     BROKEN
@@ -66,7 +68,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         .handler(this)
         .connect(address)
         .addListener(connected -> {
-          if (!connected.isSuccess()) {
+          if (connected.cause() instanceof ConnectTimeoutException timeout) {
+            end(End.UNANSWERED, String.valueOf(timeout.getMessage()));
+          } else if (!connected.isSuccess()) {
             close(String.valueOf(connected.cause().getMessage()));
           }
         });

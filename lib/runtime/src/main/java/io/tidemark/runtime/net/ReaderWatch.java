@@ -5,6 +5,7 @@ import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.tidemark.runtime.Network;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 
 /**
  * Watches a thread that reads sockets, from another. It is busy if it does not come to a new task,
@@ -16,13 +17,16 @@ final class ReaderWatch {
   private static final long STARVED_NANOS = Duration.ofMillis(300).toNanos();
 
   private final EventLoop reader;
+  private final Executor queue;
   private final long threadId;
   private volatile boolean isWaiting;
   private long beganNanos;
   private long ranNanos;
   private long cpuNanos;
 
-  ReaderWatch(EventLoop reader) {
+  /** Takes the queue in which the thread's messages wait for their turn. */
+  ReaderWatch(EventLoop reader, Executor queue) {
+    this.queue = queue;
     this.reader = reader;
     threadId = ((SingleThreadEventExecutor) reader).threadProperties().id();
   }
@@ -34,7 +38,7 @@ final class ReaderWatch {
       beganNanos = System.nanoTime();
       ranNanos = beganNanos - STARVED_NANOS;
       cpuNanos = readCpuNanos();
-      reader.execute(() -> isWaiting = false);
+      queue.execute(() -> isWaiting = false);
     }
   }
 

@@ -199,6 +199,24 @@ class NettyNetworkTest {
   }
 
   @Test
+  void aMessageOutlastsAnAttemptToConnectThatGetsNoAnswer() throws Exception {
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    // A port answers no further attempt while its queue of connections is full.
+    try (var full = new ServerSocket(0, 1, loopback);
+        var _ = new Socket(loopback, full.getLocalPort());
+        var _ = new Socket(loopback, full.getLocalPort())) {
+      ann.introduce(BOB, "127.0.0.1:" + full.getLocalPort());
+      var inbox = inbox(bob, Channel.DATA);
+      ann.send(BOB, Channel.DATA, new Note(7));
+      while (!ann.isUnreachable(BOB, Channel.DATA)) {
+        Thread.sleep(10);
+      }
+      ann.introduce(BOB, bob.address().toString());
+      assertThat(inbox.take().number()).isEqualTo(7);
+    }
+  }
+
+  @Test
   void refusesOtherClustersOtherAddresseesAndOtherVersions() throws Exception {
     byte[] newerVersion = hello("test", BOB);
     newerVersion[9] = 4;

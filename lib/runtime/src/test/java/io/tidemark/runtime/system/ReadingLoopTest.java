@@ -130,6 +130,22 @@ class ReadingLoopTest {
   }
 
   @Test
+  void aLoopWithALongQueueOfShortTasksIsBusy() throws InterruptedException {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    for (int i = 0; i < 10_000; i++) {
+      loop.execute(() -> {
+        long startNanos = System.nanoTime();
+        while (!released.isDone() && System.nanoTime() - startNanos < 5_000_000) {
+          Thread.onSpinWait();
+        }
+      });
+    }
+    boolean wasBusy = seemsBusy();
+    released.complete(null);
+    assertThat(wasBusy).isTrue();
+  }
+
+  @Test
   void aLoopThatIsIdleOrHangsIsNotBusy() throws InterruptedException {
     assertThat(seemsBusy()).isFalse();
 
