@@ -24,6 +24,7 @@ import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.LoopPool;
@@ -469,6 +470,13 @@ public final class Coordinator {
     @Override
     public boolean isResting() {
       return state.history().latest().precedesRest();
+    }
+
+    @Override
+    public Duration leastPatience() {
+      // A new leader rolls all workers back, and must first connect to them.
+      WorkerGroups grid = state.placement().grid();
+      return grid.isDirect() ? Duration.ZERO : grid.timings().silence();
     }
 
     @Override

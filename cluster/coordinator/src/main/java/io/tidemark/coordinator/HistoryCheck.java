@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.epochs.ReadinessCheck;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.KnownHistory;
@@ -22,6 +23,7 @@ final class HistoryCheck {
   private final String machine;
   private final WorkerHeartbeats workers;
   private final int startingWorkers;
+  private final ReadinessCheck witnessing = new ReadinessCheck();
   private boolean vouchedFor;
   private long servedByLeader;
 
@@ -77,12 +79,14 @@ final class HistoryCheck {
     if (voters <= 1) {
       Predicate<NodeId> counts = hasKept.or(node -> sharesDisk(node, placement));
       return placement.redundancy().replicas() == 1
-          || placement.shards().stream().allMatch(shard -> couldCommit(placement, shard, counts));
+          || witnessing.allMatch(
+              placement.shards(), shard -> couldCommit(placement, shard, counts));
     }
     // The floor never passes what a leader has served.
     return epoch <= Math.max(servedByLeader, state.history().floor())
-        || (placement.shards().stream()
-                .allMatch(shard ->
+        || (witnessing.allMatch(
+                placement.shards(),
+                shard ->
                     couldCommit(placement, shard, hasKept)
                         || shard.holders().stream().filter(workers::isUp).allMatch(hasKept))
             && workers.known().stream().anyMatch(hasKept));

@@ -156,7 +156,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                         backup.shards(), formation.workers(), formation.groupedFrom()))
                 .orElse(formation),
             state.placement());
-    broadcast = new Broadcast(platform.network(), state, workers);
+    broadcast = new Broadcast(platform, state, workers);
     notifier = new WorkerNotifier(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
     meter = new BackfillMeter(state, watch);

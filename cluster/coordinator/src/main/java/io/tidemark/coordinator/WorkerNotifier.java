@@ -6,6 +6,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
@@ -73,7 +74,8 @@ final class WorkerNotifier {
   void heard(NodeId worker, WorkerStatus status) {
     Long told = toldNanos.get(worker);
     // A whole placement is large, so the last one gets the time to arrive.
-    long patienceNanos = (state.placement().grid().isDirect() ? 1 : 4) * resendNanos();
+    boolean isLarge = status.placementVersion() == 0 && !state.placement().grid().isDirect();
+    long patienceNanos = (isLarge ? 4 : 1) * resendNanos();
     if (status.placementVersion() < dueVersion
         && status.fault() == null
         && !status.loading()
@@ -97,6 +99,12 @@ final class WorkerNotifier {
       broadcast.send(nodes, notice());
     });
     behindByVersion.clear();
+    WorkerGroups grid = state.placement().grid();
+    // Workers that hear nothing through their relays report directly. A slow commit would then
+    // bring each coordinator a message from every worker, and the next would be slower still.
+    if (!grid.isDirect() && broadcast.silentNanos() > 2 * grid.timings().heartbeat().toNanos()) {
+      committed();
+    }
     workers.late().forEach(node -> network.send(node, Channel.WORKER, new ToWorker.Probe()));
   }
 

@@ -12,6 +12,7 @@ import io.tidemark.consensus.wire.Voters;
 import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.Optional;
@@ -141,6 +142,11 @@ final class ActiveVoter implements RaftEngine.Listener {
   @Override
   public boolean isResting() {
     return machine.isResting();
+  }
+
+  @Override
+  public Duration leastPatience() {
+    return machine.leastPatience();
   }
 
   @Override

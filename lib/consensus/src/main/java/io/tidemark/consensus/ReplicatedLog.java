@@ -3,6 +3,7 @@ package io.tidemark.consensus;
 import io.tidemark.consensus.log.Era;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.types.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -27,6 +28,14 @@ public interface ReplicatedLog {
     /** Returns whether records are rare just now, so that voters may check on each other less. */
     default boolean isResting() {
       return false;
+    }
+
+    /**
+     * Returns for how long a leader may be silent, if that should be longer than usual because
+     * replacing it costs much. It does not hold for one that takes no connections.
+     */
+    default Duration leastPatience() {
+      return Duration.ZERO;
     }
 
     /**

@@ -4,8 +4,10 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Packed;
+import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,12 +28,16 @@ public final class Broadcast {
   private static final int FEW = 2;
 
   private final Network network;
+  private final Clock clock;
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final Map<Integer, NodeId> relays = new HashMap<>();
+  private long relayedNanos;
 
-  public Broadcast(Network network, ClusterState state, WorkerHeartbeats workers) {
-    this.network = network;
+  public Broadcast(Platform platform, ClusterState state, WorkerHeartbeats workers) {
+    network = platform.network();
+    clock = platform.clock();
+    relayedNanos = clock.nanos();
     this.state = state;
     this.workers = workers;
   }
@@ -49,10 +55,17 @@ public final class Broadcast {
         relays.compute(group, (_, relay) -> successor(seats, relay));
       }
     }
-    send(to, message);
+    deliver(to, message);
   }
 
   public void send(Collection<NodeId> to, ToWorker message) {
+    if (message instanceof ToWorker.Committed || message instanceof ToWorker.Barrier) {
+      relayedNanos = clock.nanos();
+    }
+    deliver(to, message);
+  }
+
+  private void deliver(Collection<NodeId> to, ToWorker message) {
     List<List<NodeId>> groups = state.placement().grid().groups();
     Set<NodeId> left = new LinkedHashSet<>(to);
     if (!groups.isEmpty() && to.size() > FEW) {
@@ -67,6 +80,11 @@ public final class Broadcast {
       }
     }
     network.sendToAll(left, Channel.WORKER, message);
+  }
+
+  /** Returns for how long neither a barrier nor the notice of a commit has been sent. */
+  public long silentNanos() {
+    return clock.nanos() - relayedNanos;
   }
 
   /** A relay keeps its job for as long as it seems fit for it. */

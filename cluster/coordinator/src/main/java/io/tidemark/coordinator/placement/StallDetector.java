@@ -144,7 +144,7 @@ public final class StallDetector {
     // A node that wakes from a pause seems deaf for a moment too, so it must go on reporting so.
     deafChecks += holdup.isMinority(holdup.deaf) ? 1 : 0;
     if (holdup.isMinority(holdup.deaf)
-        && deafChecks * timings.check().toNanos() > timings.silence().toNanos() * 2 / 3) {
+        && deafChecks * timings.check().toNanos() > timings.deafNanos()) {
       return rollBack(holdup.deaf);
     }
     if (holdup.sealedNanos > patienceNanos

@@ -46,7 +46,8 @@ public sealed interface DataMessage {
    * @param busyStages those that the sender knows to have work somewhere in this epoch
    * @param overflows whether the sender knows that the stage has a {@link Round#OVERFLOW}
    */
-  record Rows(Leg leg, Parcels parcels, int total, BitSet busyStages, boolean overflows) implements Payload {
+  record Rows(Leg leg, Parcels parcels, int total, BitSet busyStages, boolean overflows)
+      implements Payload {
     @Override
     public long heapBytes() {
       long bytes = OVERHEAD_BYTES;

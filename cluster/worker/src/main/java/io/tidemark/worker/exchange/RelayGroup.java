@@ -26,8 +26,8 @@ final class RelayGroup {
     // since the first usually relays the coordinators' messages.
     relays =
         IntStream.range(0, count)
-            .mapToObj(rank ->
-                memberNear(seats.size() - 1 - rank * seats.size() / count, seats, members))
+            .mapToObj(
+                rank -> memberNear(seats.size() - 1 - rank * seats.size() / count, seats, members))
             .toList();
   }
 

@@ -291,9 +291,7 @@ class ExchangeTest {
         Map<Integer, List<byte[]>> input = exchange.take(1);
         assertThat(input.keySet()).isSubsetOf(shard);
         assertThat(
-                input.getOrDefault(shard, List.of()).stream()
-                    .mapToInt(rows -> rows.length)
-                    .sum())
+                input.getOrDefault(shard, List.of()).stream().mapToInt(rows -> rows.length).sum())
             .isEqualTo(bytesByShard.getOrDefault(shard, 0));
       }
     }

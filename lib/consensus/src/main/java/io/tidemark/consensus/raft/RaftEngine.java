@@ -43,11 +43,14 @@ public final class RaftEngine {
     void notLeading();
 
     boolean isResting();
+
+    Duration leastPatience();
   }
 
   /** How many uncommitted entries the user may have in the log. */
   public static final int WINDOW = 64;
 
+  private static final Duration PATIENCE = Duration.ofMillis(400);
   private static final Duration FIRST_CANDIDACY = Duration.ofMillis(200);
   private static final Duration SPLIT_CANDIDACY = Duration.ofMillis(20);
   private static final int MAX_DOUBLINGS = 8;
@@ -84,7 +87,7 @@ public final class RaftEngine {
     random = platform.newRandom();
     loadedIndex = store.log().history().snapshot().position().index();
     var models = new Models(voters);
-    backoff = new Backoff(platform.clock());
+    backoff = new Backoff(platform.clock(), this::leastStretch);
     busy =
         new BusyVoters(platform.clock(), voter -> platform.network().isBusy(voter, Channel.RAFT));
     gate =
@@ -167,7 +170,7 @@ public final class RaftEngine {
   private static RaftConfig config(int entriesPerSnapshot) {
     return RaftConfig.newBuilder()
         .setLeaderHeartbeatPeriodSecs(1)
-        .setLeaderHeartbeatTimeoutSecs(8)
+        .setLeaderHeartbeatTimeoutSecs(PATIENCE.multipliedBy(FastTime.SPEED).toSeconds())
         .setLeaderElectionTimeoutMillis(1000)
         .setCommitCountToTakeSnapshot(entriesPerSnapshot)
         .setAppendEntriesRequestBatchSize(WINDOW)
@@ -176,6 +179,10 @@ public final class RaftEngine {
         .setTransferSnapshotsFromFollowersEnabled(false)
         .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE)
         .build();
+  }
+
+  private int leastStretch() {
+    return leaderSeemsDead() ? 1 : (int) listener.leastPatience().dividedBy(PATIENCE);
   }
 
   private boolean leaderSeemsDead() {

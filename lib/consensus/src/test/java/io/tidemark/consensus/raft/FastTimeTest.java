@@ -19,7 +19,10 @@ class FastTimeTest {
     BusyVoters busy = new BusyVoters(clock, _ -> isBusy);
     FastTime time =
         new FastTime(
-            clock, new Backoff(clock), () -> false, () -> busy.includeAnyOf(List.of(LEADER)));
+            clock,
+            new Backoff(clock, () -> 1),
+            () -> false,
+            () -> busy.includeAnyOf(List.of(LEADER)));
     busy.heard(LEADER);
     long start = time.millis();
     long end = start;
