@@ -96,13 +96,15 @@ final class Sweeper {
     }
     if (span == 0) {
       // One row more than is needed is not worth a visit.
-      return settled + 1 < tree.size() ? after(settled + 1, 0) : NEVER;
+      return settled + 1 < tree.size() ? after((settled + tree.size()) / 2, 0) : NEVER;
     }
+    long wait = LongMath.saturatedMultiply(2, span);
     for (long position : new long[] {oldest, Math.max(oldest, settled - 1), settled}) {
       long due =
-          position < tree.size() ? after(position, LongMath.saturatedMultiply(2, span)) : NEVER;
+          position < tree.size() ? after(position, wait) : NEVER;
       if (due > watermark.micros) {
-        return due;
+        // Waiting as long as the others lets the partitions of one turn share a list of visits.
+        return Math.max(due, LongMath.saturatedAdd(watermark.micros, wait));
       }
     }
     return NEVER;

@@ -211,7 +211,7 @@ public final class WindowOperator {
         return;
       }
       for (boolean mayBeMore = true; mayBeMore && hasBudget; ) {
-        BytesVector due = visits.take(watermark, PAGE_ROWS);
+        BytesVector due = visits.take(watermark);
         apply(changesOf(due, _ -> 0), Origin.VISIT);
         mayBeMore = due.size > 0;
         hasBudget &= mayBeMore && budget.pay(TurnBudget.bytesOf(due));
@@ -229,7 +229,6 @@ public final class WindowOperator {
       // A partition with stale rows gets another visit anyway.
       long wanted = tree.staleRows() > 0 ? Sweeper.NEVER : sweeper.sweep(this::pay);
       if (wanted < tree.due()) {
-        visits.cancel(partition, tree.due());
         tree.setDue(visits.add(partition, wanted));
       }
     }
