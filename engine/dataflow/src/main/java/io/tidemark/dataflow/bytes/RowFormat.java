@@ -97,6 +97,11 @@ public final class RowFormat {
                     : keyColumns[key.indexOf(column)]);
   }
 
+  /** Returns the columns of the rest, in their order there. */
+  public List<Integer> restColumns() {
+    return rest;
+  }
+
   /** Returns the keys of {@code rows[0..count)}, or with null of the first rows. */
   public BytesVector encodeKeys(Vector[] from, int @Nullable [] rows, int count) {
     keys.clear();

@@ -64,7 +64,7 @@ final class RangeFrames implements Frames {
 
   private LongFunction<byte[]> limitsOf(Field field) {
     KeyCodec codec = new KeyCodec(List.of(field));
-    LongFunction<byte[]> own = position -> tree.columns.encode(tree.rowAt(position), codec);
+    LongFunction<byte[]> own = position -> tree.columns.encode(tree.rowAt(position), field.column(), codec);
     if (limitsRise) {
       return own;
     }

@@ -59,30 +59,6 @@ public final class WindowOperator {
   public record Tables(TableId nodes, TableId stale, TableId copies, TableId visits) {}
 
   /**
-   * So many copies of a row are to come or go. With none, its partition is only visited.
-   *
-   * @param head the first bytes of the partition, which settle most comparisons
-   */
-  private record Change(byte[] partition, byte[] key, long weight, long head) {
-    static final Comparator<Change> ORDER =
-        (a, b) -> {
-          if (a.head != b.head) {
-            return Long.compareUnsigned(a.head, b.head);
-          }
-          int order = Arrays.compareUnsigned(a.partition, b.partition);
-          return order != 0 ? order : Arrays.compareUnsigned(a.key, b.key);
-        };
-
-    Change(byte[] partition, byte[] key, long weight) {
-      this(partition, key, weight, Longs.fromByteArray(Arrays.copyOf(partition, Long.BYTES)));
-    }
-
-    int bytes() {
-      return partition.length + key.length;
-    }
-  }
-
-  /**
    * Makes an operator for one lane.
    *
    * @param key how the input is encoded: by the partition, the window's order, and all the rest
@@ -104,7 +80,7 @@ public final class WindowOperator {
     List<Field> order = SortKey.fields(plan.order(), types);
     partitions = KeyCodec.of(types, plan.partition());
     store = new NodeTable(tables.nodes);
-    tree = new RowTree(store, new RowColumns(types, key, order.subList(0, plan.peerKeys())));
+    tree = new RowTree(store, new RowColumns(types, key, plan.partition().size(), plan.peerKeys()));
     calls = new Calls(tree, order, limitsRise).of(plan.calls());
     results = new WindowOutput(plan, key, failures);
     sweeper = frees ? new Sweeper(tree, calls, order.getFirst().column()) : null;
@@ -136,40 +112,8 @@ public final class WindowOperator {
     return isBehind;
   }
 
-  /** Returns each partition's rows, once each and in order. */
   private List<List<Change>> changesOf(BytesVector rows, IntToLongFunction weights) {
-    int[] lengths = new int[rows.size];
-    partitions.measure(rows, lengths);
-    Change[] sorted = new Change[rows.size];
-    for (int row = 0; row < rows.size; row++) {
-      int start = rows.starts[row];
-      sorted[row] =
-          new Change(
-              Arrays.copyOfRange(rows.data, start, start + lengths[row]),
-              Arrays.copyOfRange(rows.data, start + lengths[row], start + rows.lengths[row]),
-              weights.applyAsLong(row));
-    }
-    Arrays.sort(sorted, Change.ORDER);
-    List<Change> changes = new ArrayList<>(sorted.length);
-    for (Change change : sorted) {
-      boolean repeats = !changes.isEmpty() && Change.ORDER.compare(changes.getLast(), change) == 0;
-      changes.add(
-          repeats
-              ? new Change(
-                  change.partition,
-                  change.key,
-                  Math.addExact(changes.removeLast().weight, change.weight))
-              : change);
-    }
-    List<List<Change>> byPartition = new ArrayList<>();
-    for (int from = 0, to = 1; from < changes.size(); to++) {
-      if (to == changes.size()
-          || !Arrays.equals(changes.get(from).partition, changes.get(to).partition)) {
-        byPartition.add(changes.subList(from, to));
-        from = to;
-      }
-    }
-    return byPartition;
+    return Change.byPartition(rows, weights, partitions);
   }
 
   /** Where changes come from. Only those of the input have weights. */
@@ -255,20 +199,19 @@ public final class WindowOperator {
 
     private void applyPage(List<List<Change>> page, Origin origin) {
       roots.clear();
-      page.forEach(changes -> roots.keys.add(changes.getFirst().partition));
+      page.forEach(changes -> roots.keys.add(changes.getFirst().partition()));
       state.get(tables.nodes, roots.keys, roots.values);
       for (int i = 0; i < page.size(); i++) {
-        byte[] partition = page.get(i).getFirst().partition;
+        byte[] partition = page.get(i).getFirst().partition();
         tree.open(partition, roots.values, i, state);
         boolean wasStale = tree.staleRows() > 0;
         // Results that were computed while rows still wait would soon be stale again.
         boolean rowsWait =
             origin == Origin.WAITING_ROWS
                 || (origin == Origin.INPUT && mayBeBehind && hasWaitingRows(partition));
-        boolean isFree = origin == Origin.INPUT;
-        for (List<Change> some : Lists.partition(page.get(i), FREE_CHANGES)) {
-          applyRows(some, isFree);
-          isFree = false;
+        List<Change> changes = page.get(i);
+        for (int from = 0; from < changes.size(); from += FREE_CHANGES) {
+          applyRows(changes, from, Math.min(changes.size(), from + FREE_CHANGES), origin == Origin.INPUT && from == 0);
         }
         if (!rowsWait) {
           refresh(partition);
@@ -291,19 +234,19 @@ public final class WindowOperator {
           > 0;
     }
 
-    private void applyRows(List<Change> changes, boolean isFree) {
+    private void applyRows(List<Change> changes, int from, int to, boolean isFree) {
       owed.clear();
       if (mayBeBehind) {
-        changes.forEach(change -> RowColumns.appendWhole(owed.keys, change.partition, change.key));
+        changes.subList(from, to).forEach(change -> RowColumns.appendWhole(owed.keys, change.partition(), change.key()));
         state.get(tables.copies, owed.keys, owed.values);
       }
-      for (int i = 0; i < changes.size(); i++) {
+      for (int i = from; i < to; i++) {
         Change change = changes.get(i);
-        long before = owed.size() == 0 ? 0 : Counts.read(owed.values, i);
-        long due = Math.addExact(change.weight, before);
+        long before = owed.size() == 0 ? 0 : Counts.read(owed.values, i - from);
+        long due = Math.addExact(change.weight(), before);
         long left = applyCopies(change, due, isFree);
         if (left != before) {
-          RowColumns.appendWhole(later.keys, change.partition, change.key);
+          RowColumns.appendWhole(later.keys, change.partition(), change.key());
           Counts.append(later.values, left);
         }
       }
@@ -315,12 +258,12 @@ public final class WindowOperator {
       long left = copies;
       for (boolean pays = !isFree; left != 0 && (!pays || hasBudget); pays = true) {
         if (left > 0) {
-          invalidate(tree.insert(change.key));
+          invalidate(tree.insert(change.key()));
         } else {
           remove(change);
         }
         left -= Long.signum(left);
-        tree.trim(change.key.length);
+        tree.trim(change.key().length);
         if (pays) {
           pay(change.bytes());
         }
@@ -329,8 +272,8 @@ public final class WindowOperator {
     }
 
     private void remove(Change change) {
-      long position = tree.positionOf(change.key);
-      results.add(change.partition, tree.rowAt(position), -1, output);
+      long position = tree.positionOf(change.key());
+      results.add(change.partition(), tree.rowAt(position), -1, output);
       invalidate(position);
       tree.remove(position);
     }

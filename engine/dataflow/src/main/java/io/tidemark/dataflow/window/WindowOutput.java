@@ -50,7 +50,7 @@ final class WindowOutput {
         computed[i].clear();
         calls.get(i).append(position, computed[i]);
       }
-      codec.encode(computed, null, 1, encoded);
+      codec.encodeRow(computed, 0, encoded);
     } catch (SqlException e) {
       if (e.state() != SqlState.NUMERIC_VALUE_OUT_OF_RANGE
           && e.state() != SqlState.DATETIME_FIELD_OVERFLOW) {

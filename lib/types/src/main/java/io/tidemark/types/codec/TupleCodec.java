@@ -93,6 +93,27 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     into.size += count;
   }
 
+  /** Appends the string of one row, without the set-up that pays for many. */
+  public final void encodeRow(Vector[] columns, int row, BytesVector into) {
+    int written = 0;
+    for (Field field : fields) {
+      Vector column = columns[field.column()];
+      into.reserveBytes(Math.addExact(written, maxBytes(column, row)));
+      written = write(field, column, row, into.data, into.used + written) - into.used;
+    }
+    into.addWritten(written);
+  }
+
+  /** Appends the value of one field that starts at a position, and returns the position after it. */
+  public final int decodeField(int field, byte[] data, int at, Vector into) {
+    return read(fields[field], data, at, into);
+  }
+
+  /** Returns only that position. */
+  public final int skipField(int field, byte[] data, int at) {
+    return skip(fields[field], data, at);
+  }
+
   /** Encodes the commonest key, one integer, in one pass. */
   private static void encodeLongs(long[] values, int count, long flip, BytesVector into) {
     into.reserveBytes(count * Varints.MAX_BYTES);
