@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.window;
 
-import java.util.List;
+import io.tidemark.dataflow.bytes.Words;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A run of a partition's rows in a {@link RowTree}. */
@@ -18,6 +19,19 @@ abstract sealed class Item {
 
   private Item(byte[] key) {
     this.key = key;
+  }
+
+  /** Compares the start of its key with a prefix. */
+  final int compareWith(byte[] prefix) {
+    int length = Math.min(key.length, prefix.length);
+    if (length >= Long.BYTES) {
+      long own = Words.loadWithin(key, 0);
+      long other = Words.loadWithin(prefix, 0);
+      if (own != other || prefix.length == Long.BYTES) {
+        return Long.compareUnsigned(Long.reverseBytes(own), Long.reverseBytes(other));
+      }
+    }
+    return Arrays.compareUnsigned(key, 0, length, prefix, 0, prefix.length);
   }
 
   /** One copy of a row. Its key has all of its columns that follow the partition's. */
@@ -50,7 +64,7 @@ abstract sealed class Item {
     final long id;
 
     /** Null until it is read. */
-    @Nullable List<Item> items;
+    @Nullable Items items;
 
     boolean changed;
 
@@ -59,15 +73,11 @@ abstract sealed class Item {
       this.id = id;
     }
 
-    void hold(List<Item> content) {
+    void hold(Items content) {
       items = content;
       summaries = null;
-      size = 0;
-      stale = 0;
-      for (Item item : content) {
-        size += item.size;
-        stale += item.stale;
-      }
+      size = content.rowsBefore(content.count());
+      stale = content.staleRows();
     }
   }
 }

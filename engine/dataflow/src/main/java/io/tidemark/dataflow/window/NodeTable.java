@@ -53,8 +53,8 @@ final class NodeTable {
     return read.values.lengths[0];
   }
 
-  List<Item> itemsOf(NodeReader in) {
-    List<Item> items = new ArrayList<>(RowTree.MAX_ITEMS + 1);
+  Items itemsOf(NodeReader in) {
+    Items items = new Items();
     while (in.hasMore()) {
       long kind = in.number();
       byte[] key = in.bytes();
@@ -95,8 +95,9 @@ final class NodeTable {
       return measures.get(measure).ofRow().apply(row);
     }
     Summary all = null;
-    for (Item part : requireNonNull(((Item.Node) item).items)) {
-      all = Summary.join(all, summariesOf(part)[measure]);
+    Items parts = requireNonNull(((Item.Node) item).items);
+    for (int i = 0; i < parts.count(); i++) {
+      all = Summary.join(all, summariesOf(parts.get(i))[measure]);
     }
     return requireNonNull(all);
   }
@@ -107,8 +108,8 @@ final class NodeTable {
       return;
     }
     node.changed = false;
-    List<Item> items = requireNonNull(node.items);
-    if (items.isEmpty()) {
+    Items items = requireNonNull(node.items);
+    if (items.count() == 0) {
       delete(partition, node);
       return;
     }
@@ -116,10 +117,12 @@ final class NodeTable {
     if (node.id == ROOT) {
       header.accept(out);
     }
-    items.forEach(this::write);
+    for (int i = 0; i < items.count(); i++) {
+ write(items.get(i));
+}
     out.end();
-    for (Item item : items) {
-      if (item instanceof Item.Node child) {
+    for (int i = 0; i < items.count(); i++) {
+      if (items.get(i) instanceof Item.Node child) {
         save(partition, child, header);
       }
     }

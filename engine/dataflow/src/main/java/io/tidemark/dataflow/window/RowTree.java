@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import java.util.function.ToIntFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.budget.TurnBudget;
@@ -42,10 +43,15 @@ final class RowTree {
   private long heldBytes;
   private long version;
 
-  // The leaf that was found last, since most questions are about a row and its neighbours.
-  private List<Item> leaf = List.of();
+  // The leaf that was found last, since most work is on a row and its neighbours. The path has the
+  // nodes from the root to that leaf, and is empty whenever nodes have come or gone.
+  private Item.Node[] path = new Item.Node[1];
+  private int depth;
   private long leafStart;
-  private long leafVersion;
+
+  // No row before this one is stale, until positions change.
+  private long lastTaken;
+  private long takenVersion = -1;
 
   RowTree(NodeTable store, RowColumns columns) {
     this.store = store;
@@ -67,8 +73,9 @@ final class RowTree {
     lastId = stored == null ? NodeTable.ROOT : stored.number();
     finalRows = stored == null ? 0 : stored.number();
     due = stored != null && stored.flag() ? stored.number() : Sweeper.NEVER;
-    root.hold(stored == null ? new ArrayList<>() : store.itemsOf(stored));
+    root.hold(stored == null ? new Items() : store.itemsOf(stored));
     heldBytes = 0;
+    depth = 0;
     version++;
   }
 
@@ -95,13 +102,14 @@ final class RowTree {
     if (heldBytes > ShardWriter.PAGE_BYTES) {
       close();
       store.flush(requireNonNull(state));
-      for (Item item : read(root)) {
-        if (item instanceof Item.Node child) {
+      Items items = read(root);
+      for (int i = 0; i < items.count(); i++) {
+        if (items.get(i) instanceof Item.Node child) {
           child.items = null;
         }
       }
       heldBytes = 0;
-      leaf = List.of();
+      depth = 0;
     }
   }
 
@@ -138,7 +146,7 @@ final class RowTree {
     return version;
   }
 
-  private List<Item> read(Item.Node node) {
+  private Items read(Item.Node node) {
     if (node.items == null) {
       heldBytes += store.load(partition, node, requireNonNull(state));
     }
@@ -146,12 +154,10 @@ final class RowTree {
   }
 
   /** Returns a node's items for a change. All nodes above it must be changing too. */
-  private List<Item> edit(Item.Node node) {
-    List<Item> items = read(node);
+  private Items edit(Item.Node node) {
+    Items items = read(node);
     if (node.stale == node.size) {
-      for (Item item : items) {
-        item.stale = item.size;
-      }
+      items.markAllStale();
     }
     node.changed = true;
     return items;
@@ -162,25 +168,50 @@ final class RowTree {
   }
 
   private Item itemAt(long position) {
-    if (leafVersion == version && position >= leafStart && position < leafStart + leaf.size()) {
-      return leaf.get((int) (position - leafStart));
-    }
-    Item item = root;
-    for (long left = position; item instanceof Item.Node node; ) {
-      List<Item> items = read(node);
-      if (items.size() == node.size && isLeaf(items)) {
-        leaf = items;
-        leafStart = position - left;
-        leafVersion = version;
-        return items.get((int) left);
+    Item.Node leaf = seek(position);
+    Items items = read(leaf);
+    long offset = position - leafStart;
+    return items.get(items.count() == leaf.size ? (int) offset : items.indexOf(offset));
+  }
+
+  private boolean isOnPath(long position) {
+    return depth > 0 && position >= leafStart && position < leafStart + path[depth - 1].size;
+  }
+
+  /** Leads the path to a row's leaf, and returns that. */
+  private Item.Node seek(long position) {
+    return isOnPath(position) ? path[depth - 1] : descend(node -> read(node).indexOf(position - leafStart));
+  }
+
+  /** Leads the path through the chosen child of each node, and returns the leaf. */
+  private Item.Node descend(ToIntFunction<Item.Node> choice) {
+    Item.Node node = root;
+    leafStart = 0;
+    for (depth = 0; ; ) {
+      path = depth < path.length ? path : Arrays.copyOf(path, 2 * depth);
+      path[depth++] = node;
+      Items items = read(node);
+      if (items.isLeaf()) {
+        return node;
       }
-      int index = 0;
-      for (; left >= items.get(index).size; index++) {
-        left -= items.get(index).size;
-      }
-      item = items.get(index);
+      int index = choice.applyAsInt(node);
+      leafStart += items.rowsBefore(index);
+      node = (Item.Node) items.get(index);
     }
-    return item;
+  }
+
+  /** Returns the items of the path's leaf for a change, which adds so many rows and stale rows. */
+  private Items editPath(long rows, long stale) {
+    for (int level = 0; level < depth; level++) {
+      Item.Node node = path[level];
+      edit(node);
+      node.size += rows;
+      node.stale += stale;
+      if (rows != 0) {
+        node.summaries = null;
+      }
+    }
+    return read(path[depth - 1]);
   }
 
   /** Returns a vector with one value, which lasts until another row is asked for. */
@@ -189,72 +220,32 @@ final class RowTree {
   }
 
   long peerStart(long position) {
+    if (position == 0) {
+      return 0;
+    }
     byte[] peers = columns.peerKey(rowAt(position));
-    return hasPrefix(position - 1, peers) ? countBefore(peers, false) : position;
+    return itemAt(position - 1).compareWith(peers) == 0 ? countBefore(peers, false) : position;
   }
 
   long peerEnd(long position) {
+    if (position + 1 == size()) {
+      return size();
+    }
     byte[] peers = columns.peerKey(rowAt(position));
-    return hasPrefix(position + 1, peers) ? countBefore(peers, true) : position + 1;
-  }
-
-  private boolean hasPrefix(long position, byte[] prefix) {
-    return position >= 0 && position < size() && compare(itemAt(position).key, prefix) == 0;
-  }
-
-  private static int compare(byte[] key, byte[] prefix) {
-    return Arrays.compareUnsigned(
-        key, 0, Math.min(key.length, prefix.length), prefix, 0, prefix.length);
+    return itemAt(position + 1).compareWith(peers) == 0 ? countBefore(peers, true) : position + 1;
   }
 
   /** Counts the rows whose keys sort before a prefix, and perhaps those that start with it. */
   long countBefore(byte[] prefix, boolean inclusive) {
     long count = 0;
-    for (List<Item> items = read(root); ; ) {
-      int index = search(items, prefix, inclusive);
-      count += sizeOf(items, index);
-      if (isLeaf(items)) {
+    for (Items items = read(root); ; ) {
+      int index = items.search(prefix, inclusive);
+      count += items.rowsBefore(index);
+      if (items.isLeaf()) {
         return count;
       }
       items = read((Item.Node) items.get(index));
     }
-  }
-
-  /** Returns the first row of a leaf that is not before a prefix, or the child that leads there. */
-  private static int search(List<Item> items, byte[] prefix, boolean inclusive) {
-    int first = isLeaf(items) ? 0 : 1;
-    int low = first;
-    for (int high = items.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      int order = compare(items.get(middle).key, prefix);
-      if (order < 0 || (order == 0 && inclusive)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low - first;
-  }
-
-  private static boolean isLeaf(List<Item> items) {
-    return items.isEmpty() || !(items.getFirst() instanceof Item.Node);
-  }
-
-  /** Returns the item that has the row with so many before it. */
-  private static int indexOf(List<Item> items, long offset) {
-    int index = 0;
-    for (long left = offset; left >= items.get(index).size; index++) {
-      left -= items.get(index).size;
-    }
-    return index;
-  }
-
-  private static long sizeOf(List<Item> items, int count) {
-    long size = 0;
-    for (int i = 0; i < count; i++) {
-      size += items.get(i).size;
-    }
-    return size;
   }
 
   /** Returns a measure's summary of a range, or null if that has no rows. */
@@ -265,7 +256,9 @@ final class RowTree {
   private @Nullable Summary summary(Item.Node node, int measure, long from, long to) {
     Summary all = null;
     long start = 0;
-    for (Item item : read(node)) {
+    Items items = read(node);
+    for (int i = 0; i < items.count(); i++) {
+      Item item = items.get(i);
       long end = start + item.size;
       if (start >= to) {
         break;
@@ -290,7 +283,9 @@ final class RowTree {
   private void markStale(Item.Node node, long from, long to) {
     long start = 0;
     long stale = 0;
-    for (Item item : edit(node)) {
+    Items items = edit(node);
+    for (int i = 0; i < items.count(); i++) {
+      Item item = items.get(i);
       long end = start + item.size;
       if (from <= start && end <= to) {
         item.stale = item.size;
@@ -316,8 +311,10 @@ final class RowTree {
       return false;
     }
     long start = 0;
-    for (Item part : read((Item.Node) item)) {
-      if (!isStale(part, from - start, to - start)) {
+    Items parts = read((Item.Node) item);
+    for (int i = 0; i < parts.count() && start < to; i++) {
+      Item part = parts.get(i);
+      if (from < start + part.size && !isStale(part, from - start, to - start)) {
         return false;
       }
       start += part.size;
@@ -327,42 +324,39 @@ final class RowTree {
 
   /** Returns the position of the first stale row, whose results the caller must then set. */
   long takeStale() {
-    long position = 0;
-    Item item = root;
-    while (item instanceof Item.Node node) {
-      List<Item> items = edit(node);
-      node.stale--;
-      int index = 0;
-      for (; items.get(index).stale == 0; index++) {
-        position += items.get(index).size;
-      }
-      item = items.get(index);
+    if (takenVersion != version || !isOnPath(lastTaken) || path[depth - 1].stale == 0) {
+      descend(node -> edit(node).firstStale());
     }
-    item.stale = 0;
-    return position;
+    Items leaf = editPath(0, -1);
+    int index = leaf.firstStale();
+    leaf.get(index).stale = 0;
+    takenVersion = version;
+    lastTaken = leafStart + leaf.rowsBefore(index);
+    return lastTaken;
   }
 
   /** Adds a stale row after its copies, and returns its position. */
   long insert(byte[] key) {
     version++;
-    long position = insert(root, new Item.Row(key, Item.Row.NOT_SHOWN, 1), 0);
+    int index = depth == 0 ? -1 : placeInLeaf(key);
+    if (index < 0) {
+      index = read(descend(node -> read(node).search(key, true))).search(key, true);
+    }
+    Items leaf = editPath(1, 1);
+    leaf.insert(index, new Item.Row(key, Item.Row.NOT_SHOWN, 1));
+    long position = leafStart + leaf.rowsBefore(index);
     requireOpen(position);
-    splitAbove(position);
+    if (isOverfull(leaf)) {
+      splitAbove(position);
+    }
     return position;
   }
 
-  private long insert(Item.Node node, Item.Row row, long nodeStart) {
-    List<Item> items = edit(node);
-    node.size++;
-    node.stale++;
-    node.summaries = null;
-    int index = search(items, row.key, true);
-    long start = nodeStart + sizeOf(items, index);
-    if (isLeaf(items)) {
-      items.add(index, row);
-      return start;
-    }
-    return insert((Item.Node) items.get(index), row, start);
+  /** Returns where a key goes in the path's leaf, or -1 if it may belong in another. */
+  private int placeInLeaf(byte[] key) {
+    Item.Node leaf = path[depth - 1];
+    int index = read(leaf).search(key, true);
+    return index > 0 && (index < read(leaf).count() || leafStart + leaf.size == size()) ? index : -1;
   }
 
   /** Hears that a row has got results of so many bytes. */
@@ -374,53 +368,50 @@ final class RowTree {
 
   /** Splits the nodes that hold a row, where they are too full. */
   private void splitAbove(long position) {
+    depth = 0;
     splitBelow(root, position, position);
-    if (isOverfull(root)) {
-      List<Item> halves = new ArrayList<>(List.of(newNode(LEAST_KEY, read(root))));
+    if (isOverfull(read(root))) {
+      Items halves = new Items();
+ halves.add(newNode(LEAST_KEY, read(root)));
       split(halves, 0, position);
       root.hold(halves);
     }
   }
 
   private void splitBelow(Item.Node node, long offset, long position) {
-    List<Item> items = edit(node);
-    int index = indexOf(items, offset);
+    Items items = edit(node);
+    int index = items.indexOf(offset);
     if (items.get(index) instanceof Item.Node child) {
-      splitBelow(child, offset - sizeOf(items, index), position);
-      if (isOverfull(child)) {
+      splitBelow(child, offset - items.rowsBefore(index), position);
+      if (isOverfull(read(child))) {
         split(items, index, position);
       }
     }
   }
 
-  private boolean isOverfull(Item.Node node) {
-    List<Item> items = read(node);
-    long bytes = 0;
-    for (Item item : items) {
-      bytes += item instanceof Item.Row row ? row.key.length + row.shown.length : 0;
-    }
-    return items.size() > (bytes > MAX_LEAF_BYTES ? 1 : MAX_ITEMS);
+  private static boolean isOverfull(Items items) {
+    return items.count() > MAX_ITEMS
+        || (items.count() > 1 && items.isLeaf() && items.rowBytes() > MAX_LEAF_BYTES);
   }
 
   /**
    * Splits in the middle, unless the new row is the last, so that rows in order fill their nodes.
    */
-  private void split(List<Item> siblings, int index, long newPosition) {
+  private void split(Items siblings, int index, long newPosition) {
     Item.Node node = (Item.Node) siblings.get(index);
-    List<Item> items = edit(node);
-    int kept = newPosition == size() - 1 ? items.size() - 1 : items.size() / 2;
+    Items items = edit(node);
+    int kept = newPosition == size() - 1 ? items.count() - 1 : items.count() / 2;
     byte[] key = items.get(kept).key;
-    int common = isLeaf(items) ? Arrays.mismatch(items.get(kept - 1).key, key) : -1;
-    siblings.add(
+    int common = items.isLeaf() ? Arrays.mismatch(items.get(kept - 1).key, key) : -1;
+    siblings.insert(
         index + 1,
         newNode(
             common < 0 ? key : Arrays.copyOf(key, common + 1),
-            new ArrayList<>(items.subList(kept, items.size()))));
-    items.subList(kept, items.size()).clear();
+            items.cut(kept)));
     node.hold(items);
   }
 
-  private Item.Node newNode(byte[] key, List<Item> items) {
+  private Item.Node newNode(byte[] key, Items items) {
     Item.Node node = new Item.Node(key, ++lastId);
     node.hold(items);
     node.changed = true;
@@ -452,51 +443,61 @@ final class RowTree {
    * Frees a range of final rows, whose start is the same each time, and returns whether it got to
    * the end.
    *
-   * @param pay takes the bytes of a row, and returns whether to go on
+   * @param pay takes the bytes of a row, and returns whether to go on after its leaf
    */
   boolean free(long from, long to, IntPredicate pay) {
     long end = endOfFreed(from);
-    for (boolean mayGoOn = true; end < to && mayGoOn; end++) {
-      Item row = itemAt(end);
-      Item freed = new Item.Freed(from == 0 ? LEAST_KEY : row.key);
-      Summary[] summaries = store.summariesOf(row);
-      if (end > from) {
-        Summary[] earlier = store.summariesOf(itemAt(from));
-        Arrays.setAll(summaries, i -> earlier[i].then(summaries[i]));
-        remove(from);
+    for (boolean mayGoOn = true; end < to && mayGoOn; trim(0)) {
+      Summary[] summaries = store.summariesOf(itemAt(from)).clone();
+      long leafRows = seek(end).size;
+      int rows = (int) (Math.min(to, leafStart + leafRows) - end);
+      for (long position = end; position < end + rows; position++) {
+        Item row = itemAt(position);
+        for (int i = 0; position > from && i < summaries.length; i++) {
+          summaries[i] = summaries[i].then(store.summariesOf(row)[i]);
+        }
+        mayGoOn &= pay.test(row.key.length);
       }
-      freed.size = end + 1 - from;
+      Item freed = new Item.Freed(from == 0 ? LEAST_KEY : itemAt(end + rows - 1).key);
+      freed.size = end + rows - from;
       freed.summaries = summaries;
-      replace(root, from, freed);
-      trim(0);
-      mayGoOn = pay.test(row.key.length);
+      int earlier = end > from ? 1 : 0;
+      if (!isOnPath(from)) {
+        remove(from);
+        earlier = 0;
+      }
+      replace(root, from, earlier + rows, freed);
+      end += rows;
     }
     return end >= to;
   }
 
   /** Removes a row, or the freed ones. Nodes go once they are empty, and are never merged. */
   void remove(long position) {
-    replace(root, position, null);
-    while (read(root).size() == 1 && read(root).getFirst() instanceof Item.Node only) {
+    replace(root, position, 1, null);
+    while (read(root).count() == 1 && read(root).get(0) instanceof Item.Node only) {
       root.hold(edit(only));
       store.delete(partition, only);
     }
   }
 
-  private void replace(Item.Node node, long position, @Nullable Item other) {
+  /** Replaces some items of one leaf, from a position on. */
+  private void replace(Item.Node node, long position, int count, @Nullable Item other) {
     version++;
-    List<Item> items = edit(node);
-    int index = indexOf(items, position);
+    depth = 0;
+    Items items = edit(node);
+    int index = items.indexOf(position);
     if (items.get(index) instanceof Item.Node child) {
-      replace(child, position - sizeOf(items, index), other);
+      replace(child, position - items.rowsBefore(index), count, other);
       if (child.size == 0) {
         store.delete(partition, child);
-        items.remove(index);
+        items.remove(index, index + 1);
       }
-    } else if (other == null) {
-      items.remove(index);
     } else {
-      items.set(index, other);
+      items.remove(index, index + count);
+      if (other != null) {
+        items.insert(index, other);
+      }
     }
     node.hold(items);
   }
