@@ -44,6 +44,11 @@ final class FrameSum extends FrameSummary<Total> {
   }
 
   @Override
+  @Nullable Summary continued(long start, long end) {
+    return measure == NO_MEASURE ? summary(start, end) : super.continued(start, end);
+  }
+
+  @Override
   void appendResult(Total frame, Vector out) {
     BigDecimal sum = frame.sum();
     if (sum == null && !counts) {

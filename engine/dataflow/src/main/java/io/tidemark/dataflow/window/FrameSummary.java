@@ -94,7 +94,8 @@ abstract sealed class FrameSummary<S extends Summary> implements Call
     appendResult(orNull(Summary.join(frame, summary(Math.max(start, excluded.to), end))), out);
   }
 
-  private @Nullable Summary continued(long start, long end) {
+  /** Returns the summary of a frame that mostly follows the last one. */
+  @Nullable Summary continued(long start, long end) {
     if (lastVersion != tree.version() || start > sharedStart || end < lastEnd) {
       lastVersion = tree.version();
       sharedStart = start == 0 ? 0 : Math.min(end, start + RowTree.MAX_ITEMS);

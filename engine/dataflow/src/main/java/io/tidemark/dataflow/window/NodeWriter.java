@@ -30,8 +30,10 @@ final class NodeWriter {
   }
 
   void bytes(byte[] value) {
-    number(value.length);
-    raw(value);
+    out.reserveBytes(written + Varints.MAX_BYTES + value.length);
+    int at = Varints.write(out.data, out.used + written, value.length);
+    System.arraycopy(value, 0, out.data, at, value.length);
+    written = at + value.length - out.used;
   }
 
   /** Writes bytes without their length. */

@@ -117,6 +117,10 @@ final class RowTree {
     return root.size;
   }
 
+  boolean isOneLeaf() {
+ return read(root).isLeaf();
+}
+
   /** Returns how many of the first rows have results that can no longer change. */
   long finalRows() {
     return finalRows;

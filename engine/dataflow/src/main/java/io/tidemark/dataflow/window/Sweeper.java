@@ -84,7 +84,7 @@ final class Sweeper {
     return read;
   }
 
-  /** Each change sweeps its partition too, so visits need only clear up after the last one. */
+  /** Changes sweep their partition too, so visits need only clear up after the last one. */
   private long nextVisit(long settled) {
     long oldest = tree.endOfFreed(keptHead);
     if (oldest >= tree.size()) {

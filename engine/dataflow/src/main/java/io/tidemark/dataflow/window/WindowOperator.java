@@ -163,6 +163,12 @@ public final class WindowOperator {
       visits.flush();
     }
 
+    /** A partition that will get a visit is swept only every few rows, since it costs as much for one. */
+    private boolean sweepCanWait(long oldSize) {
+      int period = tree.isOneLeaf() ? RowTree.MAX_ITEMS / 4 : RowTree.MAX_ITEMS;
+      return tree.due() > watermark && tree.due() != Sweeper.NEVER && tree.size() / period == oldSize / period;
+    }
+
     private void sweep(byte[] partition) {
       if (sweeper == null || visits == null) {
         return;
@@ -204,6 +210,7 @@ public final class WindowOperator {
       for (int i = 0; i < page.size(); i++) {
         byte[] partition = page.get(i).getFirst().partition();
         tree.open(partition, roots.values, i, state);
+        long oldSize = tree.size();
         boolean wasStale = tree.staleRows() > 0;
         // Results that were computed while rows still wait would soon be stale again.
         boolean rowsWait =
@@ -216,7 +223,9 @@ public final class WindowOperator {
         if (!rowsWait) {
           refresh(partition);
         }
-        sweep(partition);
+        if (!sweepCanWait(oldSize)) {
+ sweep(partition);
+}
         tree.close();
         if (wasStale != (tree.staleRows() > 0)) {
           later.keys.add(partition);
