@@ -38,7 +38,7 @@ abstract sealed class Item {
   static final class Row extends Item {
     static final byte[] NOT_SHOWN = {};
 
-    /** The results that the output has for it. */
+    /** The results that the output has for it. A final row may forget them. */
     byte[] shown;
 
     /** The start of its key that it shares with its peers, or null until that is needed. */

@@ -11,12 +11,14 @@ final class Neighbour implements Call {
   private final RowTree tree;
   private final int column;
   private final long offset;
+  private final Frames frames;
   private final LongFunction<Vector> otherwise;
 
   /** Takes the call's arguments, and how far the row that it reads lies after the current one. */
   Neighbour(RowTree tree, List<Expr> arguments, long offset) {
     this.tree = tree;
     this.offset = offset;
+ frames = new RowFrames(tree, offset, offset);
     column = Calls.columnOf(arguments.getFirst());
     if (arguments.getLast() instanceof Expr.ColumnRef own) {
       otherwise = position -> tree.valueAt(position, own.index());
@@ -41,7 +43,7 @@ final class Neighbour implements Call {
   /** Marks the rows that have a row at some offset, and reach or pass a position to get there. */
   static void markAcross(RowTree tree, long position, long offset) {
     if (offset < 0) {
-      tree.markStale(Math.max(position, -offset), position - offset + 1);
+      tree.markStale(Math.max(position + 1, -offset), position - offset + 1);
     } else {
       tree.markStale(position - offset, Math.min(position, tree.size() - offset));
     }
@@ -49,6 +51,6 @@ final class Neighbour implements Call {
 
   @Override
   public Frames frames() {
-    return new RowFrames(tree, offset, offset);
+    return frames;
   }
 }

@@ -24,6 +24,15 @@ final class NodeReader {
   }
 
   long number() {
+    int small = Varints.readSmall(data, at);
+    if (small < 0 || small > Byte.MAX_VALUE) {
+      return largeNumber();
+    }
+    at++;
+    return small;
+  }
+
+  private long largeNumber() {
     long value = Varints.read(data, at);
     at = Varints.skip(data, at);
     return value;
@@ -34,9 +43,14 @@ final class NodeReader {
   }
 
   byte[] bytes() {
-    int length = (int) number();
+    return raw((int) number());
+  }
+
+  byte[] raw(int length) {
+    byte[] bytes = new byte[length];
+    System.arraycopy(data, at, bytes, 0, length);
     at += length;
-    return Arrays.copyOfRange(data, at - length, at);
+    return bytes;
   }
 
   @Nullable BigDecimal decimal() {

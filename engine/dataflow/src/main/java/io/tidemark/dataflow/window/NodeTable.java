@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 final class NodeTable {
   static final long ROOT = 0;
 
-  // The kinds of item.
+  // The kinds of item. An item starts with one number for its kind and its key's length.
+  private static final int KINDS = 4;
   private static final int CURRENT_ROW = 0;
   private static final int STALE_ROW = 1;
   private static final int NODE = 2;
@@ -56,10 +57,11 @@ final class NodeTable {
   Items itemsOf(NodeReader in) {
     Items items = new Items();
     while (in.hasMore()) {
-      long kind = in.number();
-      byte[] key = in.bytes();
+      long head = in.number();
+      int kind = (int) (head % KINDS);
+      byte[] key = in.raw((int) (head / KINDS));
       items.add(
-          switch ((int) kind) {
+          switch (kind) {
             case NODE -> summarized(new Item.Node(key, in.number()), in);
             case FREED -> summarized(new Item.Freed(key), in);
             default -> new Item.Row(key, in.bytes(), kind == STALE_ROW ? 1 : 0);
@@ -121,31 +123,23 @@ final class NodeTable {
  write(items.get(i));
 }
     out.end();
-    for (int i = 0; i < items.count(); i++) {
-      if (items.get(i) instanceof Item.Node child) {
-        save(partition, child, header);
-      }
+    for (int i = 0; !items.isLeaf() && i < items.count(); i++) {
+      save(partition, (Item.Node) items.get(i), header);
     }
   }
 
   private void write(Item item) {
-    switch (item) {
-      case Item.Row row -> {
-        out.number(row.stale > 0 ? STALE_ROW : CURRENT_ROW);
-        out.bytes(row.key);
-        out.bytes(row.shown);
-      }
-      case Item.Freed freed -> {
-        out.number(FREED);
-        out.bytes(freed.key);
-        writeSummaries(freed);
-      }
-      case Item.Node node -> {
-        out.number(NODE);
-        out.bytes(node.key);
-        out.number(node.id);
-        writeSummaries(node);
-      }
+    long head = (long) KINDS * item.key.length;
+    if (item instanceof Item.Row row) {
+      out.numberAndRaw(head + (row.stale > 0 ? STALE_ROW : CURRENT_ROW), row.key);
+      out.bytes(row.shown);
+    } else if (item instanceof Item.Node node) {
+      out.numberAndRaw(head + NODE, node.key);
+      out.number(node.id);
+      writeSummaries(node);
+    } else {
+      out.numberAndRaw(head + FREED, item.key);
+      writeSummaries(item);
     }
   }
 

@@ -30,8 +30,12 @@ final class NodeWriter {
   }
 
   void bytes(byte[] value) {
+ numberAndRaw(value.length, value);
+}
+
+  void numberAndRaw(long number, byte[] value) {
     out.reserveBytes(written + Varints.MAX_BYTES + value.length);
-    int at = Varints.write(out.data, out.used + written, value.length);
+    int at = Varints.write(out.data, out.used + written, number);
     System.arraycopy(value, 0, out.data, at, value.length);
     written = at + value.length - out.used;
   }

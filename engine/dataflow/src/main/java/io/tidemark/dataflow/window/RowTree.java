@@ -128,6 +128,10 @@ final class RowTree {
 
   /** Raises the number of final rows, and returns it. */
   long finishBefore(long position) {
+    // Nothing retracts their results, so these need not be stored. Other leaves are seldom written again.
+    for (long row = finalRows; row < position && isOneLeaf(); row++) {
+      rowAt(row).shown = Item.Row.NOT_SHOWN;
+    }
     finalRows = Math.max(finalRows, position);
     return finalRows;
   }

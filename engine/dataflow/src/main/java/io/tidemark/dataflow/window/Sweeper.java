@@ -16,7 +16,7 @@ final class Sweeper {
   static final long NEVER = Long.MAX_VALUE;
 
   private final RowTree tree;
-  private final List<Call> calls;
+  private final Call[] calls;
   private final int column;
   private final long keptHead;
   private final boolean needsFreedRows;
@@ -37,7 +37,7 @@ final class Sweeper {
   /** Takes the column of the time by which the rows rise. */
   Sweeper(RowTree tree, List<Call> calls, int column) {
     this.tree = tree;
-    this.calls = calls;
+    this.calls = calls.toArray(Call[]::new);
     this.column = column;
     keptHead = calls.stream().mapToLong(Call::keptHead).max().orElseThrow();
     needsFreedRows = calls.stream().anyMatch(call -> call.frames().startAtFirstRow());
@@ -95,8 +95,8 @@ final class Sweeper {
       span = Math.max(span, call.spanMicros(oldest));
     }
     if (span == 0) {
-      // One row more than is needed is not worth a visit.
-      return settled + 1 < tree.size() ? after((settled + tree.size()) / 2, 0) : NEVER;
+      // Two rows more than are needed are not worth a visit.
+      return settled + 2 < tree.size() ? after((settled + tree.size()) / 2, 0) : NEVER;
     }
     long wait = LongMath.saturatedMultiply(2, span);
     for (long position : new long[] {oldest, Math.max(oldest, settled - 1), settled}) {

@@ -36,7 +36,7 @@ public final class WindowOperator {
   private static final int PAGE_ROWS = 64;
 
   /** One lane does all of a partition's work, so only this many of its changes need no budget. */
-  private static final int FREE_CHANGES = 2048;
+  private static final int FREE_CHANGES = 4096;
 
   private final Tables tables;
   private final TurnBudget budget;
