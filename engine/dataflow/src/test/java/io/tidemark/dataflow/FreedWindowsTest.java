@@ -14,6 +14,7 @@ import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.plan.Relation;
 import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
@@ -31,10 +32,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window that frees rows by a watermark gives what one that keeps them gives. */
 class FreedWindowsTest {
-  private static final long HOUR = 3600 * Timestamps.MICROS_PER_SECOND;
+  private static final long SECOND = Timestamps.MICROS_PER_SECOND;
+  private static final long HOUR = 3600 * SECOND;
 
   private final Random random = new Random(1);
 
@@ -104,9 +107,13 @@ class FreedWindowsTest {
     }
 
     int storedBytes() {
+      return stored(node.table()).values.used;
+    }
+
+    Records stored(TableId table) {
       Records all = new Records();
-      shard.scan(node.table(), KeyRange.ALL, null, Integer.MAX_VALUE, all.keys, all.values);
-      return all.values.used;
+      shard.scan(table, KeyRange.ALL, null, Integer.MAX_VALUE, all.keys, all.values);
+      return all;
     }
   }
 
@@ -142,6 +149,51 @@ class FreedWindowsTest {
         assertThat(freeing.output.equals(keeping.output)).as(query).isTrue();
       }
     }
+  }
+
+  /** The first partitions are trees of three levels, and the last have a row now and then. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(*) OVER (w RANGE INTERVAL '20 seconds' PRECEDING)",
+        "lag(x) OVER w",
+        "sum(x) OVER w",
+        "nth_value(x, 20) OVER w"
+      })
+  void withManyPartitionsOfAllSizes(String call) {
+    String query = "SELECT x, %s FROM t WINDOW w AS (PARTITION BY k ORDER BY ts)".formatted(call);
+    Window freeing = new Window(query, true);
+    Window atOnce = new Window(query, false);
+    List<long[]> all = new ArrayList<>();
+    for (long now = 0; now < 100 * SECOND; now += SECOND) {
+      List<long[]> changes = new ArrayList<>();
+      for (int i = 0; i < 200; i++) {
+        long key = (long) (2000 * Math.pow(random.nextDouble(), 4));
+        changes.add(new long[] {now + random.nextInt(50) * SECOND / 10, key, random.nextInt(9), 1});
+      }
+      freeing.process(changes, now);
+      all.addAll(changes);
+    }
+    atOnce.process(all, 0);
+    assertThat(freeing.output.equals(atOnce.output)).isTrue();
+
+    freeing.process(List.of(), HOUR);
+    assertThat(freeing.stored(freeing.node.tables().visits()).size()).as("the header").isOne();
+    if (call.contains("RANGE")) {
+      assertThat(freeing.storedBytes()).as("no visit was lost").isZero();
+    }
+  }
+
+  @Test
+  void partitionsOfOneTurnShareTheirVisits() {
+    Window window =
+        new Window(
+            "SELECT count(*) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL '1 minute' PRECEDING) FROM t",
+            true);
+    window.process(LongStream.range(0, 1000).mapToObj(i -> new long[] {i, i, 0, 1}).toList(), 0);
+    assertThat(window.stored(window.node.tables().visits()).size()).isLessThan(10);
+    window.process(List.of(), HOUR);
+    assertThat(window.storedBytes()).isZero();
   }
 
   private String call() {

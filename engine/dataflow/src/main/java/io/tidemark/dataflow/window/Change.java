@@ -73,7 +73,8 @@ record Change(byte[] partition, byte[] key, long weight, long firstWord, long se
       Change next = changes[i];
       if (compare(last, next) == 0) {
         long weight = Math.addExact(last.weight, next.weight);
-        changes[end - 1] = new Change(last.partition, last.key, weight, last.firstWord, last.secondWord);
+        changes[end - 1] =
+            new Change(last.partition, last.key, weight, last.firstWord, last.secondWord);
         continue;
       }
       if (!Arrays.equals(last.partition, next.partition)) {

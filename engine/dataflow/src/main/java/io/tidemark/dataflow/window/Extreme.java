@@ -22,7 +22,10 @@ record Extreme(byte[] key, byte[] value, boolean isMixed) implements Summary {
         row ->
             rows.column(row, field.column()).isNull(0)
                 ? NULL
-                : new Extreme(rows.encode(row, field.column(), keys), rows.encode(row, field.column(), values), false),
+                : new Extreme(
+                    rows.encode(row, field.column(), keys),
+                    rows.encode(row, field.column(), values),
+                    false),
         in -> new Extreme(in.bytes(), in.bytes(), in.flag()));
   }
 

@@ -18,7 +18,7 @@ final class Neighbour implements Call {
   Neighbour(RowTree tree, List<Expr> arguments, long offset) {
     this.tree = tree;
     this.offset = offset;
- frames = new RowFrames(tree, offset, offset);
+    frames = new RowFrames(tree, offset, offset);
     column = Calls.columnOf(arguments.getFirst());
     if (arguments.getLast() instanceof Expr.ColumnRef own) {
       otherwise = position -> tree.valueAt(position, own.index());

@@ -4,7 +4,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link NodeWriter} wrote. */

@@ -120,8 +120,8 @@ final class NodeTable {
       header.accept(out);
     }
     for (int i = 0; i < items.count(); i++) {
- write(items.get(i));
-}
+      write(items.get(i));
+    }
     out.end();
     for (int i = 0; !items.isLeaf() && i < items.count(); i++) {
       save(partition, (Item.Node) items.get(i), header);

@@ -30,8 +30,8 @@ final class NodeWriter {
   }
 
   void bytes(byte[] value) {
- numberAndRaw(value.length, value);
-}
+    numberAndRaw(value.length, value);
+  }
 
   void numberAndRaw(long number, byte[] value) {
     out.reserveBytes(written + Varints.MAX_BYTES + value.length);

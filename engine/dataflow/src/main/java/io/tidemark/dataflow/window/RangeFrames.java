@@ -64,7 +64,8 @@ final class RangeFrames implements Frames {
 
   private LongFunction<byte[]> limitsOf(Field field) {
     KeyCodec codec = new KeyCodec(List.of(field));
-    LongFunction<byte[]> own = position -> tree.columns.encode(tree.rowAt(position), field.column(), codec);
+    LongFunction<byte[]> own =
+        position -> tree.columns.encode(tree.rowAt(position), field.column(), codec);
     if (limitsRise) {
       return own;
     }

@@ -34,7 +34,9 @@ final class RowColumns {
   private final BytesVector encoded = new BytesVector();
   private byte[] partition = {};
 
-  /** Takes the order of the rows' keys, and how many of its fields the partition and the peers have. */
+  /**
+   * Takes the order of the rows' keys, and how many of its fields the partition and the peers have.
+   */
   RowColumns(List<SqlType> types, List<SortKey> key, int partitionFields, int peerFields) {
     List<Integer> rest = RowFormat.ordered(types, key).restColumns();
     keyCodec = new KeyCodec(SortKey.fields(key, types));
@@ -42,7 +44,8 @@ final class RowColumns {
     partitionEnd = partitionFields;
     peerEnd = partitionFields + peerFields;
     keyEnd = key.size();
-    List<Integer> columns = Stream.concat(key.stream().map(SortKey::column), rest.stream()).toList();
+    List<Integer> columns =
+        Stream.concat(key.stream().map(SortKey::column), rest.stream()).toList();
     fields = IntStream.range(0, types.size()).map(columns::lastIndexOf).toArray();
     values = Batch.vectorsOf(types);
     decoded = new Item.Row[types.size()];

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.window;
 
-import java.util.function.ToIntFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.budget.TurnBudget;
@@ -8,10 +7,9 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Vector;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,8 +116,8 @@ final class RowTree {
   }
 
   boolean isOneLeaf() {
- return read(root).isLeaf();
-}
+    return read(root).isLeaf();
+  }
 
   /** Returns how many of the first rows have results that can no longer change. */
   long finalRows() {
@@ -128,7 +126,8 @@ final class RowTree {
 
   /** Raises the number of final rows, and returns it. */
   long finishBefore(long position) {
-    // Nothing retracts their results, so these need not be stored. Other leaves are seldom written again.
+    // Nothing retracts their results, so these need not be stored. Other leaves are seldom written
+    // again.
     for (long row = finalRows; row < position && isOneLeaf(); row++) {
       rowAt(row).shown = Item.Row.NOT_SHOWN;
     }
@@ -188,7 +187,9 @@ final class RowTree {
 
   /** Leads the path to a row's leaf, and returns that. */
   private Item.Node seek(long position) {
-    return isOnPath(position) ? path[depth - 1] : descend(node -> read(node).indexOf(position - leafStart));
+    return isOnPath(position)
+        ? path[depth - 1]
+        : descend(node -> read(node).indexOf(position - leafStart));
   }
 
   /** Leads the path through the chosen child of each node, and returns the leaf. */
@@ -364,7 +365,9 @@ final class RowTree {
   private int placeInLeaf(byte[] key) {
     Item.Node leaf = path[depth - 1];
     int index = read(leaf).search(key, true);
-    return index > 0 && (index < read(leaf).count() || leafStart + leaf.size == size()) ? index : -1;
+    return index > 0 && (index < read(leaf).count() || leafStart + leaf.size == size())
+        ? index
+        : -1;
   }
 
   /** Hears that a row has got results of so many bytes. */
@@ -380,7 +383,7 @@ final class RowTree {
     splitBelow(root, position, position);
     if (isOverfull(read(root))) {
       Items halves = new Items();
- halves.add(newNode(LEAST_KEY, read(root)));
+      halves.add(newNode(LEAST_KEY, read(root)));
       split(halves, 0, position);
       root.hold(halves);
     }
@@ -412,10 +415,7 @@ final class RowTree {
     byte[] key = items.get(kept).key;
     int common = items.isLeaf() ? Arrays.mismatch(items.get(kept - 1).key, key) : -1;
     siblings.insert(
-        index + 1,
-        newNode(
-            common < 0 ? key : Arrays.copyOf(key, common + 1),
-            items.cut(kept)));
+        index + 1, newNode(common < 0 ? key : Arrays.copyOf(key, common + 1), items.cut(kept)));
     node.hold(items);
   }
 

@@ -100,8 +100,7 @@ final class Sweeper {
     }
     long wait = LongMath.saturatedMultiply(2, span);
     for (long position : new long[] {oldest, Math.max(oldest, settled - 1), settled}) {
-      long due =
-          position < tree.size() ? after(position, wait) : NEVER;
+      long due = position < tree.size() ? after(position, wait) : NEVER;
       if (due > watermark.micros) {
         // Waiting as long as the others lets the partitions of one turn share a list of visits.
         return Math.max(due, LongMath.saturatedAdd(watermark.micros, wait));

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.window;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
@@ -16,9 +15,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.Field;
 import io.tidemark.types.codec.KeyCodec;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -163,10 +160,15 @@ public final class WindowOperator {
       visits.flush();
     }
 
-    /** A partition that will get a visit is swept only every few rows, since it costs as much for one. */
+    /**
+     * A partition that will get a visit is swept only every few rows, since it costs as much for
+     * one.
+     */
     private boolean sweepCanWait(long oldSize) {
       int period = tree.isOneLeaf() ? RowTree.MAX_ITEMS / 4 : RowTree.MAX_ITEMS;
-      return tree.due() > watermark && tree.due() != Sweeper.NEVER && tree.size() / period == oldSize / period;
+      return tree.due() > watermark
+          && tree.due() != Sweeper.NEVER
+          && tree.size() / period == oldSize / period;
     }
 
     private void sweep(byte[] partition) {
@@ -218,14 +220,18 @@ public final class WindowOperator {
                 || (origin == Origin.INPUT && mayBeBehind && hasWaitingRows(partition));
         List<Change> changes = page.get(i);
         for (int from = 0; from < changes.size(); from += FREE_CHANGES) {
-          applyRows(changes, from, Math.min(changes.size(), from + FREE_CHANGES), origin == Origin.INPUT && from == 0);
+          applyRows(
+              changes,
+              from,
+              Math.min(changes.size(), from + FREE_CHANGES),
+              origin == Origin.INPUT && from == 0);
         }
         if (!rowsWait) {
           refresh(partition);
         }
         if (!sweepCanWait(oldSize)) {
- sweep(partition);
-}
+          sweep(partition);
+        }
         tree.close();
         if (wasStale != (tree.staleRows() > 0)) {
           later.keys.add(partition);
@@ -246,7 +252,9 @@ public final class WindowOperator {
     private void applyRows(List<Change> changes, int from, int to, boolean isFree) {
       owed.clear();
       if (mayBeBehind) {
-        changes.subList(from, to).forEach(change -> RowColumns.appendWhole(owed.keys, change.partition(), change.key()));
+        changes
+            .subList(from, to)
+            .forEach(change -> RowColumns.appendWhole(owed.keys, change.partition(), change.key()));
         state.get(tables.copies, owed.keys, owed.values);
       }
       for (int i = from; i < to; i++) {

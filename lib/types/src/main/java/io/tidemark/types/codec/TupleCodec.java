@@ -104,7 +104,9 @@ public abstract sealed class TupleCodec permits KeyCodec, RowCodec {
     into.addWritten(written);
   }
 
-  /** Appends the value of one field that starts at a position, and returns the position after it. */
+  /**
+   * Appends the value of one field that starts at a position, and returns the position after it.
+   */
   public final int decodeField(int field, byte[] data, int at, Vector into) {
     return read(fields[field], data, at, into);
   }
