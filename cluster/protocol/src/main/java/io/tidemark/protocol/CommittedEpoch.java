@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.SinkProgress;
@@ -94,6 +95,13 @@ public record CommittedEpoch(
                 && !view.building()
                 && ViewOptions.emitOnClose(view.options()))
         .map(view -> ViewError.bursts(view, 1));
+  }
+
+  /** Returns the epochs at which its locked tables are read. */
+  public Stream<Long> priorEpochs() {
+    return errors.stream()
+        .flatMap(error -> Stream.ofNullable(error.prior()))
+        .map(PriorVersion::epoch);
   }
 
   /** Returns whether a view has yet to finish with some of the input that it has got. */

@@ -20,7 +20,8 @@ public record RestorePoint(
 
   /**
    * Returns this as a new cluster's state before its first generation. Unfinished builds are left
-   * out, as the clients that asked for them are. Sinks and backups are paused.
+   * out, as the clients that asked for them are. Sinks and backups are paused, and no earlier epoch
+   * can be read.
    */
   public RestorePoint restored() {
     Catalog published =
@@ -43,6 +44,7 @@ public record RestorePoint(
                 Collections.emptySortedMap(),
                 epoch.errors().stream()
                     .filter(error -> published.find(error.view()).isPresent())
+                    .map(error -> error.withPrior(null))
                     .toList())
             .withSinks(
                 epoch.sinks().stream()

@@ -287,6 +287,7 @@ public final class ClusterClient implements Cluster {
   }
 
   private EpochSnapshot snapshotOf(EpochFeed.Heard heard) {
+    lease.heard(heard.epoch());
     return new EpochSnapshot(this, heard, feed.placement().shards().size());
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ServingReplicas;
 import io.tidemark.protocol.ToCoordinator;
@@ -42,6 +43,9 @@ final class Lease {
 
   /** When each pin that has been looked up was last asked for, or known to stand. */
   private final SortedMap<Long, Long> pinNanos = new TreeMap<>();
+
+  /** For each epoch that has the rows of a locked table, the last epoch that reads them there. */
+  private final Map<Long, Long> lastReaders = new ConcurrentHashMap<>();
 
   private final List<Sample> recent = new ArrayList<>();
   private long sequence;
@@ -159,11 +163,25 @@ final class Lease {
     return floor;
   }
 
+  /** Notes which earlier epochs a serving node must keep together with this one. */
+  void heard(CommittedEpoch epoch) {
+    if (serving != null) {
+      epoch.priorEpochs().forEach(prior -> lastReaders.merge(prior, epoch.epoch(), Math::max));
+    }
+  }
+
   /** Has a serving node's replicas keep what the workers do, and all that is needed here. */
   synchronized void keepLocally(ToWorker.Committed notice) {
     if (serving != null) {
       Set<Long> epochs = new HashSet<>(pinNanos.keySet());
       heldEpochs(feed.newest()).forEach(epochs::add);
+      lastReaders
+          .entrySet()
+          .removeIf(prior ->
+              prior.getValue() < floor
+                  && epochs.stream()
+                      .noneMatch(epoch -> epoch >= prior.getKey() && epoch <= prior.getValue()));
+      epochs.addAll(lastReaders.keySet());
       serving.retain(notice, new ServingReplicas.Reading(floor, epochs));
     }
   }

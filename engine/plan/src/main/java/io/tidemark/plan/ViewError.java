@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param confined whether the rows are only counted here, because they are skipped or fail no reads
  *     but those of their own keys. A block is confined if the view's inputs go on.
  * @param kind absent from what releases up to 0.3.0 stored, which is classified as it is read
+ * @param prior of a locked table, unless it has been given up
  */
 public record ViewError(
     RelationId view,
@@ -32,10 +33,23 @@ public record ViewError(
     long rows,
     int operator,
     boolean confined,
-    @Nullable RelationState kind) {
+    @Nullable RelationState kind,
+    @Nullable PriorVersion prior) {
 
   public ViewError {
     kind = kind == null ? UntypedErrors.stateOf(message) : kind;
+  }
+
+  public ViewError(
+      RelationId view,
+      SqlState state,
+      String message,
+      String example,
+      long rows,
+      int operator,
+      boolean confined,
+      @Nullable RelationState kind) {
+    this(view, state, message, example, rows, operator, confined, kind, null);
   }
 
   /** Counts rows that fail. */
@@ -67,7 +81,11 @@ public record ViewError(
   }
 
   public ViewError withRows(long count) {
-    return new ViewError(view, state, message, example, count, operator, confined, kind);
+    return new ViewError(view, state, message, example, count, operator, confined, kind, prior);
+  }
+
+  public ViewError withPrior(@Nullable PriorVersion version) {
+    return new ViewError(view, state, message, example, rows, operator, confined, kind, version);
   }
 
   /** Returns the error after a later change of it. */
@@ -80,7 +98,8 @@ public record ViewError(
         rows + change.rows,
         operator,
         confined,
-        kind);
+        kind,
+        prior);
   }
 
   /** Returns whether it counts rows, and not a state of the view. */
@@ -261,7 +280,8 @@ public record ViewError(
             rows,
             operator,
             confined,
-            kind)
+            kind,
+            prior)
         : this;
   }
 

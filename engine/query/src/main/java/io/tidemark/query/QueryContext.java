@@ -37,6 +37,10 @@ public record QueryContext(
     this(parameters, shards, epoch, timeMicros, errors, virtualRows, false);
   }
 
+  public QueryContext through(ShardAccess access) {
+    return new QueryContext(parameters, access, epoch, timeMicros, errors, virtualRows, fixedOrder);
+  }
+
   public QueryContext inFixedOrder() {
     return new QueryContext(parameters, shards, epoch, timeMicros, errors, virtualRows, true);
   }

@@ -114,6 +114,25 @@ class StagedWritesTest {
   }
 
   @Test
+  void aTransactionFromTheMiddleOfAWriteConflictsWithItsEarlierParts() {
+    commit(client.request(upload(), LOAD.formatted("other", 1, 60_000)));
+    WriteResult begun =
+        send(
+            client.request(
+                upload(),
+                LOAD.formatted("other", 1, 60_000)
+                    + " ON CONFLICT (id) DO UPDATE SET n = excluded.id"));
+    idle();
+    assertThat(locks()).isOne();
+    Transaction late = Transaction.begin(_ -> {}, upload(), new TablesRead());
+    assertThat(client.write(late, "UPDATE other SET n = n + 1 WHERE id = 1")).isOne();
+    late.prepare().join();
+    assertThat(finish(begun).number()).isEqualTo(60_000);
+
+    assertThat(failureOf(() -> commit(late.request()))).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @Test
   void aKeyThatComesTwiceInDifferentPiecesFailsTheLoad() {
     byte[] request =
         client.request(

@@ -138,4 +138,9 @@ public interface ShardReader {
   default ShardReader changedSince(long earlierEpoch, boolean before) {
     throw new EpochGone("only a snapshot has earlier epochs");
   }
+
+  /** Returns a reader of an earlier epoch, or throws {@link EpochGone} if this replica lacks it. */
+  default ShardReader at(long earlierEpoch) {
+    throw new EpochGone("only a snapshot has earlier epochs");
+  }
 }

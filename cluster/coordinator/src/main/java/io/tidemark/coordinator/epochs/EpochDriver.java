@@ -7,6 +7,7 @@ import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Catalog;
@@ -62,6 +63,7 @@ public final class EpochDriver {
   private final EpochPlanner planner;
   private final PartitionAssigner readers;
   private final EpochLength cadence;
+  private final PriorVersions priorVersions;
   private final long generation;
 
   /** The version of the placement that began the generation. */
@@ -123,6 +125,7 @@ public final class EpochDriver {
         new EpochPlanner(clock, state, workers, watch, pacing, readers, builds, commits::append);
     generation = state.placement().generation();
     proposed = state.history().latest();
+    priorVersions = new PriorVersions(proposed, state.history().catalogOf(proposed));
     timeMicros = proposed.timeMicros();
     proposedNanos = clock.nanos();
     resentNanos = proposedNanos;
@@ -429,6 +432,9 @@ public final class EpochDriver {
         new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
     CommittedEpoch next =
         summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
+    next =
+        priorVersions.addTo(
+            next, epoch.planned.catalog(), () -> PinLimits.refusal(workers) == null);
     if (epochs.stream().skip(1).findFirst().orElseThrow().opener.resting()) {
       next = next.beforeRest();
     }

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed epochs that are still readable, with their catalogs: all from the floor on, and the
- * earlier ones that are pinned or held. Workers collect garbage by this alone.
+ * earlier ones that are pinned or held, or have the rows of their locked tables. Workers collect
+ * garbage by this alone.
  */
 public final class ReadableEpochs {
   private final NavigableMap<Long, CommittedEpoch> epochs = new TreeMap<>();
@@ -260,6 +261,11 @@ public final class ReadableEpochs {
     }
     Set<Long> kept = new HashSet<>(pins.keySet());
     holds.values().forEach(kept::addAll);
+    kept.addAll(
+        epochs.values().stream()
+            .filter(each -> each.epoch() >= floor || kept.contains(each.epoch()))
+            .flatMap(CommittedEpoch::priorEpochs)
+            .toList());
     epochs.headMap(floor).keySet().retainAll(kept);
     Set<Long> versions =
         epochs.values().stream().map(CommittedEpoch::catalogVersion).collect(Collectors.toSet());
@@ -267,7 +273,8 @@ public final class ReadableEpochs {
   }
 
   void pin(long epoch, int mostEpochs) {
-    if (!epochs.containsKey(epoch)) {
+    CommittedEpoch found = epochs.get(epoch);
+    if (found == null || !found.priorEpochs().allMatch(epochs::containsKey)) {
       throw new SqlException(
           SqlState.SNAPSHOT_TOO_OLD, "epoch %d is no longer kept".formatted(epoch));
     }

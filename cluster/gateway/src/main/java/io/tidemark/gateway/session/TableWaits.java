@@ -6,7 +6,6 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.router.Snapshot;
@@ -30,30 +29,46 @@ public final class TableWaits {
   private TableWaits() {}
 
   /**
-   * Returns whether a large write is changing what a statement uses, or whether it would pin an
-   * epoch at which a table or a critical view cannot be read.
+   * Returns whether a large write keeps a statement from running, or whether it would pin an epoch
+   * at which a table or a critical view cannot be read.
    */
   public static boolean isLocked(Plan plan, Snapshot snapshot) {
     if (snapshot.errors().isEmpty()) {
       return false;
     }
-    if (pins(plan)) {
-      return snapshot.whyUnfinished().isPresent();
-    }
-    return snapshot.errors().stream()
-        .anyMatch(error ->
-            error.isLargeWrite() && feeds(error.view(), relationsOf(plan), snapshot.catalog()));
+    return (pins(plan) && snapshot.whyUnfinished().isPresent())
+        || snapshot.errors().stream()
+            .anyMatch(error -> error.isLargeWrite() && stops(error, plan, snapshot.catalog()));
+  }
+
+  /**
+   * A backup has only the stored rows of its epoch, and a write is better off with the new rows.
+   */
+  private static boolean stops(ViewError lock, Plan plan, Catalog catalog) {
+    return calls(plan, SessionCall.Kind.BACKUP_ORIGIN)
+        || (plan.query() != null && plan.query().isStoppedBy(lock))
+        || feeds(lock.view(), usedToWrite(plan), catalog);
   }
 
   /** Returns whether a statement would pin an epoch if no large write were under way. */
   static boolean pinWaitsForWrites(Plan plan, Snapshot snapshot) {
-    return pins(plan) && snapshot.errors().stream().anyMatch(ViewError::isLargeWrite);
+    return pins(plan)
+        && isLocked(plan, snapshot)
+        && snapshot.errors().stream().anyMatch(ViewError::isLargeWrite);
   }
 
-  /** Returns whether a statement would pin an epoch in a burst, which usually ends in a moment. */
+  /**
+   * Returns whether a statement would pin an epoch at which a view works off a burst or a large
+   * write, which usually ends in a moment.
+   */
   static boolean pinsABurst(Plan plan, Snapshot snapshot) {
     if (!pins(plan)) {
       return false;
+    }
+    if (snapshot.errors().stream()
+        .anyMatch(error ->
+            error.isLargeWrite() && snapshot.viewsOver(error.view()).findAny().isPresent())) {
+      return true;
     }
     RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors());
     return snapshot.errors().stream()
@@ -63,7 +78,11 @@ public final class TableWaits {
   }
 
   private static boolean pins(Plan plan) {
-    return plan.calls().stream().anyMatch(call -> call.kind() == SessionCall.Kind.PIN_EPOCH);
+    return calls(plan, SessionCall.Kind.PIN_EPOCH);
+  }
+
+  private static boolean calls(Plan plan, SessionCall.Kind kind) {
+    return plan.calls().stream().anyMatch(call -> call.kind() == kind);
   }
 
   /** Returns whether a statement adds rows to a table that a view with a lasting backlog reads. */
@@ -86,11 +105,9 @@ public final class TableWaits {
     return catalog.withDependents(table).stream().anyMatch(each -> some.contains(each.id()));
   }
 
-  private static List<RelationId> relationsOf(Plan plan) {
+  private static List<RelationId> usedToWrite(Plan plan) {
     List<RelationId> used = new ArrayList<>();
-    if (plan.query() != null) {
-      plan.query().reads().forEach(id -> used.add(SkippedRows.viewOf(id).orElse(id)));
-    }
+
     switch (plan.statement()) {
       case Statement.Insert insert -> {
         used.add(insert.table());

@@ -1,16 +1,21 @@
 package io.tidemark.gateway.subscribe;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.expression.function.Functions;
 import io.tidemark.gateway.admission.CostlyCursor;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.ViewError;
 import io.tidemark.query.ChangedRows;
 import io.tidemark.query.Cursor;
+import io.tidemark.query.EarlierRows;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.planning.PreparedQuery;
@@ -140,7 +145,7 @@ record Followed(Planned planned, Vector[] parameters) {
   }
 
   Cursor open(Snapshot epoch) {
-    return open(planned.query, epoch, epoch);
+    return open(planned.query, epoch, epoch, epoch.errors());
   }
 
   /**
@@ -149,23 +154,28 @@ record Followed(Planned planned, Vector[] parameters) {
    * either.
    */
   Cursor openChanged(Snapshot earlier, Snapshot later, boolean before) {
+    RelationId relation = requireNonNull(planned.linear).relation();
+    long since = PriorVersion.epochsIn(earlier.errors()).getOrDefault(relation, earlier.epoch());
+    Long until = PriorVersion.epochsIn(later.errors()).get(relation);
+    ShardAccess shards =
+        until == null ? later : EarlierRows.of(later, later.catalog(), relation, until);
+    Snapshot shown = before ? earlier : later;
     return open(
         planned.query.withoutIndexes(),
-        before ? earlier : later,
-        new ChangedRows(later, earlier.epoch(), before));
+        shown,
+        new ChangedRows(shards, since, before),
+        shown.errors().stream()
+            .filter(error -> error.prior() == null || !error.view().equals(relation))
+            .toList());
   }
 
-  private Cursor open(PreparedQuery query, Snapshot epoch, ShardAccess shards) {
+  private Cursor open(
+      PreparedQuery query, Snapshot epoch, ShardAccess shards, List<ViewError> errors) {
     return CostlyCursor.open(
         epoch,
         () ->
             query.open(
                 new QueryContext(
-                    parameters,
-                    shards,
-                    epoch.epoch(),
-                    epoch.timeMicros(),
-                    epoch.errors(),
-                    epoch::rows)));
+                    parameters, shards, epoch.epoch(), epoch.timeMicros(), errors, epoch::rows)));
   }
 }

@@ -56,7 +56,8 @@ public final class Backup {
       if (pinned.isPresent()) {
         readAt(control, pinned.getAsLong());
       }
-      long epoch = value(control, Long.class, "SELECT pin_epoch()");
+      // The second call has it wait for large writes.
+      long epoch = value(control, Long.class, "SELECT pin_epoch(), backup_origin()");
       try {
         copy(control, epoch);
       } finally {

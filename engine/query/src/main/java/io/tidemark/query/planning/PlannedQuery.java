@@ -2,15 +2,19 @@ package io.tidemark.query.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.expression.function.WrittenForm;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.Cursor;
+import io.tidemark.query.EarlierRows;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.Step;
@@ -21,6 +25,7 @@ import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.query.operator.Spares;
 import io.tidemark.query.read.JointRun;
+import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -29,6 +34,7 @@ import io.tidemark.types.codec.KeyCodec;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +52,14 @@ public final class PlannedQuery implements PreparedQuery {
   /** What the skipped rows that it reads come from. They can be read while their views fail. */
   private final Map<RelationId, String> skippedLineage = new HashMap<>();
 
-  private final Set<RelationId> indexes;
+  /** What the views that it names are made from. */
+  private final Set<RelationId> viewInputs;
+
+  private final Map<RelationId, TableId> storedTables = new HashMap<>();
+
+  /** The indexes that it reads, each with its relation. */
+  private final Map<RelationId, RelationId> indexes = new HashMap<>();
+
   private final Supplier<PlannedQuery> replanner;
   private @Nullable PlannedQuery withoutIndexes;
   private final boolean mayScan;
@@ -101,7 +114,17 @@ public final class PlannedQuery implements PreparedQuery {
     RelationsRead.behindSkippedRows(plan, catalog)
         .forEach(id -> skippedLineage.put(id, catalog.get(id).name()));
     Defect.refuseRead(plan, new TreeSet<>(lineage.keySet()), catalog);
-    indexes = trace.indexes();
+    viewInputs = RelationsRead.behindViews(plan, catalog);
+    trace.layouts().forEach(layout -> storedTables.put(layout.relation().id(), layout.table()));
+    for (RelationId id : reads) {
+      if (catalog.get(id) instanceof Relation.Table table) {
+        storedTables.put(id, StoredLayouts.of(table).table());
+      }
+    }
+    trace
+        .indexes()
+        .forEach(
+            id -> indexes.put(id, ((Relation.View) catalog.get(id)).reads().iterator().next()));
     // A cached plan must not keep the whole catalog of its time.
     Catalog least = indexes.isEmpty() ? Catalog.EMPTY : RelationsRead.catalogFor(plan, catalog);
     replanner = () -> new PlannedQuery(plan, least, nanos);
@@ -201,7 +224,9 @@ public final class PlannedQuery implements PreparedQuery {
 
   private boolean concerns(ViewError error) {
     RelationId view = error.view();
-    return lineage.containsKey(view) || skippedLineage.containsKey(view) || indexes.contains(view);
+    return lineage.containsKey(view)
+        || skippedLineage.containsKey(view)
+        || indexes.containsKey(view);
   }
 
   @Override
@@ -217,9 +242,14 @@ public final class PlannedQuery implements PreparedQuery {
       context.errors().stream()
           .sorted(Comparator.comparing(ViewError::passes))
           .forEach(this::failIfRead);
-      // An index has no place for a row whose indexed columns fail, but its view does.
-      if (context.errors().stream().anyMatch(error -> indexes.contains(error.view()))) {
+      Map<RelationId, Long> priorEpochs = PriorVersion.epochsIn(context.errors());
+      if (context.errors().stream().anyMatch(error -> spoilsAnIndex(error, priorEpochs.keySet()))) {
         return withoutIndexes().open(context);
+      }
+      Map<TableId, Long> earlier = new LinkedHashMap<>();
+      storedTables.forEach((id, table) -> earlier.compute(table, (_, _) -> priorEpochs.get(id)));
+      if (!earlier.isEmpty()) {
+        return run(context.through(new EarlierRows(context.shards(), earlier)));
       }
     }
     if (sharing == null) {
@@ -230,6 +260,17 @@ public final class PlannedQuery implements PreparedQuery {
       remember(Extent.FEW_ROWS);
     }
     return cursor;
+  }
+
+  /**
+   * An index has no place for a row whose indexed columns fail, but its view does. That of a locked
+   * table may be newer than the table's prior version.
+   */
+  private boolean spoilsAnIndex(ViewError error, Set<RelationId> readEarlier) {
+    return indexes.entrySet().stream()
+        .filter(index -> !readEarlier.contains(index.getKey()))
+        .anyMatch(
+            index -> index.getKey().equals(error.view()) || index.getValue().equals(error.view()));
   }
 
   private void remember(Extent extent) {
@@ -262,11 +303,19 @@ public final class PlannedQuery implements PreparedQuery {
     return withoutIndexes;
   }
 
+  @Override
+  public boolean isStoppedBy(ViewError error) {
+    return nameIfStoppedBy(error) != null;
+  }
+
+  private @Nullable String nameIfStoppedBy(ViewError error) {
+    boolean readsPrior = error.prior() != null && !viewInputs.contains(error.view());
+    String view = readsPrior ? null : lineage.get(error.view());
+    return view == null && error.isLargeWrite() ? skippedLineage.get(error.view()) : view;
+  }
+
   private void failIfRead(ViewError error) {
-    String view = lineage.get(error.view());
-    if (view == null && error.isLargeWrite()) {
-      view = skippedLineage.get(error.view());
-    }
+    String view = nameIfStoppedBy(error);
     if (view != null) {
       throw error.in(view);
     }

@@ -52,6 +52,9 @@ public interface PreparedQuery {
    */
   boolean isJoinable(List<ViewError> errors);
 
+  /** Returns whether it cannot run at an epoch with this error. */
+  boolean isStoppedBy(ViewError error);
+
   /** Lends the action a way to make many runs together. */
   void jointly(Consumer<JointRun> action);
 

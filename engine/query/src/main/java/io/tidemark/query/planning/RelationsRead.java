@@ -26,6 +26,17 @@ public final class RelationsRead {
     return withInputs(Rels.scanned(plan), catalog);
   }
 
+  /** Returns all that the views which a plan names are made from. */
+  static SortedSet<RelationId> behindViews(Rel plan, Catalog catalog) {
+    SortedSet<RelationId> inputs = new TreeSet<>();
+    for (RelationId id : Rels.scanned(plan)) {
+      if (catalog.get(id) instanceof Relation.View view) {
+        inputs.addAll(view.reads());
+      }
+    }
+    return withInputs(inputs, catalog);
+  }
+
   /** Returns the views whose skipped rows a plan reads, and all that those are made from. */
   static SortedSet<RelationId> behindSkippedRows(Rel plan, Catalog catalog) {
     SortedSet<RelationId> views = new TreeSet<>();

@@ -13,6 +13,8 @@ public enum RequestKind {
   READ_RANGE(8),
   COUNT_ROWS(9),
   READ_CHANGED(16),
+  /** The epochs at which some tables are to be read, which another request follows. */
+  READ_EARLIER(17),
   CHANGE_ROWS(4),
   RUN_STATEMENT(5),
   /** Only in the pieces that earlier releases have stored. */

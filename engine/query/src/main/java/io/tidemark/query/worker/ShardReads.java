@@ -3,6 +3,7 @@ package io.tidemark.query.worker;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
+import io.tidemark.query.EarlierRows;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.query.operator.Spares;
@@ -25,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Answers requests that read. Safe from any thread. */
@@ -64,12 +66,11 @@ public final class ShardReads {
       case READ_CHANGED -> {
         long earlierEpoch = in.readLong();
         boolean before = in.readBoolean();
-        yield read(
-            in.readBytes(),
-            shard.changedSince(earlierEpoch, before),
-            other -> changed(others.apply(other), earlierEpoch, before),
-            timer);
+        yield readThrough(
+            each -> each.changedSince(earlierEpoch, before), in.readBytes(), shard, others, timer);
       }
+      case READ_EARLIER ->
+          readThrough(EarlierRows.readFrom(in), in.readBytes(), shard, others, timer);
       case READ_RANGE -> RangeRead.serve(in, shard);
       case SWEEP -> Sweep.serve(in, shard, others);
       case COUNT_ROWS -> TableSize.serve(in, shard, others);
@@ -127,10 +128,19 @@ public final class ShardReads {
             .formatted(LONGEST_PAGE.toSeconds()));
   }
 
-  private static @Nullable ShardReader changed(
-      @Nullable ShardReader shard, long earlierEpoch, boolean before) {
+  private byte[] readThrough(
+      UnaryOperator<ShardReader> lens,
+      byte[] request,
+      ShardReader shard,
+      IntFunction<@Nullable ShardReader> others,
+      Function<Duration, WorkLimit> timer) {
+    return read(request, lens.apply(shard), other -> through(lens, others.apply(other)), timer);
+  }
+
+  private static @Nullable ShardReader through(
+      UnaryOperator<ShardReader> lens, @Nullable ShardReader shard) {
     try {
-      return shard == null ? null : shard.changedSince(earlierEpoch, before);
+      return shard == null ? null : lens.apply(shard);
     } catch (EpochGone e) {
       // The request ends before this shard, and the next one finds a copy that has both epochs.
       return null;

@@ -108,6 +108,19 @@ final class KeyLog {
     }
   }
 
+  /** Gives all keys of the large write that is under way to one epoch. */
+  void postdate(long epoch) {
+    for (long number = settledPages; number < nextPage && unsettledWords <= KEPT_WORDS; number++) {
+      long[] page = read(number);
+      for (int group = 0; group < page.length; group = endOf(page, group)) {
+        page[group] = epoch;
+      }
+      ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * page.length);
+      bytes.asLongBuffer().put(page);
+      entries.put(keyOf(number), bytes.array());
+    }
+  }
+
   /** Ends the write that is under way, whose keys count from now on. */
   void settle(long epoch) {
     forgottenEpoch = unsettledWords > KEPT_WORDS ? epoch : forgottenEpoch;

@@ -54,6 +54,23 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
 
   /** Goes on while the epoch has room, and returns whether the write is over. */
   boolean advance(WriteAdmission admission) {
+    return advance(admission, true);
+  }
+
+  /** Has a first turn that leaves the tables as it found them, unless the write ends in it. */
+  boolean applyAllOrNothing(WriteAdmission admission) {
+    boolean isOver = advance(admission, false);
+    while (!isOver && write.nextStep > 0) {
+      var _ = undoStep(admission);
+    }
+    return isOver;
+  }
+
+  private boolean undoStep(WriteAdmission admission) {
+    return apply(area.get(write, Entry.STEP, --write.nextStep), true, admission);
+  }
+
+  private boolean advance(WriteAdmission admission, boolean mayRemoveForGood) {
     RelationId build = write.build;
     if (build != null && target.catalog().buildOf(build).filter(Build::awaitsWrites).isEmpty()) {
       fail(
@@ -78,11 +95,11 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
         return false;
       }
       if (undoing) {
-        room = apply(area.get(write, Entry.STEP, --write.nextStep), true, admission);
+        room = undoStep(admission);
       } else if (write.nextStep < write.steps) {
         room = apply(area.get(write, Entry.STEP, write.nextStep++), false, admission);
       } else {
-        room = takeNextPiece(admission);
+        room = (mayRemoveForGood || !removesForGood()) && takeNextPiece(admission);
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes large transactions from their first piece to their outcome, a bounded part in each epoch.
- * From the first changed row to the last, their tables take no other writes, and no query can read
- * them or the views over them. So nobody sees a part of one.
+ * From the first changed row to the last, their tables take no other writes, queries read their
+ * {@link PriorVersion}, and the views over them cannot be read. So nobody sees a part of one.
  */
 final class StagedWrites {
   /** A gateway that has died sends no word. This is longer than a transaction may be idle. */
@@ -218,19 +219,40 @@ final class StagedWrites {
     write.terms = terms;
     write.phase = Phase.APPLYING;
     write.build = build;
-    write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, 1)));
-    new StagedRun(write, target, area).refuseIfBlocked();
-    advance(write);
+    boolean followsOthers = followsOthers(write);
+    StagedRun run = new StagedRun(write, target, area);
+    run.refuseIfBlocked();
+    if (followsOthers ? run.applyAllOrNothing(admission) : run.advance(admission)) {
+      end(write);
+    } else {
+      PriorVersion prior = new PriorVersion(target.epoch() - (followsOthers ? 0 : 1), List.of());
+      write
+          .tableIds()
+          .forEach(
+              table -> target.listener().note(ViewError.largeWrites(table, 1).withPrior(prior)));
+    }
     return outcomeOf(write);
   }
 
+  /**
+   * Returns whether another write has changed one of its tables in this epoch, which is then the
+   * first to have their prior version.
+   */
+  private boolean followsOthers(StagedWrite write) {
+    return write.tableIds().stream()
+        .anyMatch(table -> new WriteHistory(target, table).hasChangedSince(target.epoch() - 1));
+  }
+
   private void advance(StagedWrite write) {
-    if (!new StagedRun(write, target, area).advance(admission)) {
-      return;
+    if (!followsOthers(write) && new StagedRun(write, target, area).advance(admission)) {
+      write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, -1)));
+      end(write);
     }
+  }
+
+  private void end(StagedWrite write) {
     write.phase = Phase.OVER;
     write.touchedMicros = target.timeMicros();
-    write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, -1)));
     write.tableIds().stream()
         .filter(table -> target.catalog().find(table).isPresent())
         .forEach(table -> new WriteHistory(target, table).settle());

@@ -74,7 +74,7 @@ final class WriteHistory {
   void record(Relation.Table table, WrittenKeys keys) {
     if (!keys.isEmpty()) {
       add(table, keys, true);
-      settle();
+      end();
     }
   }
 
@@ -86,8 +86,17 @@ final class WriteHistory {
     }
   }
 
-  /** Ends a write. One that was taken back counts too, which can only cause a retry. */
+  /**
+   * Ends a large write, all of which counts from this epoch, since no earlier one shows any of it.
+   * One that was taken back counts too, which can only cause a retry.
+   */
   void settle() {
+    logs().forEach(log -> log.postdate(target.epoch()));
+    end();
+  }
+
+  private void end() {
+    changedEpoch = target.epoch();
     logs().forEach(log -> log.settle(target.epoch()));
     save();
   }
@@ -103,11 +112,10 @@ final class WriteHistory {
   }
 
   private void add(Relation.Table table, WrittenKeys keys, boolean whole) {
-    changedEpoch = target.epoch();
-    vacated.add(keys.vacated(), changedEpoch, whole);
-    rewritten.add(keys.rewritten(), changedEpoch, whole);
+    vacated.add(keys.vacated(), target.epoch(), whole);
+    rewritten.add(keys.rewritten(), target.epoch(), whole);
     if (!table.primaryKey().isEmpty()) {
-      added.add(keys.added(), changedEpoch, whole);
+      added.add(keys.added(), target.epoch(), whole);
     }
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.types.Stamp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -110,15 +111,37 @@ public final class ShardState {
 
   /** Returns a reader that looks for earlier epochs first in the states that this one replaced. */
   public ShardReader reader(EpochState epoch, List<ShardState> superseded) {
-    return new EpochReader(tables, epoch, true) {
+    return reader(epoch, superseded, true);
+  }
+
+  private ShardReader reader(EpochState epoch, List<ShardState> superseded, boolean mayBlock) {
+    return new EpochReader(tables, epoch, mayBlock) {
+      @Override
+      public ShardReader inMemory() {
+        return reader(epoch, superseded, false);
+      }
+
       @Override
       public ShardReader changedSince(long earlierEpoch, boolean before) {
+        return open(
+            earlierEpoch,
+            (holder, earlier) -> new ChangeReader(holder, earlier, ShardState.this, epoch, before));
+      }
+
+      @Override
+      public ShardReader at(long earlierEpoch) {
+        return open(
+            earlierEpoch, (holder, earlier) -> holder.reader(earlier, superseded, mayBlock));
+      }
+
+      private ShardReader open(
+          long earlierEpoch, BiFunction<ShardState, EpochState, ShardReader> opener) {
         for (int i = 0; i <= superseded.size(); i++) {
           ShardState holder = i < superseded.size() ? superseded.get(i) : ShardState.this;
           List<EpochState> earlier =
               holder.chain.between(earlierEpoch - 1, Math.min(earlierEpoch, epoch.number()));
           if (!earlier.isEmpty()) {
-            return new ChangeReader(holder, earlier.getFirst(), ShardState.this, epoch, before);
+            return opener.apply(holder, earlier.getFirst());
           }
         }
         throw new EpochGone(

@@ -1,0 +1,86 @@
+package io.tidemark.systemtests.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Every way to read a table shows its old rows while a large write is being applied. */
+@Timeout(180)
+class LockedTablesTest {
+  private static final String SUM = "SELECT count(*) || ' ' || sum(n) FROM items";
+  private static final String SOME = "SELECT id, n FROM items WHERE id % 25000 = 0";
+  private static final String[] OLD = {"0 0", "25000 0", "50000 0"};
+  private static final String[] NEW = {"0 0", "25000 1", "50000 1"};
+
+  @Test
+  void readersSeeNothingOfItAndConflictWithAllOfIt(@TempDir Path dir) throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.start(dir, new LocalCluster.Options(3, 0, "1g", 16, "", ""));
+        Connection writer = cluster.connect(0);
+        Connection reader = cluster.connect(1)) {
+      run(
+          writer,
+          "CREATE TABLE items (id int PRIMARY KEY, n int, pad text); CREATE INDEX ON items (n)");
+      run(
+          writer,
+          "INSERT INTO items SELECT i, 0, repeat('p', 300) FROM generate_series(0, 50000) i");
+      try (Subscriber follower =
+          new Subscriber(cluster.connect(2), "SUBSCRIBE (%s)".formatted(SOME))) {
+        assertThat(follower.until("commit", 0)).containsExactly(OLD);
+        FutureTask<String> write =
+            new FutureTask<>(() -> run(writer, "UPDATE items SET n = 1 WHERE id > 0"));
+        Thread.ofPlatform().start(write);
+
+        run(reader, "SET lock_timeout = '1ms'");
+        reader.setAutoCommit(false);
+        while (!run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
+            .equals("behind")) {
+          assertThat(write).isNotDone();
+          reader.rollback();
+        }
+        long pin = Long.parseLong(run(reader, "SELECT pin_epoch()"));
+        assertThat(run(reader, SUM)).isEqualTo("50001 0");
+        assertThat(run(reader, "SELECT count(*) FROM items WHERE n = 1")).isEqualTo("0");
+        assertThat(run(reader, "UPDATE items SET n = n + 5 WHERE id = 1")).isEqualTo("1");
+        try (Connection impatient = cluster.connect(2)) {
+          run(impatient, "SET lock_timeout = '1ms'");
+          while (!write.isDone()) {
+            assertThat(run(impatient, SUM)).isIn("50001 0", "50001 50000");
+            assertThat(run(impatient, "SELECT n FROM items WHERE id = 0")).isEqualTo("0");
+          }
+          assertThat(write.get()).isEqualTo("50000");
+          assertThat(run(impatient, SUM)).isEqualTo("50001 50000");
+        }
+        assertThat(catchThrowableOfType(SQLException.class, reader::commit).getSQLState())
+            .isEqualTo("40001");
+
+        long after = Long.parseLong(run(writer, "SELECT current_epoch()"));
+        assertThat(follower.until("commit", after)).containsExactly(NEW);
+        assertThat(Subscriber.rowsAt(writer, pin, SOME)).containsExactly(OLD);
+        Connection pinned = cluster.connect(2);
+        run(pinned, "SET read_epoch = " + pin);
+        try (Subscriber resumed = new Subscriber(pinned, "SUBSCRIBE (%s)".formatted(SOME))) {
+          assertThat(resumed.until("commit", pin)).containsExactly(OLD);
+          assertThat(resumed.until("commit", after)).containsExactly(NEW);
+        }
+      }
+    }
+  }
+
+  private static String run(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;
+      return rows != null && rows.next() ? rows.getString(1) : "" + statement.getUpdateCount();
+    }
+  }
+}
