@@ -27,6 +27,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, String> environment;
   private final Thread stopAtExit = new Thread(this::down, "stop-cluster");
   private volatile List<Member> members = List.of();
+  private volatile String output = "";
 
   /** The processes that were told to end, or whose deaths have been reported. */
   private final Set<Long> accountedFor = ConcurrentHashMap.newKeySet();
@@ -141,13 +142,18 @@ public final class LocalCluster implements AutoCloseable {
       call.command().addAll(0, List.of("taskset", "-c", cpus));
     }
     call.environment().merge("TIDEMARK_JAVA_OPTS", options.javaOptions(), (a, b) -> a + " " + b);
-    Commands.run(call).checkedOutput();
+    output = Commands.run(call).checkedOutput();
     // The command may have stopped nodes, by a rolling restart or by shrinking the cluster.
     members.stream()
         .flatMapToLong(node -> node.pid().stream())
         .filter(NodeLogs::hasEnded)
         .forEach(accountedFor::add);
     members = status();
+  }
+
+  /** Returns what the last command that started nodes has printed. */
+  public String output() {
+    return output;
   }
 
   /** Stops all nodes in an orderly way. */

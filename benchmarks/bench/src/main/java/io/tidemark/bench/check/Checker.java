@@ -33,9 +33,10 @@ public final class Checker {
   private final List<Sighting> sightings;
   private final NavigableMap<Long, Offsets> epochs = new TreeMap<>();
   private final List<Bracket> open = new ArrayList<>();
-  private final Verdict verdict = new Verdict();
+  private final Verdict verdict;
 
-  private Checker(Marketplace marketplace, List<Sighting> sightings) {
+  private Checker(Marketplace marketplace, List<Sighting> sightings, Verdict verdict) {
+    this.verdict = verdict;
     this.marketplace = marketplace;
     this.sightings = sightings;
     sightings.forEach(sighting -> epochs.put(sighting.epoch(), sighting.offsets()));
@@ -49,23 +50,31 @@ public final class Checker {
       List<Audit> audits,
       List<HeldEpoch> held)
       throws SQLException {
-    Checker checker = new Checker(marketplace, sightings);
-    checker.replay(answers, audits, held);
+    Checker checker = new Checker(marketplace, sightings, new Verdict());
+    checker.replay(
+        answers,
+        audits,
+        held,
+        answers.stream().anyMatch(answer -> answer.query().kind().isDashboard()));
     return checker.verdict;
   }
 
-  private void replay(List<Answer> answers, List<Audit> audits, List<HeldEpoch> held)
+  /** Checks nothing but the tables at each held epoch, and closes it. */
+  public static void checkTables(
+      Marketplace marketplace, List<HeldEpoch> held, boolean hasDashboards, Verdict verdict)
+      throws SQLException {
+    new Checker(marketplace, List.of(), verdict).replay(List.of(), List.of(), held, hasDashboards);
+  }
+
+  private void replay(
+      List<Answer> answers, List<Audit> audits, List<HeldEpoch> held, boolean hasDashboards)
       throws SQLException {
     held.forEach(each -> epochs.put(each.offsets().epoch(), each.offsets()));
     audits.forEach(this::checkBalanced);
     Queue<Bracket> upcoming = bracket(answers);
     long nowMillis = System.currentTimeMillis();
     Offsets possible = Offsets.dueBy(marketplace.schedule(), nowMillis);
-    Model model =
-        new Model(
-            marketplace,
-            nowMillis,
-            answers.stream().anyMatch(answer -> answer.query().kind().isDashboard()));
+    Model model = new Model(marketplace, nowMillis, hasDashboards);
     for (Offsets offsets : epochs.values()) {
       if (!offsets.includes(model.reached()) || !possible.includes(offsets)) {
         verdict.addWrong("epoch " + offsets.epoch() + " has offsets that went back or lie ahead");
@@ -83,7 +92,7 @@ public final class Checker {
       }
       for (HeldEpoch each : held) {
         if (each.offsets().epoch() == offsets.epoch()) {
-          checkTables(each, model);
+          compareTables(each, model);
         }
       }
     }
@@ -96,7 +105,7 @@ public final class Checker {
     }
   }
 
-  private void checkTables(HeldEpoch held, Model model) throws SQLException {
+  private void compareTables(HeldEpoch held, Model model) throws SQLException {
     try (held) {
       for (ExpectedTable table : model.tables()) {
         held.compare(table, verdict);

@@ -1,6 +1,7 @@
 package io.tidemark.bench.check;
 
 import io.tidemark.bench.check.ExpectedTable.Heading;
+import io.tidemark.bench.load.Scripts;
 import io.tidemark.bench.watch.Offsets;
 import io.tidemark.bench.wire.Gateway;
 import java.nio.charset.StandardCharsets;
@@ -47,6 +48,11 @@ public final class HeldEpoch implements AutoCloseable {
 
   public Offsets offsets() {
     return offsets;
+  }
+
+  /** Returns the first value of a query's result at this epoch. */
+  public String value(String sql) throws SQLException {
+    return Scripts.value(connection, sql);
   }
 
   @Override

@@ -22,6 +22,14 @@ public final class Verdict {
     }
   }
 
+  /** Adds what another check has found in tables. */
+  public void add(Verdict other) {
+    other.examples.stream().limit(MAX_EXAMPLES - examples.size()).forEach(examples::add);
+    wrong += other.wrong;
+    epochs += other.epochs;
+    rows += other.rows;
+  }
+
   public long wrong() {
     return wrong;
   }

@@ -115,6 +115,14 @@ final class LoadOptions {
               + " --keys. Several machines can so share the queries.")
   boolean beside;
 
+  @Option(
+      names = "--transfers",
+      description = "Adds a client that runs transactions on two tables. --backup does so too.")
+  boolean transfers;
+
+  /** Whether the cluster is lost while the events flow. */
+  boolean drill;
+
   long queriesPerSecond() {
     return queries != null ? queries : rate / EVENTS_PER_QUERY;
   }
@@ -151,7 +159,7 @@ final class LoadOptions {
   List<Integer> holdSeconds() {
     int end = warmupSeconds + seconds;
     List<Integer> at = new ArrayList<>();
-    if (beside) {
+    if (beside || drill) {
       return at;
     }
     if (pinSeconds > 0) {

@@ -2,6 +2,7 @@ package io.tidemark.bench.marrowgate;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.bench.backup.Backup;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -47,12 +48,19 @@ public final class MainJob {
     require(
         !load.beside || (load.start != null && !isLocal()),
         "--beside needs --start and --gateways");
+    require(
+        where.backup == null || (isLocal() && !load.generator),
+        "--backup goes with neither --gateways nor --generator");
+    require(!load.drill || load.pinSeconds == 0, "--drill and --pin exclude each other");
+    require(!load.transfers || !load.beside, "--transfers and --beside exclude each other");
+    load.transfers |= where.backup != null;
     where.needsKafka = !load.generator && !load.beside;
     try (Testbed testbed = new Testbed(where)) {
       System.out.printf("Seed %d; logs in %s%n", load.seed, testbed.dir());
       double readNanosBefore = Machine.randomReadNanos();
       Run run = new Run(load, testbed, scenario);
       testbed.start(run::createTopics);
+      testbed.startBackupStore();
       testbed.cluster().ifPresent(scenario::clusterStarted);
       Outcome outcome = run.call();
       String machine =
@@ -100,6 +108,18 @@ public final class MainJob {
   /** Holds no epoch open while the load runs, as a gateway's restart would lose it. */
   public void checkOnlyAtEnd() {
     load.samples = 0;
+  }
+
+  /** Adds a backup to a folder, unless the options name a store. */
+  public void addBackup() {
+    if (where.backup == null) {
+      where.backup = Backup.Store.FOLDER;
+    }
+  }
+
+  void addDrill() {
+    addBackup();
+    load.drill = true;
   }
 
   public void useGenerator() {

@@ -6,6 +6,7 @@ import io.tidemark.bench.watch.Auditor;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * All that a run measured.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param ticks one for each second after the warm-up, with both ends
  * @param failures of the audit and of the queries that watch freshness
  * @param drained whether the tables came to hold every event
+ * @param backup its age and size, in words
  */
 record Outcome(
     Schedule schedule,
@@ -24,4 +26,6 @@ record Outcome(
     List<Auditor.Audit> audits,
     List<String> failures,
     boolean drained,
-    Verdict verdict) {}
+    Verdict verdict,
+    Optional<String> backup,
+    Optional<Drill.Result> drill) {}

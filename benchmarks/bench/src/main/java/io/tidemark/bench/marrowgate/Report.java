@@ -22,8 +22,10 @@ import org.HdrHistogram.Histogram;
 
 /** Puts a run's figures into words. */
 final class Report {
-  private static final long FRESHNESS_TARGET_MILLIS = 2000;
+  static final long FRESHNESS_TARGET_MILLIS = 2000;
   private static final long LATENCY_TARGET_MICROS = 10_000;
+  private static final long LOSS_TARGET_MILLIS = 10_000;
+  private static final long RESTORE_TARGET_MILLIS = 60_000;
 
   /** The median lag may rise by this much, from the first third to the last, and count as level. */
   private static final long LAG_SLACK_MILLIS = 250;
@@ -112,10 +114,23 @@ final class Report {
             row("cpu", describeCpu()),
             row("memory", describeSize(Usage::memoryBytes)),
             row("disk", describeDisk()),
-            row("audit", describeAudits()),
-            row("checked", outcome.verdict().coverage()),
-            row("result", describeResult())));
+            row("audit", describeAudits())));
+    outcome.backup().ifPresent(text -> lines.add(row("backup", text)));
+    outcome.drill().ifPresent(drill -> lines.add(row("restore", describeDrill(drill))));
+    lines.add(row("checked", outcome.verdict().coverage()));
+    lines.add(row("result", describeResult()));
     return lines;
+  }
+
+  private static String describeDrill(Drill.Result drill) {
+    return format(
+        "epoch %d with %d transfers lost %.1f s; answered after %.1f s; caught up after %.1f s, %s",
+        drill.epoch(),
+        drill.transfers(),
+        drill.lost().toMillis() / 1e3,
+        drill.answered().toMillis() / 1e3,
+        drill.caughtUp().toMillis() / 1e3,
+        drill.underLoad() ? "while the events went on" : "once the events had ended");
   }
 
   private String describeRun() {
@@ -267,6 +282,15 @@ final class Report {
     }
     if (lagGrew()) {
       missed.add("level lag");
+    }
+    if (outcome.drill().filter(drill -> drill.lost().toMillis() > LOSS_TARGET_MILLIS).isPresent()) {
+      missed.add("loss within 10 s");
+    }
+    if (outcome
+        .drill()
+        .filter(drill -> drill.answered().toMillis() > RESTORE_TARGET_MILLIS)
+        .isPresent()) {
+      missed.add("restore within 60 s");
     }
     return "all answers right; "
         + (missed.isEmpty() ? "targets met" : "targets missed: " + String.join(", ", missed));

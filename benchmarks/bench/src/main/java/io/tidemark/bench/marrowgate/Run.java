@@ -1,5 +1,9 @@
 package io.tidemark.bench.marrowgate;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.bench.backup.Backup;
+import io.tidemark.bench.backup.Transfers;
 import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
@@ -29,8 +33,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the main job: load, drain, check. */
 final class Run {
@@ -38,13 +44,14 @@ final class Run {
   private static final int PROGRESS_SECONDS = 5;
   private static final long CAUGHT_UP_MILLIS = 500;
   private static final Duration DDL_PATIENCE = Duration.ofHours(1);
-  private static final Duration STANDSTILL = Duration.ofSeconds(30);
+  static final Duration STANDSTILL = Duration.ofSeconds(30);
 
   private final LoadOptions options;
   private final Testbed testbed;
   private final Scenario scenario;
   private final List<HeldEpoch> held = new ArrayList<>();
   private List<Gateway> gateways = List.of();
+  private @Nullable Transfers transfers;
 
   Run(LoadOptions options, Testbed testbed, Scenario scenario) {
     this.scenario = scenario;
@@ -76,6 +83,12 @@ final class Run {
         execute(options.views());
         scenario.viewsCreated(gateways.getFirst(), testbed.brokers());
       }
+    }
+    execute(testbed.backup().map(Backup::definition).stream().toList());
+    testbed.backup().ifPresent(backup -> backup.watch(gateways));
+    if (options.transfers) {
+      execute(Transfers.TABLES);
+      transfers = new Transfers(gateways);
     }
     long startMillis =
         options.start == null
@@ -148,6 +161,8 @@ final class Run {
     QueryResults results;
     List<Tick> ticks;
     long endMillis;
+    long cutMillis;
+    Optional<String> backup;
     Scenario.Told told;
     try (auditor;
         PageEnds pages = options.dashboardsPerSecond() > 0 ? new PageEnds(gateways) : null;
@@ -169,18 +184,31 @@ final class Run {
           new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.clients()));
       queries.start(Duration.ofSeconds(options.warmupSeconds), Duration.ofSeconds(options.seconds));
       ticks = tickAway(schedule, events, watcher, queries);
-      endMillis = events.finish();
+      cutMillis = System.currentTimeMillis();
+      if (testbed.backup().isPresent()) {
+        prepareRestore();
+      }
+      endMillis = options.drill ? cutMillis : events.finish();
+      backup = testbed.backup().map(Backup::endWatch);
       queries.finish();
       told = scenario.loadEnded();
     }
     boolean drained = watcher.awaitIncluding(Offsets.dueBy(schedule, endMillis), STANDSTILL);
-    if (!options.beside) {
+    if (!options.beside && !options.drill) {
       hold();
     }
     List<Auditor.Audit> audits = auditor == null ? List.of() : auditor.audits();
     watcher.close();
-    System.out.println("Checking all tables at " + held.size() + " epochs");
     List<Sighting> sightings = watcher.sightings();
+    Verdict earlier = new Verdict();
+    Drill.Result restored = null;
+    if (options.drill) {
+      restored = drill(marketplace, sightings).underLoad(events, earlier);
+    } else if (transfers != null) {
+      transfers.close();
+      transfers.check(held.getLast(), held.getLast().offsets().epoch(), earlier);
+    }
+    System.out.println("Checking the answers, and all tables at " + held.size() + " epochs");
     Verdict verdict =
         Checker.check(
             marketplace,
@@ -188,7 +216,12 @@ final class Run {
             Stream.concat(results.samples().stream(), told.answers().stream()).toList(),
             Stream.concat(audits.stream(), told.audits().stream()).toList(),
             held);
+    verdict.add(earlier);
     scenario.check(sightings, verdict);
+    if (backup.isPresent() && !options.drill) {
+      restored = drill(marketplace, sightings).afterLoad(cutMillis, verdict);
+      scenario.checkRestored(testbed.gateways(), verdict);
+    }
     watcher.violations().forEach(verdict::addWrong);
     List<String> failures =
         Stream.concat(
@@ -204,7 +237,22 @@ final class Run {
         audits,
         failures,
         drained,
-        verdict);
+        verdict,
+        backup,
+        Optional.ofNullable(restored));
+  }
+
+  /** Leaves the backup at a point under load, and has Kafka keep the events that follow it. */
+  private void prepareRestore() throws SQLException {
+    if (!options.drill) {
+      execute(List.of(Backup.PAUSE));
+    }
+    EventLoad.setRetention(testbed.brokers(), Duration.ofDays(1), EventStream.values());
+  }
+
+  private Drill drill(Marketplace marketplace, List<Sighting> sightings) {
+    return new Drill(
+        testbed, marketplace, options.dashboards != null, requireNonNull(transfers), sightings);
   }
 
   /** Waits through the warm-up and the measured time, and returns a tick for each second. */

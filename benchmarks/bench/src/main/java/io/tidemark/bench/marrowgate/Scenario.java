@@ -49,6 +49,10 @@ public interface Scenario {
   default void check(List<Sighting> sightings, Verdict verdict)
       throws SQLException, InterruptedException {}
 
+  /** Checks the same in a cluster that was restored from the backup, and has caught up. */
+  default void checkRestored(List<Gateway> gateways, Verdict verdict)
+      throws SQLException, InterruptedException {}
+
   /** Returns the marketplace whose events the job is to use. */
   default Marketplace shape(Marketplace usual) {
     return usual;

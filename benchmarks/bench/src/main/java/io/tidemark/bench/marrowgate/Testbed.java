@@ -3,6 +3,7 @@ package io.tidemark.bench.marrowgate;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.bench.backup.Backup;
 import io.tidemark.bench.load.Folders;
 import io.tidemark.bench.watch.Usage;
 import io.tidemark.bench.wire.Gateway;
@@ -19,6 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and a cluster: started and cleared away here, unless the options name others. */
@@ -33,6 +38,8 @@ public final class Testbed implements AutoCloseable {
   private final Map<Long, Usage> spent = new ConcurrentHashMap<>();
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
+  private @Nullable Backup backup;
+  private int port;
   private CpuSplit cpus = CpuSplit.of(0, 0);
   private @Nullable Duration startUp;
   private boolean closed;
@@ -63,8 +70,7 @@ public final class Testbed implements AutoCloseable {
     }
     // A scenario may double the nodes.
     int nodePorts = PORTS_PER_PROCESS * (2 * options.nodes + options.serving);
-    int port =
-        options.basePort > 0 ? options.basePort : FreePorts.range(nodePorts + PORTS_PER_PROCESS);
+    port = options.basePort > 0 ? options.basePort : FreePorts.range(nodePorts + PORTS_PER_PROCESS);
     if (startsKafka) {
       int kafkaPort = port + nodePorts + 1;
       Map<String, String> settings =
@@ -81,18 +87,55 @@ public final class Testbed implements AutoCloseable {
     withBroker.run();
     if (options.gateways.isEmpty()) {
       long startNanos = System.nanoTime();
-      cluster =
-          LocalCluster.start(
-              dir.resolve("cluster"),
-              new LocalCluster.Options(
-                  options.nodes, port, memory(), options.shards, cpus.engine(), ""),
-              new Launcher(options.nodeBuild, !options.privileged),
-              Map.of());
+      cluster = startCluster("cluster", Map.of());
       if (options.serving > 0) {
         cluster.resizeServing(options.serving, cpus.serving());
       }
       startUp = Duration.ofNanos(System.nanoTime() - startNanos);
     }
+  }
+
+  private LocalCluster startCluster(
+      String folder, Map<String, String> environment, String... arguments) {
+    return LocalCluster.start(
+        dir.resolve(folder),
+        new LocalCluster.Options(options.nodes, port, memory(), options.shards, cpus.engine(), ""),
+        new Launcher(options.nodeBuild, !options.privileged),
+        environment,
+        arguments);
+  }
+
+  /** Starts the store for a backup, if the options ask for one. */
+  void startBackupStore() throws IOException, InterruptedException {
+    if (options.backup != null) {
+      backup = new Backup(options.backup, options.backupDir == null ? dir : options.backupDir);
+    }
+  }
+
+  Optional<Backup> backup() {
+    return Optional.ofNullable(backup);
+  }
+
+  /** Kills all nodes at once, and deletes their data. */
+  void destroyCluster() {
+    LocalCluster lost = requireNonNull(cluster);
+    List<LocalCluster.Member> members = lost.members();
+    List<Long> dead = deadNodes();
+    lost.kill(
+        IntStream.range(0, members.size())
+            .filter(node -> members.get(node).pid().stream().anyMatch(pid -> !dead.contains(pid)))
+            .toArray());
+    clear(lost, false);
+  }
+
+  /**
+   * Starts a new cluster from the backup, without serving nodes, and returns the restored epoch.
+   */
+  long restoreCluster() {
+    Backup from = requireNonNull(backup);
+    cluster = startCluster("restored", from.environment(), "--restore=" + from.url());
+    Matcher epoch = Pattern.compile("Restoring epoch (\\d+)").matcher(cluster.output());
+    return Long.parseLong(epoch.results().findFirst().orElseThrow().group(1));
   }
 
   /** Returns how long the cluster took to be ready, if it was started here. */
@@ -121,9 +164,10 @@ public final class Testbed implements AutoCloseable {
     if (cluster == null) {
       return options.gateways.stream().map(Gateway::parse).toList();
     }
+    Predicate<LocalCluster.Member> serves = member -> member.roles().contains("serving");
     return cluster.members().stream()
-        .filter(member -> member.sqlPort() > 0)
-        .filter(member -> options.serving == 0 || member.roles().contains("serving"))
+        .filter(
+            cluster.members().stream().anyMatch(serves) ? serves : member -> member.sqlPort() > 0)
         .map(member -> new Gateway("127.0.0.1", member.sqlPort()))
         .toList();
   }
@@ -175,17 +219,21 @@ public final class Testbed implements AutoCloseable {
     closed = true;
     try {
       if (cluster != null) {
-        cluster.close();
-        for (LocalCluster.Member member : cluster.members()) {
-          Folders.delete(
-              member.dataDir(), file -> !options.keep && !member.logFile().startsWith(file));
-        }
+        clear(cluster, options.keep);
       }
     } finally {
       if (broker != null) {
         broker.kill();
       }
       Folders.delete(kafkaDir, _ -> true);
+      backup().ifPresent(Backup::close);
+    }
+  }
+
+  private static void clear(LocalCluster cluster, boolean keepsData) {
+    cluster.close();
+    for (LocalCluster.Member member : cluster.members()) {
+      Folders.delete(member.dataDir(), file -> !keepsData && !member.logFile().startsWith(file));
     }
   }
 

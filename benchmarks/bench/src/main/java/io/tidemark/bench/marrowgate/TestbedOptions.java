@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.backup.Backup;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,18 @@ public final class TestbedOptions {
       names = "--kafka-dir",
       description = "Where to make the broker's folder, such as /dev/shm. Default: as --dir.")
   @Nullable Path kafkaDir;
+
+  @Option(
+      names = "--backup",
+      paramLabel = "folder|s3",
+      description =
+          "Runs a continuous backup until the load ends, and then checks a restore of it. s3 starts MinIO.")
+  Backup.@Nullable Store backup;
+
+  @Option(
+      names = "--backup-dir",
+      description = "Where to make the backup's folder. Default: as --dir.")
+  @Nullable Path backupDir;
 
   @Option(
       names = "--node-build",

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
+import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Sighting;
@@ -15,15 +16,9 @@ import io.tidemark.testkit.LocalCluster;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ExecutionException;
 import java.util.random.RandomGenerator;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the day's phases and measurements to a run of the main job. */
@@ -106,7 +101,7 @@ final class PeakDay implements Scenario {
         phase -> {
           day.run(phase);
           if (phase == Phase.REPLACEMENT) {
-            restoreRetention();
+            EventLoad.setRetention(brokers, usualRetention, EventStream.ORDERS);
           }
         });
   }
@@ -134,18 +129,6 @@ final class PeakDay implements Scenario {
     try (HeldEpoch last = HeldEpoch.open(run.job.gateways().getFirst(), schedule.partitions())) {
       run.day.check(last, verdict);
       FraudRules.check(run.job, brokers, last.offsets().of(EventStream.ORDERS), run.rates, verdict);
-    }
-  }
-
-  private void restoreRetention() throws InterruptedException, ExecutionException {
-    var topic = new ConfigResource(ConfigResource.Type.TOPIC, EventStream.ORDERS.sqlName());
-    var retention = new ConfigEntry("retention.ms", Long.toString(usualRetention.toMillis()));
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
-      admin
-          .incrementalAlterConfigs(
-              Map.of(topic, List.of(new AlterConfigOp(retention, AlterConfigOp.OpType.SET))))
-          .all()
-          .get();
     }
   }
 }

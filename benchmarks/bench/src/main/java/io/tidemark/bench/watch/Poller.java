@@ -11,9 +11,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 
 /** Repeats a task on a thread and a connection of its own, and changes gateway after a failure. */
-final class Poller implements AutoCloseable {
+public final class Poller implements AutoCloseable {
   /** What to repeat. */
-  interface Task {
+  public interface Task {
     void run(Connection connection) throws SQLException;
   }
 
@@ -21,7 +21,7 @@ final class Poller implements AutoCloseable {
   private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
   private final Thread thread;
 
-  Poller(List<Gateway> gateways, Duration period, Duration patience, Task task) {
+  public Poller(List<Gateway> gateways, Duration period, Duration patience, Task task) {
     thread = Thread.ofPlatform().daemon().start(() -> run(gateways, period, patience, task));
   }
 
