@@ -50,8 +50,9 @@ add_node_options() {
     options+=("-Xms${heap}m" -XX:+AlwaysPreTouch)
   fi
   if grep -qsE '\[(always|madvise)\]' /sys/kernel/mm/transparent_hugepage/enabled; then
-    # Few kernels offer them for ZGC's heap, which is not worth a warning.
     options+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off)
+    # The JVM seldom gets them for ZGC's heap, and would warn of that. The node asks by itself.
+    [[ ${options[*]} != *UseZGC* ]] || options+=(-Dtidemark.hugeHeap=true)
   fi
   options+=(-XX:+UseCompactObjectHeaders)
   # Without the shared statistics file, a busy disk cannot stall a collection.

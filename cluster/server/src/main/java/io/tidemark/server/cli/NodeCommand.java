@@ -4,6 +4,7 @@ import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Linux;
+import io.tidemark.runtime.system.HugeHeap;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.server.backup.UnfinishedRestore;
@@ -244,6 +245,9 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (Boolean.getBoolean("tidemark.smallWorker")) {
       Linux.batchAllThreads();
+    }
+    if (Boolean.getBoolean("tidemark.hugeHeap")) {
+      HugeHeap.start();
     }
     WarmUp.cleanUp(config);
     boolean warmedUp = Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
