@@ -42,10 +42,22 @@ public final class Condition {
       selected = new int[Math.max(input.size(), 2 * selected.length)];
     }
     RowFailures failures = evaluator.failures();
+    if (!truth.hasNulls && failures.isEmpty()) {
+      return listTrue(truth.values, input.size(), selected);
+    }
     int count = 0;
     for (int row = 0; row < input.size(); row++) {
       selected[count] = row;
       count += (truth.nulls[row] || failures.failed(row)) ? 0 : (int) truth.values[row];
+    }
+    return count;
+  }
+
+  private static int listTrue(long[] truths, int size, int[] rows) {
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      rows[count] = row;
+      count += (int) truths[row];
     }
     return count;
   }

@@ -137,10 +137,18 @@ final class BitField {
 
   /** Returns the eight bytes that have the field. */
   long load(byte[] data, long spot) {
-    return Words.loadWithin(data, positionOf(spot) + offset(spot));
+    return load(table, data, spot);
+  }
+
+  static long load(long[] table, byte[] data, long spot) {
+    return Words.loadWithin(data, positionOf(spot) + (int) address(table, wordsOf(spot)));
   }
 
   long unsigned(long word, long cell) {
+    return unsigned(table, word, cell);
+  }
+
+  static long unsigned(long[] table, long word, long cell) {
     return word >>> shift(table, cell) & most(table, cell);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
+import io.tidemark.types.LongVector;
 import static io.tidemark.storage.ValueEditor.NO_CELL;
 
 import io.tidemark.storage.memory.Native;
@@ -7,7 +8,7 @@ import io.tidemark.types.Vector;
 import java.util.List;
 
 /** A count as an unsigned field. */
-final class PackedCount implements PackedAccumulator {
+final class PackedCount implements PackedAccumulator, PackedResults.Readable {
   static final int LEAST_BITS = 8;
 
   private final Count counts;
@@ -61,6 +62,16 @@ final class PackedCount implements PackedAccumulator {
     for (int i = 0; i < in.count; i++) {
       long spot = in.spot(i);
       counts.add(in.groups[i], field.unsigned(field.load(in.data, spot), spot));
+    }
+  }
+
+  @Override
+  public void results(byte[] data, long[] spots, int count, Vector out) {
+    out.reset(count);
+    long[] values = ((LongVector) out).values;
+    long[] table = field.table();
+    for (int i = 0; i < count; i++) {
+      values[i] = BitField.unsigned(table, BitField.load(table, data, spots[i]), spots[i]);
     }
   }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link NumberAccumulator}'s group as a field of signed digits above a tag. The tag is the scale
  * plus one, and an empty group's field is zero.
  */
-abstract class PackedNumber implements PackedAccumulator {
+abstract class PackedNumber implements PackedAccumulator, PackedResults.Readable {
   static final int INTEGER_TAG_BITS = 1;
   static final int NUMERIC_TAG_BITS = 4;
 
@@ -84,6 +84,41 @@ abstract class PackedNumber implements PackedAccumulator {
     if (tagIn(code) != 0 && (code >> tagBits | rowCount) != 0) {
       numbers.addNumber(group, code >> tagBits, (int) tagIn(code) - 1, rowCount);
     }
+  }
+
+  @Override
+  public void results(byte[] data, long[] spots, int count, Vector out) {
+    out.reset(count);
+    long[] codes = digitsOf(out);
+    long[] table = field.table();
+    for (int i = 0; i < count; i++) {
+      codes[i] = BitField.signed(table, BitField.load(table, data, spots[i]), spots[i]);
+    }
+    if (out instanceof DecimalVector decimals) {
+      takeScales(codes, count, decimals.scales);
+    }
+    out.hasNulls = takeTags(codes, count, out.nulls);
+  }
+
+  private void takeScales(long[] codes, int count, byte[] scales) {
+    long mask = tagIn(-1);
+    for (int i = 0; i < count; i++) {
+      scales[i] = (byte) Math.max(0, (int) (codes[i] & mask) - 1);
+    }
+  }
+
+  /** Turns codes into digits, and returns whether any is an empty group's. */
+  private boolean takeTags(long[] codes, int count, boolean[] nulls) {
+    long mask = tagIn(-1);
+    int tagBits = this.tagBits;
+    long ifEmpty = 0;
+    for (int i = 0; i < count; i++) {
+      long tag = codes[i] & mask;
+      nulls[i] = (int) tag == 0;
+      ifEmpty |= tag - 1;
+      codes[i] >>= tagBits;
+    }
+    return ifEmpty < 0;
   }
 
   @Override

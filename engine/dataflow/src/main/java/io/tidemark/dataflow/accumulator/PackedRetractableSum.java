@@ -69,6 +69,16 @@ final class PackedRetractableSum extends PackedSum {
   }
 
   @Override
+  public void results(byte[] data, long[] spots, int count, Vector out) {
+    super.results(data, spots, count, out);
+    for (int i = 0; i < count; i++) {
+      if (terms.unsigned(terms.load(data, spots[i]), spots[i]) == 0) {
+        out.setNull(i);
+      }
+    }
+  }
+
+  @Override
   public void measure(int[] words, int groupCount) {
     super.measure(words, groupCount);
     for (int group = 0; group < groupCount; group++) {

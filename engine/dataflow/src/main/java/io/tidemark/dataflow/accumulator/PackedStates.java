@@ -128,6 +128,13 @@ public final class PackedStates {
     return format;
   }
 
+  /** Returns a reader of some accumulators' results, or null if one has to be loaded for that. */
+  public @Nullable PackedResults resultsOf(BitSet wanted) {
+    return wanted.stream().allMatch(state -> parts.get(state) instanceof PackedResults.Readable)
+        ? new PackedResults(parts, format)
+        : null;
+  }
+
   public boolean isPacked(BytesVector states, int row) {
     return !states.nulls[row]
         && format.matches(Words.load(states.data, states.starts[row]), states.lengths[row]);

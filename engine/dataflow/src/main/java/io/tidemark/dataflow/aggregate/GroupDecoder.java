@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.aggregate;
 
+import io.tidemark.types.SqlType;
+import io.tidemark.dataflow.accumulator.PackedStates;
+import io.tidemark.dataflow.accumulator.PackedResults;
 import io.tidemark.dataflow.accumulator.Accumulator;
 import io.tidemark.dataflow.accumulator.EventErrors;
 import io.tidemark.dataflow.bytes.Scratch;
@@ -35,6 +38,12 @@ public final class GroupDecoder {
   /** The state of a group without rows, if the errors of failed rows are to be ignored. */
   private final byte @Nullable [] emptyState;
 
+  private final @Nullable PackedResults packed;
+
+  // The few general states among packed ones, and their results.
+  private final BytesVector generalStates = new BytesVector();
+  private final Vector[] generalColumns;
+
   private int[] storedRows = {};
   private int[] stateGroups = {};
 
@@ -47,10 +56,14 @@ public final class GroupDecoder {
     emptyState = failedGroups != FailedGroups.FAIL && !spec.retractable() ? emptyState(spec) : null;
     keyCodec = KeyCodec.of(spec.keyTypes());
     keyColumns = Batch.vectorsOf(spec.keyTypes());
-    stateColumns = Batch.vectorsOf(spec.states().stream().map(AggregateCall::type).toList());
+    List<SqlType> stateTypes = spec.states().stream().map(AggregateCall::type).toList();
+    stateColumns = Batch.vectorsOf(stateTypes);
     columns = Batch.vectorsOf(spec.outputTypes());
     wanted.stream().forEach(this::want);
     wantsKeys = wanted.previousSetBit(keyColumns.length - 1) >= 0;
+    PackedStates form = groups.packed();
+    packed = form == null ? null : form.resultsOf(wantedStates);
+    generalColumns = Batch.vectorsOf(stateTypes);
   }
 
   private static byte[] emptyState(AggregateSpec spec) {
@@ -100,35 +113,75 @@ public final class GroupDecoder {
         emptyState == null || spec.keys().isEmpty()
             ? stored
             : withoutFailedGroups(stored, emptyState);
+    errors.clear();
     storedRows = Scratch.atLeast(storedRows, states.size);
-    stateGroups = Scratch.atLeast(stateGroups, states.size);
+    if (packed != null && packed.open(states, storedRows)) {
+      readPacked(packed, states);
+      return rowsOf(keys, packed.size());
+    }
     int count = 0;
     for (int row = 0; row < states.size; row++) {
       storedRows[count] = row;
+      count += states.nulls[row] ? 0 : 1;
+    }
+    load(states);
+    takeResults(groups, stateColumns, onFailure);
+    return rowsOf(keys, count);
+  }
+
+  /** Does the same for groups in memory, which can only be cleared afterwards. */
+  Batch decode(BytesVector keys, Groups held) {
+    errors.clear();
+    storedRows = Scratch.atLeast(storedRows, keys.size);
+    Arrays.setAll(storedRows, row -> row);
+    takeResults(held, stateColumns, onFailure);
+    return rowsOf(keys, keys.size);
+  }
+
+  private void readPacked(PackedResults opened, BytesVector states) {
+    for (int s = wantedStates.nextSetBit(0); s >= 0; s = wantedStates.nextSetBit(s + 1)) {
+      opened.read(s, states, stateColumns[s]);
+    }
+    int count = opened.generalCount();
+    if (count == 0) {
+      return;
+    }
+    int[] rows = new int[count];
+    Arrays.setAll(rows, i -> storedRows[opened.general(i)]);
+    generalStates.select(states, rows, count);
+    load(generalStates);
+    takeResults(groups, generalColumns, (i, error) -> onFailure.fail(opened.general(i), error));
+    for (int s = wantedStates.nextSetBit(0); s >= 0; s = wantedStates.nextSetBit(s + 1)) {
+      for (int i = 0; i < count; i++) {
+        stateColumns[s].nulls[opened.general(i)] = false;
+        stateColumns[s].setFrom(opened.general(i), generalColumns[s], i);
+      }
+    }
+  }
+
+  /** Makes a group of each state that is not NULL. */
+  private void load(BytesVector states) {
+    stateGroups = Scratch.atLeast(stateGroups, states.size);
+    int count = 0;
+    for (int row = 0; row < states.size; row++) {
       stateGroups[row] = count;
       count += states.nulls[row] ? 0 : 1;
     }
     groups.clear();
     groups.growTo(count);
     groups.load(states, stateGroups, wantedStates);
-    return rowsOf(groups, keys, count);
   }
 
-  /** Does the same for groups in memory, which can only be cleared afterwards. */
-  Batch decode(BytesVector keys, Groups held) {
-    storedRows = Scratch.atLeast(storedRows, keys.size);
-    Arrays.setAll(storedRows, row -> row);
-    return rowsOf(held, keys, keys.size);
-  }
-
-  private Batch rowsOf(Groups filled, BytesVector keys, int count) {
-    errors.clear();
+  private void takeResults(Groups filled, Vector[] results, Accumulator.FailureSink failures) {
     if (emptyState == null) {
-      filled.reportErrors(onFailure);
+      filled.reportErrors(failures);
     }
     for (int s = wantedStates.nextSetBit(0); s >= 0; s = wantedStates.nextSetBit(s + 1)) {
-      filled.results(s, stateColumns[s], onFailure);
+      filled.results(s, results[s], failures);
     }
+  }
+
+  private Batch rowsOf(BytesVector keys, int count) {
     if (wantsKeys) {
       for (Vector column : keyColumns) {
         column.clear();

@@ -143,8 +143,12 @@ public final class PipelineRunner {
 
   private Batch keep(Batch rows, int[] kept, int count, RowPicker picker) {
     inputRows = Scratch.atLeast(inputRows, count);
-    for (int i = 0; i < count; i++) {
-      inputRows[i] = inputRow(kept[i]);
+    if (hasDropped) {
+      for (int i = 0; i < count; i++) {
+        inputRows[i] = inputRows[kept[i]];
+      }
+    } else {
+      System.arraycopy(kept, 0, inputRows, 0, count);
     }
     hasDropped = true;
     return picker.pick(rows, kept, count);

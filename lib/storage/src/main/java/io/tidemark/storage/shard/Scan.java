@@ -10,17 +10,25 @@ import io.tidemark.storage.table.ScanPosition;
  * is bounded in rows and in bytes.
  */
 final class Scan {
+  private static final ThreadLocal<Buffers> BUFFERS_OF_THREAD = ThreadLocal.withInitial(Buffers::new);
+
   private final ScanPosition cursor;
   private final EpochState epoch;
   private final Tables tables;
-  private final RowPage newest = new RowPage();
+  private final Buffers buffers;
+  private final RowPage newest;
   private final RowPage pinned = new RowPage();
   private final RowPage visible = new RowPage();
-  private int[] doubtful = {};
   private int doubtfulCount;
-  private int[] walking = {};
-  private long[] earlier = {};
   private boolean finished;
+
+  /** The arrays for one page, which take about as many bytes as its rows. */
+  private static final class Buffers {
+    final RowPage page = new RowPage();
+    int[] doubtful = {};
+    int[] walking = {};
+    long[] earlier = {};
+  }
 
   /** Takes one key's row as far as the undo log knows it, and its newest in the history. */
   interface Versions {
@@ -28,9 +36,20 @@ final class Scan {
   }
 
   Scan(ScanPosition cursor, EpochState epoch, Tables tables) {
+    this(cursor, epoch, tables, new Buffers());
+  }
+
+  private Scan(ScanPosition cursor, EpochState epoch, Tables tables, Buffers buffers) {
     this.cursor = cursor;
     this.epoch = epoch;
     this.tables = tables;
+    this.buffers = buffers;
+    newest = buffers.page;
+  }
+
+  /** Returns a scan whose page lasts only until the next such scan of this thread takes one. */
+  static Scan borrow(ScanPosition cursor, EpochState epoch, Tables tables) {
+    return new Scan(cursor, epoch, tables, BUFFERS_OF_THREAD.get());
   }
 
   boolean isFinished() {
@@ -70,10 +89,10 @@ final class Scan {
   private void collect(Table table, int limit) {
     table.rows.collect(cursor, limit, newest);
     int size = newest.size();
-    if (doubtful.length < size) {
-      doubtful = new int[size];
+    if (buffers.doubtful.length < size) {
+      buffers.doubtful = new int[size];
     }
-    int[] doubtful = this.doubtful;
+    int[] doubtful = buffers.doubtful;
     long[] rows = newest.rows();
     long lastSeen = epoch.mark - 1;
     int count = 0;
@@ -86,11 +105,11 @@ final class Scan {
                   >>> (Long.SIZE - 1));
     }
     doubtfulCount = count;
-    if (walking.length < count) {
-      walking = new int[count];
-      earlier = new long[count];
+    if (buffers.walking.length < count) {
+      buffers.walking = new int[count];
+      buffers.earlier = new long[count];
     }
-    System.arraycopy(doubtful, 0, walking, 0, count);
+    System.arraycopy(doubtful, 0, buffers.walking, 0, count);
     while (count > 0) {
       count = stepBack(count);
     }
@@ -107,6 +126,8 @@ final class Scan {
    */
   private int stepBack(int count) {
     long oldest = Math.max(epoch.mark, tables.undo.start());
+    int[] walking = buffers.walking;
+    long[] earlier = buffers.earlier;
     int moving = 0;
     for (int i = 0; i < count; i++) {
       long version = Row.version(newest.row(walking[i]));
@@ -124,6 +145,7 @@ final class Scan {
 
   /** Takes out the rows of which the epoch sees nothing, and tells whether there are any. */
   private boolean markGaps() {
+    int[] doubtful = buffers.doubtful;
     boolean hasGaps = false;
     for (int i = 0; i < doubtfulCount; i++) {
       long row = tables.visible(newest.row(doubtful[i]), epoch);

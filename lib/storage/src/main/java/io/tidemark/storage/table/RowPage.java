@@ -63,6 +63,7 @@ public final class RowPage {
     if (size == rows.length) {
       resize(Math.min(limit, size * 8));
     }
+    hashes[size] = 0;
     rows[size++] = row;
     return true;
   }
