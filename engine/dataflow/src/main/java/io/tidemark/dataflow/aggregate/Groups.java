@@ -76,6 +76,9 @@ final class Groups {
   }
 
   void growTo(int groupCount) {
+    if (groupCount == size) {
+      return;
+    }
     size = groupCount;
     for (Accumulator accumulator : accumulators) {
       accumulator.reserve(size);
@@ -84,6 +87,9 @@ final class Groups {
   }
 
   void clear() {
+    if (size == 0 && !hasErrors) {
+      return;
+    }
     for (Accumulator accumulator : accumulators) {
       accumulator.clear(size);
     }

@@ -66,7 +66,9 @@ final class GroupingRunner implements NodeRunner {
     }
 
     Records records = inputs.getFirst();
-    table.merge(records.keys, records.values);
+    if (records.size() > 0) {
+      table.merge(records.keys, records.values);
+    }
     if (node.runsWithoutInput(turn.shard())) {
       table.addEmptyKey();
     }

@@ -14,7 +14,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import io.tidemark.types.codec.RowOrder;
 import io.tidemark.types.codec.Varints;
-import java.util.Arrays;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -232,7 +232,9 @@ final class Candidates {
   private void setThreshold(byte[] data, int start, int length) {
     thresholdBytes.clear();
     thresholdBytes.add(data, start, length);
-    Arrays.stream(threshold).forEach(Vector::clear);
+    for (Vector column : threshold) {
+      column.clear();
+    }
     codec.decode(thresholdBytes, threshold);
   }
 

@@ -12,16 +12,17 @@ final class EpochChain {
   private static final int SPARE_PLACES = 4;
 
   /**
-   * Epochs in order, with their numbers beside them for a search that touches none. Places up to
-   * the size never change, so readers need no lock.
+   * Epochs in order, with their numbers beside them for a search that touches none. They lie from
+   * the first place up to the end. Places before the end never change, so readers need no lock.
    */
-  private record Sorted(long[] numbers, EpochState[] epochs, int size) {
+  private record Sorted(long[] numbers, EpochState[] epochs, int first, int end) {
     /** Returns the number's place, or the complement of where it belongs. */
     int search(long number) {
-      return Arrays.binarySearch(numbers, 0, size, number);
+      return Arrays.binarySearch(numbers, first, end, number);
     }
 
-    int countUpTo(long number) {
+    /** Returns the place after the epochs up to a number. */
+    int placeAfter(long number) {
       int place = search(number);
       return place < 0 ? ~place : place + 1;
     }
@@ -32,25 +33,49 @@ final class EpochChain {
     }
 
     List<EpochState> range(int from, int to) {
-      return from >= to ? List.of() : List.of(Arrays.copyOfRange(epochs, from, to));
+      return switch (Math.max(0, to - from)) {
+        case 0 -> List.of();
+        case 1 -> List.of(epochs[from]);
+        default -> List.of(Arrays.copyOfRange(epochs, from, to));
+      };
     }
 
-    Sorted copy(int capacity) {
-      return new Sorted(Arrays.copyOf(numbers, capacity), Arrays.copyOf(epochs, capacity), size);
+    /** Returns a copy that starts at place zero, and has room for as many epochs again. */
+    Sorted copy() {
+      int limit = end + (end - first) + SPARE_PLACES;
+      return new Sorted(
+          Arrays.copyOfRange(numbers, first, limit),
+          Arrays.copyOfRange(epochs, first, limit),
+          0,
+          end - first);
+    }
+
+    Sorted without(int place) {
+      if (place == first) {
+        return new Sorted(numbers, epochs, first + 1, end);
+      }
+      Sorted rest = copy();
+      System.arraycopy(numbers, place + 1, rest.numbers, place - first, end - place - 1);
+      System.arraycopy(epochs, place + 1, rest.epochs, place - first, end - place - 1);
+      return new Sorted(rest.numbers, rest.epochs, 0, rest.end - 1);
+    }
+
+    EpochState last() {
+      return epochs[end - 1];
     }
   }
 
   private volatile Sorted sorted =
-      new Sorted(new long[SPARE_PLACES], new EpochState[SPARE_PLACES], 0);
+      new Sorted(new long[SPARE_PLACES], new EpochState[SPARE_PLACES], 0, 0);
   private volatile EpochState head;
   private EpochState horizon;
 
   /** Starts at the last of the stamps, pinned at the others. Each sees a version above zero. */
   EpochChain(List<Stamp> stamps) {
     for (Stamp stamp : stamps) {
-      add(new EpochState(stamp, sorted.size + 2L, 0, List.of()));
+      add(new EpochState(stamp, sorted.end + 2L, 0, List.of()));
     }
-    horizon = sorted.epochs[sorted.size - 1];
+    horizon = sorted.last();
     head = horizon;
     pins().forEach(pin -> pin.pinned = true);
   }
@@ -79,13 +104,13 @@ final class EpochChain {
 
   /** Returns the pins below the horizon, oldest first. */
   List<EpochState> pins() {
-    return sorted.range(0, sorted.countUpTo(horizon.number() - 1));
+    return sorted.range(sorted.first, sorted.placeAfter(horizon.number() - 1));
   }
 
   /** Returns the epochs after one number, up to and including another. */
   List<EpochState> between(long after, long last) {
     Sorted all = sorted;
-    return all.range(all.countUpTo(after), all.countUpTo(last));
+    return all.range(all.placeAfter(after), all.placeAfter(last));
   }
 
   /** Returns those of the numbered epochs that are here, from one number up to before another. */
@@ -106,12 +131,8 @@ final class EpochChain {
     epoch.gone = true;
     int place = sorted.search(epoch.number());
     if (place >= 0) {
-      int size = sorted.size - 1;
-      Sorted rest = sorted.copy(size + SPARE_PLACES);
-      System.arraycopy(sorted.numbers, place + 1, rest.numbers, place, size - place);
-      System.arraycopy(sorted.epochs, place + 1, rest.epochs, place, size - place);
-      sorted = new Sorted(rest.numbers, rest.epochs, size);
-      head = rest.epochs[size - 1];
+      sorted = sorted.without(place);
+      head = sorted.last();
     }
   }
 
@@ -120,9 +141,9 @@ final class EpochChain {
   }
 
   private void add(EpochState epoch) {
-    Sorted all = sorted.size < sorted.epochs.length ? sorted : sorted.copy(2 * sorted.size);
-    all.numbers[all.size] = epoch.number();
-    all.epochs[all.size] = epoch;
-    sorted = new Sorted(all.numbers, all.epochs, all.size + 1);
+    Sorted all = sorted.end < sorted.epochs.length ? sorted : sorted.copy();
+    all.numbers[all.end] = epoch.number();
+    all.epochs[all.end] = epoch;
+    sorted = new Sorted(all.numbers, all.epochs, all.first, all.end + 1);
   }
 }

@@ -21,6 +21,9 @@ public final class EpochState {
   /** What it takes to undo this epoch. Emptied once the horizon reaches it. */
   List<UndoRun> runs;
 
+  /** Whether any of those has left a tombstone. By the time that it matters, they are cold. */
+  final boolean deletes;
+
   /** Set before any memory that only this epoch needs is changed. */
   volatile boolean gone;
 
@@ -41,6 +44,11 @@ public final class EpochState {
     this.stamp = stamp;
     this.mark = mark;
     this.runs = runs;
+    boolean any = false;
+    for (UndoRun run : runs) {
+      any |= run.deletes();
+    }
+    deletes = any;
   }
 
   public Stamp stamp() {

@@ -25,13 +25,17 @@ final class GarbageCollector {
     List<EpochState> pins = chain.pins();
     List<EpochState> passed = chain.between(chain.horizon().number(), target.epoch());
     EpochState newestPin = null;
+    boolean released = false;
     for (EpochState pin : pins) {
       newestPin = keepOrDiscard(pin, target, newestPin);
+      released |= pin.gone;
     }
     for (EpochState epoch : passed) {
       newestPin = keepOrDiscard(chain.horizon(), target, newestPin);
-      for (UndoRun run : epoch.runs) {
-        retire(run, newestPin);
+      if (newestPin != null || epoch.deletes) {
+        for (UndoRun run : epoch.runs) {
+          retire(run, newestPin);
+        }
       }
       epoch.runs = List.of();
       chain.moveHorizon(epoch);
@@ -39,7 +43,6 @@ final class GarbageCollector {
     if (!passed.isEmpty()) {
       tables.excludingReaders(() -> tables.undo.trim(chain.horizon().mark));
     }
-    boolean released = pins.stream().anyMatch(pin -> pin.gone);
     if (released) {
       dropUnseenHistories();
     }

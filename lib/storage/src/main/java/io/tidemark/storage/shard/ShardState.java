@@ -244,7 +244,7 @@ public final class ShardState {
       if (!dropping.isDue()) {
         return collected;
       }
-      List<Table> dropped = tables.all().stream().filter(each -> isDropped.test(each.id)).toList();
+      List<Table> dropped = tables.matching(isDropped);
       awaitsDrop = !dropped.isEmpty() && horizon.epoch() < floor;
       if (awaitsDrop) {
         return collected;

@@ -28,6 +28,10 @@ final class UndoRun {
     deletions[deletionCount++] = position;
   }
 
+  boolean deletes() {
+    return deletionCount > 0;
+  }
+
   /** Returns the positions of the entries whose rows were deleted. */
   long[] deletions() {
     return deletionCount == 0 ? NONE : Arrays.copyOf(deletions, deletionCount);
