@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.types.LongVector;
 import static io.tidemark.storage.ValueEditor.NO_CELL;
 
 import io.tidemark.storage.memory.Native;
+import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
 import java.util.List;
 

@@ -1,16 +1,16 @@
 package io.tidemark.dataflow.aggregate;
 
-import io.tidemark.types.SqlType;
-import io.tidemark.dataflow.accumulator.PackedStates;
-import io.tidemark.dataflow.accumulator.PackedResults;
 import io.tidemark.dataflow.accumulator.Accumulator;
 import io.tidemark.dataflow.accumulator.EventErrors;
+import io.tidemark.dataflow.accumulator.PackedResults;
+import io.tidemark.dataflow.accumulator.PackedStates;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.Arrays;

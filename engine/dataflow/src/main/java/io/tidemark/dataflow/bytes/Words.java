@@ -5,6 +5,7 @@ import io.tidemark.types.BytesVector;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Objects;
 
 /**
  * Works on byte strings eight bytes at a time. Keys and states are mostly shorter than 32 bytes,
@@ -31,6 +32,13 @@ public final class Words {
 
   public static void store(byte[] data, int at, long word) {
     LONGS.set(data, at, word);
+  }
+
+  /** Fails unless the array has a word at each of so many places that lie a stride apart. */
+  public static void checkStrided(byte[] data, int first, int count, int stride) {
+    if (count > 0) {
+      Objects.checkFromIndexSize(first, (count - 1L) * stride + Long.BYTES, data.length);
+    }
   }
 
   /** Keeps the first 0 to 8 bytes. It shifts twice because Java takes a shift by 64 for none. */

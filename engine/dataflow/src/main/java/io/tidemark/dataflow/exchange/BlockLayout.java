@@ -2,6 +2,7 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.memory.Native;
 import java.util.Arrays;
 
 /**
@@ -59,9 +60,11 @@ final class BlockLayout {
       return spread == 0;
     }
     long half = 1L << (Byte.SIZE * width - 1);
-    for (int row = 0, at = start + offsets[place]; row < rows; row++, at += stride) {
+    Words.checkStrided(out, start + offsets[place], rows, stride);
+    long at = (long) start + offsets[place];
+    for (int row = 0; row < rows; row++, at += stride) {
       long distance = values[row] - base;
-      Words.store(out, at, distance);
+      Native.putLong(out, at, distance);
       spread |= distance + half;
     }
     return width == Long.BYTES || spread >>> (Byte.SIZE * width) == 0;
@@ -77,8 +80,10 @@ final class BlockLayout {
     }
     int shift = Long.SIZE - Byte.SIZE * widths[place];
     int stride = rowBytes;
-    for (int row = 0, at = offsets[place]; row < rows; row++, at += stride) {
-      values[row] = base + (Words.loadWithin(data, at) << shift >> shift);
+    Words.checkStrided(data, offsets[place], rows, stride);
+    long at = offsets[place];
+    for (int row = 0; row < rows; row++, at += stride) {
+      values[row] = base + (Native.getLong(data, at) << shift >> shift);
     }
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
@@ -169,8 +170,9 @@ final class Strips {
     int[] starts = strings.starts;
     int[] lengths = strings.lengths;
     long[] heads = main;
+    Words.checkStrided(data, 0, rows, stride);
     for (int row = 0, at = 0; row < rows; row++, at += stride) {
-      Words.store(data, at, heads[row]);
+      Native.putLong(data, at, heads[row]);
       starts[row] = at + 1;
       lengths[row] = (int) heads[row] & 0xff;
     }

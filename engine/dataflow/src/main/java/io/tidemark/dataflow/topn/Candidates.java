@@ -14,7 +14,6 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import io.tidemark.types.codec.RowOrder;
 import io.tidemark.types.codec.Varints;
-
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

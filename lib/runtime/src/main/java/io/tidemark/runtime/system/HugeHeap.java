@@ -20,9 +20,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks Linux for huge pages under ZGC's heap. That heap is shared memory, to which most kernels give
- * them only by {@code MADV_COLLAPSE}, and the JVM does not make that call. With small pages, nearly
- * every object that is out of the cache also misses the TLB.
+ * Asks Linux for huge pages under ZGC's heap. That heap is shared memory, to which most kernels
+ * give them only by {@code MADV_COLLAPSE}, and the JVM does not make that call. With small pages,
+ * nearly every object that is out of the cache also misses the TLB.
  */
 public final class HugeHeap {
   private static final Logger LOG = LoggerFactory.getLogger(HugeHeap.class);
@@ -43,7 +43,9 @@ public final class HugeHeap {
     this.request = request;
   }
 
-  /** Starts a thread that follows the heap as it grows. A kernel that declines is not asked twice. */
+  /**
+   * Starts a thread that follows the heap as it grows. A kernel that declines is not asked twice.
+   */
   public static void start() {
     Thread.ofPlatform().name("huge-heap").daemon().start(new HugeHeap(HugeHeap::collapse)::run);
   }

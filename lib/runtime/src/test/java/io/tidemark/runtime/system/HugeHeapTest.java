@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class HugeHeapTest {
   private static final String HEAP = " rw-s 00000000 00:01 7   /memfd:java_heap (deleted)";
   private static final String RESERVED = "40000600000-40400000000 ---p 00000000 00:00 0";
-  private static final String KERNELS = "ffffffffff600000-ffffffffff601000 --xp 0 00:00 0 [vsyscall]";
+  private static final String KERNELS =
+      "ffffffffff600000-ffffffffff601000 --xp 0 00:00 0 [vsyscall]";
 
   private final List<Long> requests = new ArrayList<>();
   private final HugeHeap heap = new HugeHeap(requests::add);

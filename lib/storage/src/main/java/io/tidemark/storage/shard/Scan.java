@@ -10,7 +10,8 @@ import io.tidemark.storage.table.ScanPosition;
  * is bounded in rows and in bytes.
  */
 final class Scan {
-  private static final ThreadLocal<Buffers> BUFFERS_OF_THREAD = ThreadLocal.withInitial(Buffers::new);
+  private static final ThreadLocal<Buffers> BUFFERS_OF_THREAD =
+      ThreadLocal.withInitial(Buffers::new);
 
   private final ScanPosition cursor;
   private final EpochState epoch;

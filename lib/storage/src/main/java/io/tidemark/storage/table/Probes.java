@@ -77,7 +77,6 @@ public final class Probes {
       for (int i = hashShort(first, end); i < end; i = hashShort(i + 1, end)) {
         hashAny(i);
       }
-      findHomes(first, end);
       Prefetch.each(hints, first, end, Long.BYTES);
       findLines(first, end);
       findCells(first, end);
@@ -231,6 +230,8 @@ public final class Probes {
     int[] starts = keys.starts;
     int[] lengths = keys.lengths;
     long seed = map.seed;
+    HashIndex index = map.index;
+    long[] hints = this.hints;
     long lastEnd = data.length - (Long.BYTES - 1L);
     long probe = probe(from);
     int i = from;
@@ -252,7 +253,9 @@ public final class Probes {
         place += (length - 1) & -Long.BYTES;
       }
       long last = Native.getLong(data, at) & (-1L >>> (-Byte.SIZE * length));
-      Native.putInt(probe + Probe.HASH, Key.finish(take(state, last, place)));
+      int hash = Key.finish(take(state, last, place));
+      Native.putInt(probe + Probe.HASH, hash);
+      hints[i] = index.addressOfHome(hash);
     }
     return i;
   }
@@ -268,17 +271,9 @@ public final class Probes {
     boolean isShort = length > 0 && length <= Row.MAX_SHORT_KEY;
     Native.putInt(probe, isShort ? length : Probe.NOT_SHORT);
     Native.putInt(probe + Probe.HASH, Key.hash(map.seed, keys.data, keys.starts[index], length));
+    hints[index] = map.index.addressOfHome(Probe.hash(probe));
     if (isShort) {
       NativeWords.store(keys.data, keys.starts[index], length, probe + Probe.WORDS);
-    }
-  }
-
-  private void findHomes(int first, int end) {
-    HashIndex index = map.index;
-    long[] hints = this.hints;
-    long probe = firstProbe;
-    for (int i = first; i < end; i++, probe += Probe.BYTES) {
-      hints[i] = index.addressOfHome(Probe.hash(probe));
     }
   }
 
