@@ -8,7 +8,7 @@ import io.tidemark.types.Vector;
 import java.util.List;
 
 /** A count as an unsigned field. */
-final class PackedCount implements PackedAccumulator, PackedResults.Readable {
+final class PackedCount implements PackedAccumulator, PackedResults.Fields {
   static final int LEAST_BITS = 8;
 
   private final Count counts;

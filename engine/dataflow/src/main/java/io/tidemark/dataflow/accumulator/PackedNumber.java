@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link NumberAccumulator}'s group as a field of signed digits above a tag. The tag is the scale
  * plus one, and an empty group's field is zero.
  */
-abstract class PackedNumber implements PackedAccumulator, PackedResults.Readable {
+abstract class PackedNumber implements PackedAccumulator, PackedResults.Fields {
   static final int INTEGER_TAG_BITS = 1;
   static final int NUMERIC_TAG_BITS = 4;
 

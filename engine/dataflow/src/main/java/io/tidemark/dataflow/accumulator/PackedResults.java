@@ -26,7 +26,7 @@ public final class PackedResults {
   private int generalCount;
 
   /** An accumulator whose packed fields are its result. */
-  interface Readable {
+  interface Fields {
     /** Replaces the vector's rows with the results of the states at so many spots. */
     void results(byte[] data, long[] spots, int count, Vector out);
   }
@@ -109,6 +109,6 @@ public final class PackedResults {
 
   /** Gives one accumulator's results for the opened states. Those of general ones mean nothing. */
   public void read(int state, BytesVector states, Vector out) {
-    ((Readable) parts.get(state)).results(states.data, spots, size, out);
+    ((Fields) parts.get(state)).results(states.data, spots, size, out);
   }
 }

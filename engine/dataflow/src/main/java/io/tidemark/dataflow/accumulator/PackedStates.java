@@ -130,7 +130,7 @@ public final class PackedStates {
 
   /** Returns a reader of some accumulators' results, or null if one has to be loaded for that. */
   public @Nullable PackedResults resultsOf(BitSet wanted) {
-    return wanted.stream().allMatch(state -> parts.get(state) instanceof PackedResults.Readable)
+    return wanted.stream().allMatch(state -> parts.get(state) instanceof PackedResults.Fields)
         ? new PackedResults(parts, format)
         : null;
   }
