@@ -172,17 +172,19 @@ public sealed interface Statement {
    * @param discards whether the new versions may lack events that the old ones have counted
    * @param repeats whether the view has this definition already
    * @param resumes whether its held operators may go on, instead of being built again
+   * @param widens whether the versions are the old queries over wider types
    */
   record Replace(
       List<Relation> versions,
       List<RelationId> replaced,
       boolean discards,
       boolean repeats,
-      boolean resumes)
+      boolean resumes,
+      boolean widens)
       implements Ddl {
     public Replace(
         List<Relation> versions, List<RelationId> replaced, boolean discards, boolean repeats) {
-      this(versions, replaced, discards, repeats, false);
+      this(versions, replaced, discards, repeats, false, false);
     }
 
     @Override
@@ -192,11 +194,16 @@ public sealed interface Statement {
           replaced.stream().map(ids).toList(),
           discards,
           repeats,
-          resumes);
+          resumes, widens);
     }
 
     public Replace with(List<Relation> otherVersions) {
-      return new Replace(otherVersions, replaced, discards, repeats, resumes);
+      return new Replace(otherVersions, replaced, discards, repeats, resumes, widens);
+    }
+
+    /** Returns a statement that replaces the view even if it has this definition already. */
+    public Replace unconditional() {
+      return new Replace(versions, replaced, discards, false, resumes, widens);
     }
   }
 

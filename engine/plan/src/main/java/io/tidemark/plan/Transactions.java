@@ -171,8 +171,7 @@ public final class Transactions {
       case Statement.Create create ->
           new Statement.Create(create.relation(), false, create.orReplace());
       case Statement.Replace replace ->
-          new Statement.Replace(
-              replace.versions(), replace.replaced(), replace.discards(), false, replace.resumes());
+          replace.unconditional();
       default -> ddl;
     };
   }

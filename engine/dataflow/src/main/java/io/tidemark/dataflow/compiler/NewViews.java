@@ -38,6 +38,11 @@ public final class NewViews {
         : views.compilePart(ddl, catalog.nextId(), views.relations);
   }
 
+  /** Returns a view with the graph that it gets over a catalog's relations if it keeps no state. */
+  public static Relation.View withGraph(Relation.View view, Catalog inputs, int shardCount) {
+    return GraphCodec.store(view, new ViewGraphs(inputs, shardCount).compile(view, Optimization.ALL));
+  }
+
   private Statement.Ddl compileSteps(Statement.Steps transaction) {
     List<Statement.Step> steps = new ArrayList<>();
     for (Statement.Step step : transaction.steps()) {
@@ -86,9 +91,7 @@ public final class NewViews {
       }
       Catalog inputs =
           new Catalog(catalog.version(), catalog.nextId(), List.copyOf(known.values()));
-      added =
-          GraphCodec.store(
-              view, new ViewGraphs(inputs, shardCount).compile(view, Optimization.ALL));
+      added = withGraph(view, inputs, shardCount);
     }
     known.put(added.id(), added);
     return added;

@@ -136,7 +136,7 @@ public final class ViewGraphs {
     }
     try {
       return Optional.of(new InheritedKey(of(old)));
-    } catch (RuntimeException _) {
+    } catch (IllegalStateException _) {
       // A replacement is the way to mend a view whose graph no longer loads.
       return Optional.empty();
     }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.reuse;
 
+import io.tidemark.dataflow.compiler.NewViews;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.compiler.ViewCompiler;
@@ -158,7 +159,6 @@ public final class StateReuse {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && catalog.runsOperatorsOf(oldId) && !view.isSink()) {
         Relation.View old = (Relation.View) catalog.get(oldId);
-        catalog = withGraphsBelow(view, catalog, shardCount);
         StateReuse reuse =
             new StateReuse(
                 catalog,
@@ -171,27 +171,13 @@ public final class StateReuse {
         replays += replaysOf(heir.view, heir.graph);
         tookRisks |= reuse.tookRisks;
         catalog = catalog.updating(GraphCodec.store(heir.view, heir.graph));
+      } else if (view.graph() == null
+          && staged.views().anyMatch(reader -> reader.reads().contains(view.id()))) {
+        // Its readers rely on where its rows lie, which compiling it again later could change.
+        catalog = catalog.updating(NewViews.withGraph(view, catalog, shardCount));
       }
     }
     return new Heirs(catalog, replays, tookRisks);
-  }
-
-  /**
-   * Stores the graphs of the new views that a view reads. Its own will rely on where their rows
-   * lie, and compiling them again beside other views could put those elsewhere.
-   */
-  private static Catalog withGraphsBelow(Relation.View view, Catalog staged, int shardCount) {
-    Catalog catalog = staged;
-    for (RelationId id : view.reads()) {
-      if (catalog.get(id) instanceof Relation.View input
-          && input.building()
-          && input.graph() == null) {
-        catalog = withGraphsBelow(input, catalog, shardCount);
-        PhysicalGraph graph = new ViewGraphs(catalog, shardCount).physical(input);
-        catalog = catalog.updating(GraphCodec.store(input, graph));
-      }
-    }
-    return catalog;
   }
 
   /** Puts the build's relations back into the statement, under the ids that they had there. */

@@ -89,7 +89,7 @@ final class Replacements {
         discards && !hasDiscarded,
         repeats,
         // The same text asks to build a failed operator again, unless it only comes from a script.
-        !repeats || discards);
+        !repeats || discards, false);
   }
 
   /**
@@ -124,7 +124,7 @@ final class Replacements {
     Statement.Replace same =
         (Statement.Replace)
             of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
-    return new Statement.Replace(same.versions(), same.replaced(), false, true, true);
+    return new Statement.Replace(same.versions(), same.replaced(), false, true, true, false);
   }
 
   /** An earlier release may have planned the same text wrongly, or kept state that did not fit. */
