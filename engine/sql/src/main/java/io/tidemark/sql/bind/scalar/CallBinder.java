@@ -87,9 +87,7 @@ final class CallBinder {
       refuseAggregateSyntax(name, call);
       List<Expr> arguments = expressions.bind(call.expressions());
       return new FunctionCalls(expressions.binding(), name, arguments, call.depth())
-          .bind(() -> {
-            throw Aggregates.undefined(name, arguments);
-          });
+          .bindInPublic();
     }
     checkSchema(written);
     if (call.window() != null) {

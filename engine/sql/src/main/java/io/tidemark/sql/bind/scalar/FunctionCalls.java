@@ -34,28 +34,42 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     }
   }
 
+  /** Binds a call that names no schema. */
   public Expr bind(Supplier<Expr> builtIn) {
+    List<SqlFunction> best = closest();
+    return best.isEmpty() || yieldsToBuiltIn(best.getFirst()) ? builtIn.get() : callOfOnly(best);
+  }
+
+  /** Binds a call that names the users' schema. */
+  Expr bindInPublic() {
+    List<SqlFunction> best = closest();
+    if (best.isEmpty()) {
+      throw Aggregates.undefined(name, arguments);
+    }
+    return callOfOnly(best);
+  }
+
+  private List<SqlFunction> closest() {
     List<SqlFunction> fitting =
-        binding
-            .catalog()
-            .functionsNamed(name)
-            .filter(binding.inputs()::mayCall)
-            .filter(this::fits)
-            .toList();
-    if (fitting.isEmpty()) {
-      return builtIn.get();
+        binding.catalog().functionsNamed(name).filter(binding.inputs()::mayCall).filter(this::fits).toList();
+    return fitting.isEmpty() ? fitting : withMost(withMost(fitting, this::matches), this::preferences);
+  }
+
+  /** As in PostgreSQL's path, the built-in functions come first, if they fit as closely. */
+  private boolean yieldsToBuiltIn(SqlFunction function) {
+    long exact = matches(function.types());
+    if (exact == arguments.size() && Functions.isGeneric(name)) {
+      return false;
     }
-    List<SqlFunction> best = withMost(withMost(fitting, this::matches), this::preferences);
-    long most = matches(best.getFirst().types());
-    boolean isCloser = most == arguments.size() && Functions.isGeneric(name);
     try {
-      // As in PostgreSQL's path, the built-in functions come first, if they fit as closely.
-      if (!isCloser && matches(Typing.signatureOf(name, arguments).parameters()) >= most) {
-        return builtIn.get();
-      }
+      return matches(Typing.signatureOf(name, arguments).parameters()) >= exact;
     } catch (SqlException _) {
-      // None takes these arguments, or the call names the users' schema.
+      // No built-in function takes these arguments.
+      return false;
     }
+  }
+
+  private Expr callOfOnly(List<SqlFunction> best) {
     if (best.size() > 1) {
       throw Errors.of(
           SqlState.AMBIGUOUS_FUNCTION, "function %s is not unique; cast its arguments", name);
