@@ -326,6 +326,25 @@ class KeptStateTest {
   }
 
   @Test
+  void aGuardedSubqueryOverEventsKeepsItsStateForSkippingAndForAFurtherCondition() {
+    String query =
+        """
+        AS SELECT t.k, l.n FROM t, LATERAL (SELECT sum(10 / t.k) AS n FROM f WHERE f.k = t.k) l
+        WHERE t.k * t.k > 0\
+        """;
+    create("v " + query);
+    engine.insert("t", "0,0", "1,0", "2,0").insert("f", "0,0,0", "1,0,0", "2,0,0").commit();
+    assertThat(engine.read("v")).containsExactly("1,10", "2,5");
+
+    replace("v WITH (on_error = 'skip') " + query);
+    assertThat(replayed("v")).isEmpty();
+
+    replace("v WITH (on_error = 'skip') " + query + " AND t.k + t.k > 2");
+    assertThat(replayed("v")).isEmpty();
+    assertThat(engine.read("v")).containsExactly("2,5");
+  }
+
+  @Test
   void aFilterThatOnlyGainsIsTrueKeepsItsState() {
     create("v AS SELECT k, sum(q) FILTER (WHERE q > 0 AND k > 0) FROM e GROUP BY k");
     engine.insert("e", "1,5").commit();

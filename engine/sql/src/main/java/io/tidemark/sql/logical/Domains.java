@@ -1,5 +1,9 @@
 package io.tidemark.sql.logical;
 
+import java.util.function.Function;
+import java.util.HashSet;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Maps;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
@@ -24,15 +28,12 @@ public final class Domains {
       return join;
     }
     Set<ColumnRef> outer = LogicalNodes.columns(join.left());
-    // What a subquery has counted of events must outlast a change of the conditions. If those
-    // filter events themselves, such a change needs history anyway.
     boolean countsEvents = anyOwn(join.right(), outer, Domains::isEvents);
     return anyOwn(join.right(), outer, Domains::mayFail)
-            && (!countsEvents || passesEvents(join.left()))
         ? new LogicalNode.Join(
             join.kind(),
             join.left(),
-            narrowed(join.right(), join.left(), outer, conditions),
+            mapDomains(join.right(), outer, keys -> filtered(keys.input(), join.left(), conditions, countsEvents ? unusedTotals(keys) : Set.of())),
             join.conditions())
         : join;
   }
@@ -59,22 +60,39 @@ public final class Domains {
     return node instanceof LogicalNode.Scan scan && scan.events();
   }
 
-  private static boolean passesEvents(LogicalNode node) {
-    return (node instanceof LogicalNode.Extend || node instanceof LogicalNode.Filter)
-        ? passesEvents(LogicalNodes.inputs(node).getFirst())
-        : isEvents(node);
+  /**
+   * Returns the aggregates among the outer rows that a subquery does not read. A threshold on one
+   * guards none of its formulas, and what it has counted of events must outlast a new threshold.
+   */
+  private static Set<ColumnRef> unusedTotals(LogicalNode.Extend keys) {
+    return Sets.difference(
+        totalsBehind(keys, LogicalNodes.columns(keys)), totalsBehind(keys, keys.definitions().keySet()));
   }
 
-  private static LogicalNode narrowed(
-      LogicalNode node, LogicalNode left, Set<ColumnRef> outer, List<Expr> conditions) {
+  /** Returns the results of aggregates from which some columns of a plan are computed. */
+  private static Set<ColumnRef> totalsBehind(LogicalNode node, Set<ColumnRef> columns) {
+    Set<ColumnRef> totals = new HashSet<>();
+    Set<ColumnRef> read = new HashSet<>(columns);
+    if (node instanceof LogicalNode.Aggregate aggregate) {
+      totals.addAll(Sets.intersection(aggregate.calls().keySet(), columns));
+    } else if (node instanceof LogicalNode.Extend extend) {
+      read.addAll(Exprs.columns(Maps.filterKeys(extend.definitions(), columns::contains).values()));
+    }
+    LogicalNodes.inputs(node).forEach(input -> totals.addAll(totalsBehind(input, read)));
+    return totals;
+  }
+
+  /** Replaces the copy of the outer rows below the keys of each domain. */
+  private static LogicalNode mapDomains(
+      LogicalNode node, Set<ColumnRef> outer, Function<LogicalNode.Extend, LogicalNode> newCopy) {
     if (!isDomain(node, outer)) {
-      return LogicalNodes.mapInputs(node, input -> narrowed(input, left, outer, conditions));
+      return LogicalNodes.mapInputs(node, input -> mapDomains(input, outer, newCopy));
     }
     return LogicalNodes.mapInputs(
-        node, keys -> LogicalNodes.mapInputs(keys, copy -> filtered(copy, left, conditions)));
+        node, keys -> LogicalNodes.mapInputs(keys, _ -> newCopy.apply((LogicalNode.Extend) keys)));
   }
 
-  private static LogicalNode filtered(LogicalNode copy, LogicalNode left, List<Expr> conditions) {
+  private static LogicalNode filtered(LogicalNode copy, LogicalNode left, List<Expr> conditions, Set<ColumnRef> ignoredTotals) {
     Set<ColumnRef> columns = LogicalNodes.columns(copy);
     List<Expr> tests = new ArrayList<>();
     for (Expr written : conditions) {
@@ -82,6 +100,7 @@ public final class Domains {
       // Among rows that tie, the copy is only known to agree with the left on the outer values.
       if (Exprs.readsOnly(condition, columns)
           && !Exprs.anyMatch(condition, Domains::varies)
+          && Collections.disjoint(ignoredTotals, totalsBehind(copy, Exprs.columns(List.of(condition))))
           && Sorts.withoutTies(copy, Exprs.columns(List.of(condition))).equals(copy)) {
         tests.add(needed(condition));
       }
