@@ -15,8 +15,11 @@ kept if the wanted order goes on after all the columns that it holds. Rows that 
 for values such as 1.0 and 1.00, so a ranking that holds such types is not kept in this way.
 
 A view of 0.2.0 still needs history if its ranking breaks ties by another column before those that the subquery reads. Q4 may have
-spoilt such a view, and the planner cannot know that it has no ties. So does a ranking of a join in a `WITH` query that is used
-twice, after a column was added to the join's left side, as in 0.2.0. That column breaks ties before those of the right side.
+spoilt such a view, and the planner cannot know that it has no ties.
+
+A column that was added to a join's left side broke ties before those of the right side. It now breaks none if neither the `WITH` query nor the
+replaced plan reads it (`SpareColumns`). Always leaving added columns out would have cost the views that were created after `ADD COLUMN` their state.
+A `SELECT *` reads the column, and still needs history.
 
 **Test.** `KeptRankingsTest`, `replace-keeps-shared-ranking-after-add-column.case`. What is left shows in
 `shared-ranking-needs-history-after-add-column.py`.

@@ -14,18 +14,21 @@ behind a constant that decides was refused at first, and is now just not made.
 If a subquery can fail, `Domains` filters its copy of the outer rows by the conditions above it and by those that reach it. These filters are marked as
 dispensable, so a replacement keeps state that lacks them. Such a view can still fail for those rows until it is created again.
 
-**Test.** `sql-unreached-session-calls.case`, `sql-subqueries-fail-only-where-needed.case`, `KeptStateTest`.
+**Test.** `sql-unreached-session-calls.case`, `sql-subqueries-fail-only-where-needed.case`, `view-lateral-over-events-spares-excluded-rows.case`, `KeptStateTest`.
 
 **Tried in vain.** Deferring these errors too would have changed the state of stored views. With the filters alone, a further `WHERE` needed history
 whenever it read a column that the stored copy lacks. And a tester found that a looser `WHERE` needed history if the subquery counts events.
 
-**What is left.** For that reason a view's subquery that reads a source gets no filter, unless the outer rows are events too. It can still fail
-for a row of a table or a group that `WHERE` excludes. Carrying the error as a value would avoid both, but a view that skips would then
-drop the whole outer row for one bad event, where today it drops only that pair.
+For that reason a subquery that reads a source at first got no filter, unless the outer rows were events too. No rule is without a price. These were weighed on paper:
 
-A second look, on paper, found no rule without such a price. To carry errors as values only in views that do not skip would make switching `on_error = 'skip'` on need history.
-To filter only for outer rows from tables brings the tester's find back for those. The filter would be free if a replacement could load the events that the subquery's join has
-stored, but [joins cannot be loaded from](keeping-state.md#what-went-wrong-or-nearly).
+| Option | Price |
+| --- | --- |
+| No filter | `WHERE size > 0` does not guard `n / size`, which breaks the promise that only needed rows fail. |
+| Carry the error as a value | A view that skips drops the whole outer row for one bad event. If only other views do it, switching `on_error = 'skip'` on needs history. |
+| Load the events that the subquery's join has stored | None, but [joins cannot be loaded from](keeping-state.md#what-went-wrong-or-nearly). |
+| **Filter, except by aggregates that the subquery does not read** (built) | Changing such a condition needs history, as it does if the user filters in a subquery. A threshold on a total, which was the tester's find, stays free. |
+
+**What is left.** Such a subquery can still fail for a group that only that threshold excludes.
 
 **Cost.** The conditions are computed twice. One is not used if it reads the time, another subquery, or a column of rows that a `LIMIT` or a ranking
 has chosen among ties. To change a `CASE` that guards such a subquery needs history.

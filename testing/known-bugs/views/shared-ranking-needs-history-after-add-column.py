@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""After ADD COLUMN, a view with a ranked join in a WITH query that is used twice cannot be replaced without history.
+"""After ADD COLUMN, a view that ranks SELECT * of a join in a WITH query used twice needs history to be replaced.
 
 Right: switching on_error = 'skip' on keeps the view's state. CONTROL=1 adds no column.
 """
 import os
 from rig import Short, bar
 
-QUERY = """WITH latest AS (SELECT DISTINCT ON (k) k, v FROM ev JOIN other USING (k) ORDER BY k, id DESC)
+QUERY = """WITH latest AS (SELECT DISTINCT ON (k) * FROM ev JOIN other USING (k) ORDER BY k, id DESC)
 SELECT a.k, a.v, b.v AS next FROM latest a LEFT JOIN latest b ON b.k = a.k + 1"""
 
 

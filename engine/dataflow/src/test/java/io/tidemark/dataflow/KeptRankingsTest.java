@@ -1,5 +1,9 @@
 package io.tidemark.dataflow;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Rel;
@@ -40,6 +44,31 @@ class KeptRankingsTest {
     addColumn();
 
     assertThat(replays("WITH (on_error = 'skip') " + query)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRankedJoinThatIsUsedTwiceIsKeptWheneverAColumnWasAdded(boolean addedFirst) {
+    String query =
+        """
+        AS WITH l AS (SELECT DISTINCT ON (k) k, p FROM e JOIN u USING (k) ORDER BY k, id DESC)
+        SELECT a.k, a.p, b.p AS next FROM l a LEFT JOIN l b ON b.k = a.k + 1\
+        """;
+    engine.create("CREATE TABLE u (k int, p numeric)");
+    if (addedFirst) {
+      addColumn();
+    }
+    engine.create("CREATE MATERIALIZED VIEW v " + query);
+    if (!addedFirst) {
+      addColumn();
+    }
+
+    assertThat(replays("WITH (on_error = 'skip') " + query)).isFalse();
+    engine.publish();
+    assertThat(replays("WITH (on_error = 'skip') " + query.replace("next", "later"))).isFalse();
+
+    engine.publish().insert("u", "1,7", "2,9", "2,4").insert("e", "1,1,5,1,0", "1,2,0,0,8", "1,2,0,0,3");
+    assertThat(engine.commit().read("v")).containsExactly("1,7,4", "2,4,NULL");
   }
 
   @Test
@@ -112,8 +141,10 @@ class KeptRankingsTest {
   private void addColumn() {
     Relation.Source source = (Relation.Source) engine.relation("e");
     List<Column> columns = new ArrayList<>(source.columns());
+    Expr.Literal none = new Expr.Literal(null, SqlType.INTEGER);
+    ColumnDefault added = new ColumnDefault(columns.size(), none, none);
     columns.add(new Column("added", SqlType.INTEGER));
-    engine.adopt(engine.catalog().updating(source.widened(columns, List.of())));
+    engine.adopt(engine.catalog().updating(source.widened(columns, List.of(added))));
   }
 
   private void create(String query) {

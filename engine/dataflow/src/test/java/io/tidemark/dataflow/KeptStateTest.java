@@ -329,7 +329,7 @@ class KeptStateTest {
   void aGuardedSubqueryOverEventsKeepsItsStateForSkippingAndForAFurtherCondition() {
     String query =
         """
-        AS SELECT t.k, l.n FROM t, LATERAL (SELECT sum(10 / t.k) AS n FROM f WHERE f.k = t.k) l
+        AS SELECT t.k, l.n FROM t, LATERAL (SELECT sum(10 * f.k / (t.k * t.k)) AS n FROM f WHERE f.k = t.k) l
         WHERE t.k * t.k > 0\
         """;
     create("v " + query);

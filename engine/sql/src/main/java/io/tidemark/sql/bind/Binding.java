@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind;
 
+import java.util.Optional;
+import io.tidemark.plan.Rel;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
@@ -45,6 +47,7 @@ public final class Binding {
   private final List<Expr> namedColumns = new ArrayList<>();
   private long expressionNodes;
   private int tables;
+  private Optional<Rel> replacedPlan = Optional.empty();
 
   /**
    * Starts to bind a statement.
@@ -94,6 +97,18 @@ public final class Binding {
   /** Returns whether the statement defines a materialized view. */
   public boolean definesView() {
     return definesView;
+  }
+
+  /** Notes that the statement defines the next version of a relation. */
+  public void noteReplaced(Relation old) {
+    if (old instanceof Relation.View view) {
+      replacedPlan = Optional.of(view.plan());
+    }
+  }
+
+  /** Returns the stored plan of the materialized view that the statement replaces. */
+  public Optional<Rel> replacedPlan() {
+    return replacedPlan;
   }
 
   public ColumnIds ids() {

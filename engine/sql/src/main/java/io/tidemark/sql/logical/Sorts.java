@@ -55,7 +55,23 @@ public final class Sorts {
    * out if its ranking keeps all rows, as for OFFSET 0, since a view cannot number all its input.
    */
   public static LogicalNode withoutAnyTies(LogicalNode plan, Set<Expr.ColumnRef> outputs) {
-    return settledExceptBy(plan, idlePlaces(plan, outputs).collect(toSet()));
+    return withoutAnyTies(plan, outputs, Set.of());
+  }
+
+  /** As {@link #withoutAnyTies(LogicalNode, Set)}, but spare columns decide only if they are read. */
+  public static LogicalNode withoutAnyTies(LogicalNode plan, Set<Expr.ColumnRef> outputs, Set<Expr.ColumnRef> spare) {
+    Set<Expr.ColumnRef> idle = new HashSet<>(Sets.difference(spare, outputs));
+    removeRead(plan, idle);
+    idlePlaces(plan, outputs).forEach(idle::add);
+    return settledExceptBy(plan, idle);
+  }
+
+  private static void removeRead(LogicalNode plan, Set<Expr.ColumnRef> columns) {
+    if (!columns.isEmpty()) {
+      columns.removeAll(inputColumns(plan, Exprs.columns(LogicalNodes.expressions(plan).toList())));
+      ownOrder(plan).forEach(key -> columns.remove(key.column()));
+      LogicalNodes.inputs(plan).forEach(input -> removeRead(input, columns));
+    }
   }
 
   private static LogicalNode settledExceptBy(LogicalNode plan, Set<Expr.ColumnRef> idle) {

@@ -239,6 +239,7 @@ final class Replacements {
       }
       DefinitionContext statement = parse(definition);
       Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
+      binding.noteReplaced(dependent);
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
           .renamed(dependent.name());

@@ -72,6 +72,7 @@ final class ViewBinder {
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
     Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
     String name = DefinitionBinder.userName(create.qualifiedName());
+    binding.catalog().find(name).ifPresent(binding::noteReplaced);
     Statement.Query query = query(name, create.nameList(), create.query(), binding);
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
