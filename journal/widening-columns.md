@@ -14,7 +14,7 @@ Sums of all integers share one accumulator. So no stored byte has to change.
 The statement is a transaction of two steps, so the source widens in the epoch in which the new versions are published. Until then they read narrow
 values as wide ones, and no old version ever sees a wide value.
 
-`WidthErasure` decides what is alike. It lists the functions that ignore widths, since `to_hex(-1)` does not, and it distrusts arithmetic whose
+`WidthErasure` decides what is alike. It lists the functions that ignore widths, since `to_hex(-1)` does not. The sort keys of collections and percentiles are among them. It distrusts arithmetic whose
 overflow was caught, since that leaves no error behind. It holds in one direction only, so it is used only if no query's text changes.
 
 A view that has been replaced before runs a plan that was fitted to its state, which binding its text does not give. `WidenedPlans` guesses that plan's

@@ -1,11 +1,9 @@
 package io.tidemark.dataflow;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.tidemark.plan.ColumnDefault;
-import io.tidemark.plan.Expr;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.Column;
@@ -13,6 +11,8 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new version keeps a ranking that breaks its ties in a way that the new query allows. */
 class KeptRankingsTest {
@@ -67,7 +67,10 @@ class KeptRankingsTest {
     engine.publish();
     assertThat(replays("WITH (on_error = 'skip') " + query.replace("next", "later"))).isFalse();
 
-    engine.publish().insert("u", "1,7", "2,9", "2,4").insert("e", "1,1,5,1,0", "1,2,0,0,8", "1,2,0,0,3");
+    engine
+        .publish()
+        .insert("u", "1,7", "2,9", "2,4")
+        .insert("e", "1,1,5,1,0", "1,2,0,0,8", "1,2,0,0,3");
     assertThat(engine.commit().read("v")).containsExactly("1,7,4", "2,4,NULL");
   }
 

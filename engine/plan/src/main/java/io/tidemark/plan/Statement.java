@@ -194,7 +194,8 @@ public sealed interface Statement {
           replaced.stream().map(ids).toList(),
           discards,
           repeats,
-          resumes, widens);
+          resumes,
+          widens);
     }
 
     public Replace with(List<Relation> otherVersions) {

@@ -170,8 +170,7 @@ public final class Transactions {
     return switch (ddl) {
       case Statement.Create create ->
           new Statement.Create(create.relation(), false, create.orReplace());
-      case Statement.Replace replace ->
-          replace.unconditional();
+      case Statement.Replace replace -> replace.unconditional();
       default -> ddl;
     };
   }

@@ -172,8 +172,7 @@ final class OldTransactions {
     return switch (ddl) {
       case Statement.Create create ->
           new Statement.Create(create.relation(), false, create.orReplace());
-      case Statement.Replace replace ->
-          replace.unconditional();
+      case Statement.Replace replace -> replace.unconditional();
       default -> ddl;
     };
   }

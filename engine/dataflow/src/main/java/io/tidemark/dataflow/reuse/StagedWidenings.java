@@ -27,7 +27,9 @@ final class StagedWidenings {
 
   /** Returns whether no query's text changes, so that no type can have become narrower. */
   static boolean causeAllReplacementsOf(Build build) {
-    return build.transaction() != null && statementsOf(build, Statement.Replace.class).stream().allMatch(Statement.Replace::widens);
+    return build.transaction() != null
+        && statementsOf(build, Statement.Replace.class).stream()
+            .allMatch(Statement.Replace::widens);
   }
 
   private static <T> List<T> statementsOf(Build build, Class<T> kind) {

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.reuse;
 
-import io.tidemark.dataflow.compiler.NewViews;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.compiler.ViewCompiler;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.Edge;

@@ -1,12 +1,11 @@
 package io.tidemark.sql.bind;
 
-import java.util.Optional;
-import io.tidemark.plan.Rel;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
@@ -28,6 +27,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
 

@@ -1,17 +1,17 @@
 package io.tidemark.sql.logical;
 
-import java.util.function.Function;
-import java.util.HashSet;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -33,7 +33,15 @@ public final class Domains {
         ? new LogicalNode.Join(
             join.kind(),
             join.left(),
-            mapDomains(join.right(), outer, keys -> filtered(keys.input(), join.left(), conditions, countsEvents ? unusedTotals(keys) : Set.of())),
+            mapDomains(
+                join.right(),
+                outer,
+                keys ->
+                    filtered(
+                        keys.input(),
+                        join.left(),
+                        conditions,
+                        countsEvents ? unusedTotals(keys) : Set.of())),
             join.conditions())
         : join;
   }
@@ -66,7 +74,8 @@ public final class Domains {
    */
   private static Set<ColumnRef> unusedTotals(LogicalNode.Extend keys) {
     return Sets.difference(
-        totalsBehind(keys, LogicalNodes.columns(keys)), totalsBehind(keys, keys.definitions().keySet()));
+        totalsBehind(keys, LogicalNodes.columns(keys)),
+        totalsBehind(keys, keys.definitions().keySet()));
   }
 
   /** Returns the results of aggregates from which some columns of a plan are computed. */
@@ -92,7 +101,8 @@ public final class Domains {
         node, keys -> LogicalNodes.mapInputs(keys, _ -> newCopy.apply((LogicalNode.Extend) keys)));
   }
 
-  private static LogicalNode filtered(LogicalNode copy, LogicalNode left, List<Expr> conditions, Set<ColumnRef> ignoredTotals) {
+  private static LogicalNode filtered(
+      LogicalNode copy, LogicalNode left, List<Expr> conditions, Set<ColumnRef> ignoredTotals) {
     Set<ColumnRef> columns = LogicalNodes.columns(copy);
     List<Expr> tests = new ArrayList<>();
     for (Expr written : conditions) {
@@ -100,7 +110,8 @@ public final class Domains {
       // Among rows that tie, the copy is only known to agree with the left on the outer values.
       if (Exprs.readsOnly(condition, columns)
           && !Exprs.anyMatch(condition, Domains::varies)
-          && Collections.disjoint(ignoredTotals, totalsBehind(copy, Exprs.columns(List.of(condition))))
+          && Collections.disjoint(
+              ignoredTotals, totalsBehind(copy, Exprs.columns(List.of(condition))))
           && Sorts.withoutTies(copy, Exprs.columns(List.of(condition))).equals(copy)) {
         tests.add(needed(condition));
       }

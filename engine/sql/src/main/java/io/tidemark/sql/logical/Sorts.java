@@ -1,7 +1,6 @@
 package io.tidemark.sql.logical;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -58,8 +57,11 @@ public final class Sorts {
     return withoutAnyTies(plan, outputs, Set.of());
   }
 
-  /** As {@link #withoutAnyTies(LogicalNode, Set)}, but spare columns decide only if they are read. */
-  public static LogicalNode withoutAnyTies(LogicalNode plan, Set<Expr.ColumnRef> outputs, Set<Expr.ColumnRef> spare) {
+  /**
+   * As {@link #withoutAnyTies(LogicalNode, Set)}, but spare columns decide only if they are read.
+   */
+  public static LogicalNode withoutAnyTies(
+      LogicalNode plan, Set<Expr.ColumnRef> outputs, Set<Expr.ColumnRef> spare) {
     Set<Expr.ColumnRef> idle = new HashSet<>(Sets.difference(spare, outputs));
     removeRead(plan, idle);
     idlePlaces(plan, outputs).forEach(idle::add);

@@ -47,6 +47,10 @@ class WiderColumnsTest {
           "SELECT name, sum(q) FROM $ JOIN names USING (k) GROUP BY name",
           "SELECT id, name FROM $ LEFT JOIN names USING (k)",
           "SELECT id, lag(q) OVER (PARTITION BY k ORDER BY id, q) FROM $",
+          "SELECT k, array_agg(q ORDER BY id DESC, q), array_agg(DISTINCT q) AS kinds, string_agg(tag, ',' ORDER BY q, tag) FROM $ GROUP BY k",
+          "SELECT k, jsonb_agg(q ORDER BY q), jsonb_object_agg(q, k), json_agg(jsonb_build_object('q', q) ORDER BY q) FROM $ GROUP BY k",
+          "SELECT k, array_agg(k) FROM $ GROUP BY k",
+          "SELECT k, percentile_disc(0.5) WITHIN GROUP (ORDER BY q), (array_agg(q ORDER BY id, q))[1] FROM $ GROUP BY k",
           """
           SELECT k, coalesce(a, 0) - coalesce(b, 0) AS stock
           FROM (SELECT k, sum(q) AS a FROM $ WHERE tag = 'a' GROUP BY k) x

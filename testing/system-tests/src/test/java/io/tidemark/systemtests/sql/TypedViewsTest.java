@@ -65,6 +65,7 @@ class TypedViewsTest {
           bytea         | order    | \\x;\\x00;\\x0000;\\xff;\\x00ff
           text          | extremes | ;a;a b;B;é;😀;～;a text that is longer than sixteen bytes
           date          | extremes | 0044-03-15 BC;1969-12-31;1970-01-01;20000-01-01;infinity;-infinity
+          time          | extremes | 00:00;00:00:00.000001;12:30;23:59:59.999999;24:00
           timestamptz   | extremes | 1969-12-31 23:59:59.999999Z;1970-01-01 00:00Z;2030-01-01 01:00+02;infinity;-infinity
           interval      | extremes | 1 mon;25:00:00;-1 day;1 day -00:00:01;45 days
           integer[]     | extremes | {};{1};{1,NULL};{1,2};{-1,5}

@@ -121,7 +121,9 @@ public final class QueryBinder {
     return new BoundQuery(
         isShared
             ? Sorts.withoutAnyTies(
-                InputOrder.numbered(query.node(), binding.ids()), Exprs.columns(query.values()), SpareColumns.in(query.node(), binding))
+                InputOrder.numbered(query.node(), binding.ids()),
+                Exprs.columns(query.values()),
+                SpareColumns.in(query.node(), binding))
             : query.node(),
         OutputColumn.renamed(query.outputs(), Names.of(table.nameList()), name));
   }

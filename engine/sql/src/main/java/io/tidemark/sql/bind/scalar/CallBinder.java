@@ -86,8 +86,7 @@ final class CallBinder {
         && call.withinGroup() == null) {
       refuseAggregateSyntax(name, call);
       List<Expr> arguments = expressions.bind(call.expressions());
-      return new FunctionCalls(expressions.binding(), name, arguments, call.depth())
-          .bindInPublic();
+      return new FunctionCalls(expressions.binding(), name, arguments, call.depth()).bindInPublic();
     }
     checkSchema(written);
     if (call.window() != null) {

@@ -51,8 +51,15 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
 
   private List<SqlFunction> closest() {
     List<SqlFunction> fitting =
-        binding.catalog().functionsNamed(name).filter(binding.inputs()::mayCall).filter(this::fits).toList();
-    return fitting.isEmpty() ? fitting : withMost(withMost(fitting, this::matches), this::preferences);
+        binding
+            .catalog()
+            .functionsNamed(name)
+            .filter(binding.inputs()::mayCall)
+            .filter(this::fits)
+            .toList();
+    return fitting.isEmpty()
+        ? fitting
+        : withMost(withMost(fitting, this::matches), this::preferences);
   }
 
   /** As in PostgreSQL's path, the built-in functions come first, if they fit as closely. */

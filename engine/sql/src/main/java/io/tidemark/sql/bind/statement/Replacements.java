@@ -89,7 +89,8 @@ final class Replacements {
         discards && !hasDiscarded,
         repeats,
         // The same text asks to build a failed operator again, unless it only comes from a script.
-        !repeats || discards, false);
+        !repeats || discards,
+        false);
   }
 
   /**
