@@ -8,6 +8,6 @@
 **Cause.** The gateway computes a session's calls once, before the statement runs, and passes their values as parameters. A parameter cannot carry an error.
 
 **Fix.** The parameter is NULL for an unknown name, and the call becomes a `coalesce` of it and the error, which only a row that gets there raises.
-The `UPDATE` still gives the other code.
+Writes refuse a call for each row as queries do.
 
 **Test.** `sql-setting-in-a-branch-never-taken.case`, and `TimeZonesTest` for the branch that is taken.

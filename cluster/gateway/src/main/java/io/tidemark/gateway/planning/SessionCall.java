@@ -137,16 +137,27 @@ public record SessionCall(
     Statement.Write extractFrom(Statement.Write write) {
       Statement.Write rest =
           switch (write) {
-            case Statement.Insert(var table, Rel rows, var onConflict) ->
-                new Statement.Insert(table, replaceReadings(rows), onConflict);
+            case Statement.Insert(var table, Rel rows, var onConflict) -> {
+              if (onConflict != null) {
+                refuseCalls(onConflict.condition());
+                onConflict.newRow().forEach(Extractor::refuseCalls);
+              }
+              yield new Statement.Insert(
+                  table, Rels.map(rows, id -> id, this::inWrite), onConflict);
+            }
             case Statement.Update(var table, Expr condition, var newRow) ->
-                new Statement.Update(
-                    table, replaceReading(condition), Expr.map(newRow, this::replaceReading));
+                new Statement.Update(table, inWrite(condition), Expr.map(newRow, this::inWrite));
             case Statement.Delete(var table, Expr condition) ->
-                new Statement.Delete(table, replaceReading(condition));
+                new Statement.Delete(table, inWrite(condition));
             case Statement.Truncate _ -> write;
           };
       return found.isEmpty() ? write : rest;
+    }
+
+    private Expr inWrite(Expr expression) {
+      Expr rest = replaceReading(expression);
+      refuseCalls(rest);
+      return rest;
     }
 
     /**
