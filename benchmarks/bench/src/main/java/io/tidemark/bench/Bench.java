@@ -15,6 +15,7 @@ import io.tidemark.bench.queries.QueriesCommand;
 import io.tidemark.bench.reading.SourcesCommand;
 import io.tidemark.bench.replace.ReplaceCommand;
 import io.tidemark.bench.sinks.SinksCommand;
+import io.tidemark.bench.upgrade.UpgradeCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
       MarrowgateCommand.class,
       FailoverCommand.class,
       ElasticCommand.class,
+      UpgradeCommand.class,
       OverloadCommand.class,
       PeakDayCommand.class,
       FraudCommand.class,

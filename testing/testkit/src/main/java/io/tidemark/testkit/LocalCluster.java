@@ -23,7 +23,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path dir;
   private final Options options;
-  private final Launcher launcher;
+  private volatile Launcher launcher;
   private final Map<String, String> environment;
   private final Thread stopAtExit = new Thread(this::down, "stop-cluster");
   private volatile List<Member> members = List.of();
@@ -125,6 +125,16 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops and starts one node after the other. */
   public void restartInTurn() {
     run("restart");
+  }
+
+  /** Does the same from another build, which all later commands use too. */
+  public void restartInTurn(Launcher other) {
+    launcher = other;
+    restartInTurn();
+  }
+
+  public Launcher launcher() {
+    return launcher;
   }
 
   private void up(String... arguments) {

@@ -86,6 +86,11 @@ public final class QueryLoad implements AutoCloseable {
     senders.forEach(sender -> sender.loop.execute(() -> sender.start(plan)));
   }
 
+  /** Sends no query that is not due yet. */
+  public void cutShort() {
+    senders.forEach(sender -> sender.loop.execute(sender::cutShort));
+  }
+
   public QueryResults results() {
     return results;
   }
@@ -138,6 +143,11 @@ public final class QueryLoad implements AutoCloseable {
       plan = newPlan;
       sendDue();
       noteIfDrained();
+    }
+
+    void cutShort() {
+      long due = (long) ((System.nanoTime() - plan.startNanos()) / 1e9 * rate);
+      start(new Plan(plan.startNanos(), plan.firstMeasured(), Math.min(plan.count(), due)));
     }
 
     void giveUp() {

@@ -288,6 +288,10 @@ final class Run {
       for (int due = Collections.frequency(options.holdSeconds(), second); due > 0; due--) {
         hold();
       }
+      if (second > options.warmupSeconds && scenario.isOver()) {
+        options.seconds = second - options.warmupSeconds;
+        queries.cutShort();
+      }
     }
     return ticks;
   }

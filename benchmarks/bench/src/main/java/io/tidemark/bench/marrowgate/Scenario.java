@@ -81,4 +81,9 @@ public interface Scenario {
    * @param sightings all epochs so far
    */
   default void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {}
+
+  /** Returns whether the load should end before its time is up. */
+  default boolean isOver() {
+    return false;
+  }
 }

@@ -2,6 +2,7 @@ package io.tidemark.server.local;
 
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.server.CommandFailure;
+import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.NodeId;
 import java.io.IOException;
 import java.sql.Connection;
@@ -119,6 +120,7 @@ public final class RollingChanges {
     for (NodeProcess node :
         folder.nodes().stream().sorted(Comparator.comparing(NodeProcess::servesSql)).toList()) {
       awaitAllUp();
+      checkClusterVersion();
       System.out.println("Restarting " + node.config().name());
       folder.stop(List.of(node));
       try {
@@ -132,6 +134,15 @@ public final class RollingChanges {
     }
     if (knowsPassword) {
       awaitAllUp();
+    }
+  }
+
+  /** Refuses to stop a node that this release could not start again. */
+  private void checkClusterVersion() {
+    String version = obstacle("SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'");
+    if (version.matches("\\d+") && Integer.parseInt(version) > ClusterVersion.NEWEST) {
+      throw new CommandFailure(
+          "no node was stopped, since " + ClusterVersion.tooNew(Integer.parseInt(version)).getMessage());
     }
   }
 

@@ -93,7 +93,7 @@ public final class Cluster implements AutoCloseable {
   /** Starts a further worker under a new name. It is the last of the nodes until it is dropped. */
   Node startSpare() throws IOException {
     Node spare =
-        new Node("spare" + ++spares, dir, arguments(layout.allNodes(), "--roles=worker"), faketime);
+        newNode(layout.allNodes(), "spare" + ++spares, arguments(layout.allNodes(), "--roles=worker"));
     nodes.add(spare);
     spare.start();
     return spare;
@@ -155,13 +155,13 @@ public final class Cluster implements AutoCloseable {
 
   private void createNodes() throws IOException {
     for (int node = 0; node < layout.nodes; node++) {
-      nodes.add(new Node(name(node), dir, arguments(node, "--sql=" + sqlPort(node)), faketime));
+      nodes.add(newNode(node, name(node), arguments(node, "--sql=" + sqlPort(node))));
     }
     int spare = layout.allNodes();
     for (int node = layout.nodes; node < spare; node++) {
       List<String> arguments = arguments(node, "--roles=serving");
       arguments.add("--sql=" + sqlPort(node));
-      nodes.add(new Node(name(node), dir, arguments, faketime));
+      nodes.add(newNode(node, name(node), arguments));
     }
     network.forward(spare, advertisedPort(spare), listeningPort(spare));
     for (int node = 0; node < spare; node++) {
@@ -170,6 +170,20 @@ public final class Cluster implements AutoCloseable {
           .get(node)
           .start(node < COORDINATORS ? new String[] {"--create-cluster"} : new String[0]);
     }
+    awaitStart();
+    // Only now, since a cluster that the later build had formed would be finalized.
+    if (layout.nextRelease != null) {
+      Node.kill(List.of(nodes.get(1)));
+      nodes.get(1).start();
+      awaitStart();
+    }
+  }
+
+  private Node newNode(int node, String name, List<String> arguments) throws IOException {
+    return new Node(name, dir, arguments, faketime, start -> layout.build(node, start));
+  }
+
+  private void awaitStart() {
     if (!Clock.await(Duration.ofMinutes(2), () -> health().complaint(false).isEmpty())) {
       throw new IllegalStateException(
           "the cluster in " + dir + " did not start: " + health().complaint(false).orElse(""));

@@ -1,5 +1,8 @@
 package io.tidemark.checker.faults;
 
+import io.tidemark.testkit.Launcher;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The shape of a cluster on this machine. */
@@ -37,6 +40,19 @@ public final class Layout {
       description =
           "All ports lie in P to P + 3 N + 4, for N nodes of all kinds. Default: any free ones.")
   int basePort;
+
+  @Option(
+      names = "--next-release",
+      paramLabel = "DIR",
+      description =
+          "Mixes this build with the later one in that folder. The first node keeps this one, the second runs that one, and the others change at each start.")
+  @Nullable Path nextRelease;
+
+  /** Returns the build that a node runs at one of its starts. Both count from 0. */
+  Launcher build(int node, int start) {
+    boolean isNext = node == 1 ? start > 0 : node > 1 && start % 2 == 1;
+    return new Launcher(isNext ? nextRelease : null, false);
+  }
 
   int allNodes() {
     return nodes + serving;

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.checker.history.Clock;
 import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.Launcher;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's process. */
@@ -19,9 +21,12 @@ final class Node {
   private final Path log;
   private final Disk disk;
   private final @Nullable WallClock clock;
+  private final IntFunction<Launcher> buildAtStart;
+  private int starts;
   private volatile @Nullable Process process;
 
-  Node(String name, Path dir, List<String> arguments, @Nullable Path faketime) throws IOException {
+  Node(String name, Path dir, List<String> arguments, @Nullable Path faketime, IntFunction<Launcher> buildAtStart) throws IOException {
+    this.buildAtStart = buildAtStart;
     this.name = name;
     this.arguments = arguments;
     log = dir.resolve(name + ".log");
@@ -51,7 +56,7 @@ final class Node {
   }
 
   void start(String... further) throws IOException {
-    ProcessBuilder call = Commands.tidemark("node", "--name=" + name, "--data-dir=" + disk.data());
+    ProcessBuilder call = buildAtStart.apply(starts++).tidemark("node", "--name=" + name, "--data-dir=" + disk.data());
     call.command().addAll(arguments);
     call.command().addAll(List.of(further));
     if (clock != null) {
