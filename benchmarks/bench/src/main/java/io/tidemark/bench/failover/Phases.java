@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 
 /** What clients saw in each phase of a change to the cluster. Any thread may begin a phase. */
 public final class Phases<P extends Enum<P>> {
+  private static final long NOTABLE_STALL_MILLIS = 700;
+
   private final Meter meter = new Meter();
   private final Map<P, List<Second>> seconds = new TreeMap<>();
   private volatile P phase;
@@ -36,6 +38,9 @@ public final class Phases<P extends Enum<P>> {
     Second seen = meter.take(System.currentTimeMillis(), schedule, sightings);
     if (second > 0) {
       seconds.computeIfAbsent(phase, _ -> new ArrayList<>()).add(seen);
+      if (seen.stallMillis() > NOTABLE_STALL_MILLIS) {
+        System.out.printf("%s  no new events for %d ms%n", Instant.now(), seen.stallMillis());
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.server.local;
 
 import io.tidemark.protocol.NodeVerb;
+import io.tidemark.protocol.Placement.Member;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.NodeId;
@@ -19,6 +20,11 @@ import java.util.stream.IntStream;
 
 /** Resizes or restarts a folder's nodes while their cluster goes on serving. */
 public final class RollingChanges {
+  private static final Duration POLL = Duration.ofMillis(200);
+
+  /** A share that has not grown for so long is all that a drained, slow or hot worker gets. */
+  private static final Duration SETTLED = Duration.ofSeconds(20);
+
   private final ClusterFolder folder;
   private final Duration timeout;
 
@@ -111,16 +117,24 @@ public final class RollingChanges {
   /**
    * Restarts one node after the other, each only while all nodes of the cluster are up. The
    * gateways come last, since they may start with a new password, and those that have yet to
-   * restart can still be asked with the old one.
+   * restart can still be asked with the old one. The leader comes last of its kind, so that the lead
+   * passes on only once.
    */
   public void restartInTurn() throws IOException, InterruptedException {
     folder.checkThisBuildCanJoin();
     folder.startMissingNodes(timeout);
     boolean knowsPassword = true;
-    for (NodeProcess node :
-        folder.nodes().stream().sorted(Comparator.comparing(NodeProcess::servesSql)).toList()) {
-      awaitAllUp();
-      checkClusterVersion();
+    awaitAllUp();
+    checkClusterVersion();
+    String leader = obstacle("SELECT name FROM tidemark.nodes WHERE is_leader");
+    Iterator<NodeProcess> turn =
+        folder.nodes().stream()
+            .sorted(
+                Comparator.comparing(NodeProcess::servesSql)
+                    .thenComparing(node -> node.config().name().name().equals(leader)))
+            .iterator();
+    while (turn.hasNext()) {
+      NodeProcess node = turn.next();
       System.out.println("Restarting " + node.config().name());
       folder.stop(List.of(node));
       try {
@@ -131,18 +145,46 @@ public final class RollingChanges {
             node.config().name() + " has a new password, and is not ready",
             () -> Readiness.obstacleWithoutLogin(node));
       }
+      if (knowsPassword || turn.hasNext()) {
+        awaitAllUp();
+        awaitShare(node.config().name());
+        awaitAllUp();
+      }
     }
-    if (knowsPassword) {
-      awaitAllUp();
+  }
+
+  /**
+   * Waits while a worker's share of the work grows back. Its code is cold until then, and the next
+   * node's leads would make it hold commits up for seconds.
+   */
+  private void awaitShare(NodeId worker) throws InterruptedException {
+    String query =
+        "SELECT coalesce(min(weight), %d) FROM tidemark.progress WHERE node = '%s'"
+            .formatted(Member.FULL_WEIGHT, worker);
+    int highest = 0;
+    long grownNanos = System.nanoTime();
+    while (highest < Member.FULL_WEIGHT && System.nanoTime() - grownNanos < SETTLED.toNanos()) {
+      Thread.sleep(POLL);
+      int weight = number(query);
+      if (weight > highest) {
+        highest = weight;
+        grownNanos = System.nanoTime();
+      }
     }
+  }
+
+  /** Returns a query's number, or 0 if it fails. */
+  private int number(String query) {
+    String answer = obstacle(query);
+    return answer.matches("\\d+") ? Integer.parseInt(answer) : 0;
   }
 
   /** Refuses to stop a node that this release could not start again. */
   private void checkClusterVersion() {
-    String version = obstacle("SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'");
-    if (version.matches("\\d+") && Integer.parseInt(version) > ClusterVersion.NEWEST) {
+    int version = number("SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'");
+    if (version > ClusterVersion.NEWEST) {
       throw new CommandFailure(
-          "no node was stopped, since " + ClusterVersion.tooNew(Integer.parseInt(version)).getMessage());
+          "no node was stopped, since " + ClusterVersion.tooNew(version).getMessage());
     }
   }
 
@@ -170,7 +212,7 @@ public final class RollingChanges {
         throw new CommandFailure(
             "%s after %d s: %s".formatted(failure, timeout.toSeconds(), obstacle));
       }
-      Thread.sleep(200);
+      Thread.sleep(POLL);
     }
   }
 
