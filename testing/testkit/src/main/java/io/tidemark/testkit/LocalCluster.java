@@ -127,10 +127,9 @@ public final class LocalCluster implements AutoCloseable {
     run("restart");
   }
 
-  /** Does the same from another build, which all later commands use too. */
-  public void restartInTurn(Launcher other) {
+  /** Runs all later commands, and the nodes that they start, from another build. */
+  public void use(Launcher other) {
     launcher = other;
-    restartInTurn();
   }
 
   public Launcher launcher() {

@@ -124,7 +124,8 @@ final class Upgrading implements Scenario {
   /** Returns the releases that the nodes run afterwards. */
   private String restart(Step step, Launcher release) throws SQLException {
     steps.enter(step);
-    requireNonNull(cluster).restartInTurn(release);
+    requireNonNull(cluster).use(release);
+    cluster.restartInTurn();
     return ask(RELEASES);
   }
 

@@ -11,6 +11,7 @@ import io.tidemark.server.backup.UnfinishedRestore;
 import io.tidemark.server.credentials.Credentials;
 import io.tidemark.server.local.ClusterDescription;
 import io.tidemark.server.local.ClusterFolder;
+import io.tidemark.server.local.Standby;
 import io.tidemark.server.node.Node;
 import io.tidemark.server.node.NodeConfig;
 import io.tidemark.server.node.ProtocolVersion;
@@ -163,6 +164,10 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--protocol", hidden = true)
   @Nullable String protocol;
 
+  /** From {@code cluster restart}; see {@link Standby}. */
+  @Option(names = "--standby", hidden = true)
+  @Nullable String standby;
+
   @Mixin RestoreOptions restore = new RestoreOptions();
 
   @Option(
@@ -251,6 +256,11 @@ final class NodeCommand implements Callable<Integer> {
     }
     WarmUp.cleanUp(config);
     boolean warmedUp = Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
+    if (standby != null) {
+      Standby.parse(standby).awaitTurn();
+      // It still has to run the cluster's own pipelines before it leads a shard.
+      warmedUp = false;
+    }
     return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve), warmedUp);
   }
 

@@ -12,6 +12,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -42,6 +43,12 @@ final class NodeSession implements AutoCloseable {
   }
 
   void start(NodeProcess node, boolean warmUp) throws IOException {
+    launch(node, node.command(warmUp));
+    register(node);
+  }
+
+  /** Starts a process that does not count as the node's until it is {@linkplain #register registered}. */
+  void launch(NodeProcess node, List<String> command) throws IOException {
     SystemDisk.createDurably(node.logFolder());
     SystemDisk.hideContents(node.logFolder());
     Files.createDirectories(node.pidFile().getParent());
@@ -49,7 +56,7 @@ final class NodeSession implements AutoCloseable {
     script.write(
         "(%s </dev/null >>%s 2>&1 & echo %s $!; wait $!; echo %s $?) &\n"
             .formatted(
-                node.command(warmUp).stream().map(NodeSession::quoted).collect(joining(" ")),
+                command.stream().map(NodeSession::quoted).collect(joining(" ")),
                 quoted(node.logFile().toString()),
                 quoted(pid),
                 quoted(node.config().name() + ".exit")));
@@ -57,7 +64,10 @@ final class NodeSession implements AutoCloseable {
     while (!reported.containsKey(pid)) {
       readReport();
     }
-    Files.writeString(node.pidFile(), reported.get(pid) + "\n");
+  }
+
+  void register(NodeProcess node) throws IOException {
+    Files.writeString(node.pidFile(), reported.get(node.config().name() + ".pid") + "\n");
   }
 
   Optional<String> exitStatus(NodeProcess node) throws IOException {

@@ -45,6 +45,20 @@ final class Readiness {
     }
   }
 
+  /** Waits until a node's next process is ready to take over. */
+  static void await(NodeSession session, NodeProcess node, Standby next, Duration timeout)
+      throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    while (!Files.exists(next.readyFile())) {
+      checkNoneExited(session, List.of(node));
+      if (System.nanoTime() - start > timeout.toNanos()) {
+        throw failure(
+            node, "goes on, since its next process is not ready after %d s".formatted(timeout.toSeconds()));
+      }
+      Thread.sleep(100);
+    }
+  }
+
   private static void checkNoneExited(NodeSession session, List<NodeProcess> started)
       throws IOException {
     for (NodeProcess node : started) {

@@ -6,6 +6,7 @@ import io.tidemark.server.CommandFailure;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.NodeId;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -136,9 +137,8 @@ public final class RollingChanges {
     while (turn.hasNext()) {
       NodeProcess node = turn.next();
       System.out.println("Restarting " + node.config().name());
-      folder.stop(List.of(node));
       try {
-        folder.startMissingNodes(timeout);
+        restart(node);
       } catch (RefusedLogin _) {
         knowsPassword = false;
         await(
@@ -148,8 +148,27 @@ public final class RollingChanges {
       if (knowsPassword || turn.hasNext()) {
         awaitAllUp();
         awaitShare(node.config().name());
-        awaitAllUp();
       }
+    }
+  }
+
+  /**
+   * Stops a node only once its next process has warmed up. With cold code, that one could not take
+   * the clients and the lead of the node after it.
+   */
+  private void restart(NodeProcess node) throws IOException, InterruptedException {
+    Standby next = new Standby(ProcessHandle.current().pid(), node.pidFile());
+    Files.deleteIfExists(next.readyFile());
+    List<String> command = new ArrayList<>(node.command(true));
+    command.add(next.option());
+    try (NodeSession session = new NodeSession(node.clusterFolder())) {
+      session.launch(node, command);
+      Readiness.await(session, node, next, timeout);
+      awaitAllUp();
+      folder.stop(List.of(node));
+      node.checkPortsAreFree();
+      session.register(node);
+      Readiness.await(session, List.of(node), timeout);
     }
   }
 

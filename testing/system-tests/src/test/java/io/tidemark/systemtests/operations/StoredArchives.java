@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -103,6 +104,49 @@ final class StoredArchives {
 
   /** Unpacks an archive, and starts its cluster on free ports. */
   static LocalCluster start(Path archive, Path dir) throws IOException {
+    return start(dir, unpackOnFreePorts(archive, dir));
+  }
+
+  /**
+   * Does the same, after one start for each of the texts that ends with SIGKILL for all nodes as
+   * soon as one has logged it.
+   */
+  static LocalCluster startAfterKills(Path archive, Path dir, String... texts) throws Exception {
+    int port = unpackOnFreePorts(archive, dir);
+    Path logs = Files.createDirectory(dir.resolve("cluster/logs"));
+    Path pids = Files.createDirectory(dir.resolve("cluster/pids"));
+    for (String text : texts) {
+      Process up = Commands.tidemark("cluster", "up", "--dir=" + dir.resolve("cluster")).start();
+      try {
+        while (!anyContains(logs, text)) {
+          Thread.sleep(5);
+        }
+      } finally {
+        List<ProcessHandle> processes = new ArrayList<>(List.of(up.toHandle()));
+        for (Path pid : in(pids)) {
+          ProcessHandle.of(Long.parseLong(Files.readString(pid).strip())).ifPresent(processes::add);
+        }
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+      }
+      for (Path log : in(logs)) {
+        Files.delete(log);
+      }
+    }
+    return start(dir, port);
+  }
+
+  private static boolean anyContains(Path folder, String text) throws IOException {
+    for (Path file : in(folder)) {
+      if (new String(Files.readAllBytes(file), UTF_8).contains(text)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the first of the ports. */
+  private static int unpackOnFreePorts(Path archive, Path dir) throws IOException {
     unpack(archive, dir);
     int port = FreePorts.range(30);
     Path description = dir.resolve("cluster/cluster.json");
@@ -111,6 +155,10 @@ final class StoredArchives {
     Files.writeString(
         description,
         PORT.matcher(stored).replaceAll(found -> "" + (Integer.parseInt(found.group()) + shift)));
+    return port;
+  }
+
+  private static LocalCluster start(Path dir, int port) {
     return LocalCluster.start(
         dir.resolve("cluster"), new LocalCluster.Options(3, port, "1g", 4, "", ""));
   }

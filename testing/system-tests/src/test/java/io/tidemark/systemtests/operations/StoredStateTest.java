@@ -111,6 +111,22 @@ class StoredStateTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("archives")
+  void clusterOpensWholeAfterKillsDuringItsMigration(Path archive) throws Exception {
+    // The first leader logs the migration between the first two, and ends it after the third.
+    try (LocalCluster cluster =
+            StoredArchives.startAfterKills(
+                archive, dir, "joins the coordinators", "Leader: ", "commits its first epoch");
+        KafkaBroker kafka = StoredArchives.startKafka(dir);
+        Connection sql = cluster.connect(1)) {
+      checkPin(sql);
+      send(sql, kafka, STORED_EVENTS + 1, ALL_EVENTS);
+      checkAndGoOn(cluster, sql, kafka);
+      evolveWithoutHistory(sql, kafka);
+    }
+  }
+
   private void checkPin(Connection sql) throws Exception {
     List<String> pinned = Files.readAllLines(dir.resolve("pinned.txt"));
     run(sql, "SET read_epoch = " + pinned.getFirst());

@@ -1,0 +1,52 @@
+package io.tidemark.server.local;
+
+import io.tidemark.server.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * Lets a node's next process start and warm up while the present one still serves. The command that
+ * restarts the node says when to take over, by writing the new process's id into the node's file.
+ *
+ * @param commandPid the process of that command
+ */
+public record Standby(long commandPid, Path pidFile) {
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** Reads the value of the {@link #option}. */
+  public static Standby parse(String text) {
+    String[] parts = text.split(":", 2);
+    return new Standby(Long.parseLong(parts[0]), Path.of(parts[1]));
+  }
+
+  String option() {
+    return "--standby=" + commandPid + ":" + pidFile;
+  }
+
+  /** Returns the file by which the new process says that it is ready. */
+  Path readyFile() {
+    return pidFile.resolveSibling(pidFile.getFileName() + ".ready-" + commandPid);
+  }
+
+  /** Waits in the new process until the node is its own, or throws if the command ends first. */
+  public void awaitTurn() throws IOException, InterruptedException {
+    String own = Long.toString(ProcessHandle.current().pid());
+    Files.createFile(readyFile());
+    try {
+      while (true) {
+        boolean isAbandoned = ProcessHandle.of(commandPid).isEmpty();
+        if (Files.readString(pidFile).equals(own + "\n")) {
+          return;
+        }
+        if (isAbandoned) {
+          throw new CommandFailure("the restart has ended, so this process does not take over");
+        }
+        Thread.sleep(POLL);
+      }
+    } finally {
+      Files.deleteIfExists(readyFile());
+    }
+  }
+}
