@@ -71,8 +71,7 @@ final class Resizing implements Scenario {
   boolean wentUnnoticed() {
     return phases.hasMeasured(Phase.HALVED)
         && phases.meter().lateFailures().isEmpty()
-        && phases.seconds()
-            .noneMatch(seen -> seen.isStale() || !seen.failures().isEmpty());
+        && phases.seconds().noneMatch(seen -> seen.isStale() || !seen.failures().isEmpty());
   }
 
   List<String> report() {

@@ -47,7 +47,10 @@ final class NodeSession implements AutoCloseable {
     register(node);
   }
 
-  /** Starts a process that does not count as the node's until it is {@linkplain #register registered}. */
+  /**
+   * Starts a process that does not count as the node's until it is {@linkplain #register
+   * registered}.
+   */
   void launch(NodeProcess node, List<String> command) throws IOException {
     SystemDisk.createDurably(node.logFolder());
     SystemDisk.hideContents(node.logFolder());

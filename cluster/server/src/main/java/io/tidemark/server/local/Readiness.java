@@ -53,7 +53,9 @@ final class Readiness {
       checkNoneExited(session, List.of(node));
       if (System.nanoTime() - start > timeout.toNanos()) {
         throw failure(
-            node, "goes on, since its next process is not ready after %d s".formatted(timeout.toSeconds()));
+            node,
+            "goes on, since its next process is not ready after %d s"
+                .formatted(timeout.toSeconds()));
       }
       Thread.sleep(100);
     }

@@ -118,8 +118,8 @@ public final class RollingChanges {
   /**
    * Restarts one node after the other, each only while all nodes of the cluster are up. The
    * gateways come last, since they may start with a new password, and those that have yet to
-   * restart can still be asked with the old one. The leader comes last of its kind, so that the lead
-   * passes on only once.
+   * restart can still be asked with the old one. The leader comes last of its kind, so that the
+   * lead passes on only once.
    */
   public void restartInTurn() throws IOException, InterruptedException {
     folder.checkThisBuildCanJoin();

@@ -93,7 +93,8 @@ public final class Cluster implements AutoCloseable {
   /** Starts a further worker under a new name. It is the last of the nodes until it is dropped. */
   Node startSpare() throws IOException {
     Node spare =
-        newNode(layout.allNodes(), "spare" + ++spares, arguments(layout.allNodes(), "--roles=worker"));
+        newNode(
+            layout.allNodes(), "spare" + ++spares, arguments(layout.allNodes(), "--roles=worker"));
     nodes.add(spare);
     spare.start();
     return spare;

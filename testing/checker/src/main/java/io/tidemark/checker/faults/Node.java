@@ -25,7 +25,13 @@ final class Node {
   private int starts;
   private volatile @Nullable Process process;
 
-  Node(String name, Path dir, List<String> arguments, @Nullable Path faketime, IntFunction<Launcher> buildAtStart) throws IOException {
+  Node(
+      String name,
+      Path dir,
+      List<String> arguments,
+      @Nullable Path faketime,
+      IntFunction<Launcher> buildAtStart)
+      throws IOException {
     this.buildAtStart = buildAtStart;
     this.name = name;
     this.arguments = arguments;
@@ -56,7 +62,10 @@ final class Node {
   }
 
   void start(String... further) throws IOException {
-    ProcessBuilder call = buildAtStart.apply(starts++).tidemark("node", "--name=" + name, "--data-dir=" + disk.data());
+    ProcessBuilder call =
+        buildAtStart
+            .apply(starts++)
+            .tidemark("node", "--name=" + name, "--data-dir=" + disk.data());
     call.command().addAll(arguments);
     call.command().addAll(List.of(further));
     if (clock != null) {

@@ -46,7 +46,8 @@ class RollingUpgradeTest {
       assertThat(upgraded(cluster)).isEqualTo("2");
       replace(cluster, 1, next);
       ask(cluster, FINALIZE);
-      assertThat(ask(cluster, "SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'"))
+      assertThat(
+              ask(cluster, "SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'"))
           .isEqualTo("2");
       write(cluster);
 
