@@ -71,6 +71,7 @@ The [bugs](bugs.md) have a short page each.
 | [Shorter loops](shorter-loops.md) | Records are found once, and the loops for JSON and rows keep their values in registers. Work for each shard is now the largest item. |
 | [Eviction](eviction.md) | A replica that does not fit keeps its latest rows in memory, over a stack of segments. |
 | [Long pins](archives.md) | A pin waits in the undo log, and then becomes a file. |
+| [Headroom](headroom.md) | A file holds the room for one round of checkpoints, so that a full disk can still free space. |
 | [Who compacts](who-compacts.md) | Each replica compacts for itself, because sharing segments saved little and cost much traffic. |
 | [Reading fsync and rename](fsync.md) | A file counts only once its folder is synced, and a failed fsync is never repeated. |
 | [Backup and restore](backup.md) | A client pages through a pinned epoch, and a restore writes those pages straight into segments. |

@@ -10,4 +10,4 @@ A short `DELETE` is let through to the end, since it may be what frees space.
 
 **Not tried.** Refusing those too once half of the reserve is gone would give the operator more time, but resting epochs would still use it up.
 
-**Test.** The expected failure `storage/commits-use-up-the-reserve.py`.
+**Fix.** The store now holds [the room to trim its log](headroom.md).

@@ -24,5 +24,7 @@ writes fill the disk. Refusing every UPDATE on a full disk failed the simulation
 filled the disk can get no checkpoint at all, since it has kept no tombstones. An earlier release's segment is one file until it is
 next merged or sifted. Punching holes would help with both, but restarts and transfers would have to skip them.
 
+**Second fix.** The store now holds [that room](headroom.md) against other programs.
+
 **Cost.** The later files of a segment have a new version of the directory. A round reads the whole replica twice, and is due once
 old versions take a quarter of the free space. Larger UPDATEs on a full disk are refused.

@@ -1,5 +1,6 @@
 package io.tidemark.runtime;
 
+import java.util.SplittableRandom;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Supplier;
@@ -49,6 +50,12 @@ public interface Disk {
     return false;
   }
 
+  /**
+   * Holds so many of the free bytes against other programs, in place of this folder's last claim.
+   * They still count as free.
+   */
+  default void claimHeadroom(long bytes) {}
+
   /** Returns all the bytes of a small file. */
   default byte[] readAll(String name) {
     try (File file = open(name)) {
@@ -85,6 +92,16 @@ public interface Disk {
      * @param ranges a start and an end for each. It is asked only if that seems to pay.
      */
     default void expectReads(Supplier<long[]> ranges) {}
+
+    /** Extends the file to a size with bytes that mean nothing, but take their room. */
+    default void allocate(long size) {
+      // Zeros would take no room on a file system that compresses.
+      byte[] noise = new byte[Math.clamp(size - size(), 0, 1 << 20)];
+      new SplittableRandom(size).nextBytes(noise);
+      for (long left = size - size(); left > 0; left -= noise.length) {
+        append(ByteBuffer.wrap(noise, 0, (int) Math.min(left, noise.length)));
+      }
+    }
 
     void truncate(long size);
 

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A disk with a file of ballast, which it deletes when a write finds the disk full. Freeing space
- * takes a commit, such as that of a DROP, and a commit takes space. Safe from any thread.
+ * takes a commit, such as that of a DROP, and a commit takes space. Its {@link Headroom} gives way first. Safe from any thread.
  */
 public final class ReservingDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(ReservingDisk.class);
@@ -19,21 +19,23 @@ public final class ReservingDisk implements Disk {
   private static final int MAX_SMALL_WRITE_BYTES = 64 << 10;
 
   private final Disk disk;
+  private final String path;
   private final Ballast ballast;
 
   /** Keeps this many bytes in the disk's top folder, from when there is room for them twice. */
   public ReservingDisk(Disk disk, long bytes) {
-    this(disk, new Ballast(disk, bytes));
+    this(disk, "", new Ballast(disk, bytes));
   }
 
-  private ReservingDisk(Disk disk, Ballast ballast) {
+  private ReservingDisk(Disk disk, String path, Ballast ballast) {
+    this.path = path;
     this.disk = disk;
     this.ballast = ballast;
   }
 
   @Override
   public Disk folder(String name) {
-    return new ReservingDisk(ballast.get(() -> disk.folder(name)), ballast);
+    return new ReservingDisk(ballast.get(() -> disk.folder(name)), path + name + "/", ballast);
   }
 
   @Override
@@ -70,7 +72,13 @@ public final class ReservingDisk implements Disk {
   @Override
   public long freeBytes() {
     ballast.restore();
-    return disk.freeBytes();
+    return ballast.freeBytes();
+  }
+
+  /** The reserve comes first, if it has to be written again. */
+  @Override
+  public void claimHeadroom(long bytes) {
+    ballast.headroom.claim(path, bytes, ballast.isHeld ? 0 : reservedBytes());
   }
 
   @Override
@@ -81,12 +89,12 @@ public final class ReservingDisk implements Disk {
   @Override
   public boolean admitsCommits(long bytes) {
     return bytes <= Math.min(ballast.bytes / SMALL_WRITES_PER_BALLAST, MAX_SMALL_WRITE_BYTES)
-        || bytes + ballast.bytes / 2 <= (ballast.isHeld ? ballast.bytes : 0) + disk.freeBytes();
+        || bytes + ballast.bytes / 2 <= (ballast.isHeld ? ballast.bytes : 0) + ballast.freeBytes();
   }
 
   @Override
   public boolean isReserveLow() {
-    return !ballast.isHeld && disk.freeBytes() < ballast.bytes - ballast.bytes / 4;
+    return !ballast.isHeld && ballast.freeBytes() < ballast.bytes - ballast.bytes / 4;
   }
 
   @Override
@@ -97,11 +105,13 @@ public final class ReservingDisk implements Disk {
   private static final class Ballast {
     private final Disk folder;
     private final long bytes;
+    private final Headroom headroom;
     private volatile boolean isHeld;
 
     Ballast(Disk folder, long bytes) {
       this.folder = folder;
       this.bytes = bytes;
+      headroom = new Headroom(folder, bytes);
       if (folder.list().contains(BALLAST)) {
         try (File file = folder.open(BALLAST)) {
           isHeld = file.size() == bytes;
@@ -113,6 +123,10 @@ public final class ReservingDisk implements Disk {
       }
     }
 
+    long freeBytes() {
+      return Math.min(folder.freeBytes(), Long.MAX_VALUE / 2) + headroom.bytes();
+    }
+
     void run(Runnable write) {
       var _ =
           get(() -> {
@@ -121,16 +135,21 @@ public final class ReservingDisk implements Disk {
           });
     }
 
-    /** Runs a write, and once more if the ballast can make room for it. */
+    /** Runs a write, and again for as long as the headroom or the ballast makes room for it. */
     <T> T get(Supplier<T> write) {
-      boolean wasHeld = isHeld;
-      try {
-        return write.get();
-      } catch (UncheckedIOException e) {
-        if (!wasHeld || !release()) {
-          throw e;
+      while (true) {
+        boolean wasHeld = isHeld;
+        long headroomBytes = headroom.bytes();
+        try {
+          return write.get();
+        } catch (UncheckedIOException e) {
+          if (!headroom.giveWay(headroomBytes) && !headroom.giveUp()) {
+            if (!wasHeld || !release()) {
+              throw e;
+            }
+            return write.get();
+          }
         }
-        return write.get();
       }
     }
 
@@ -155,13 +174,8 @@ public final class ReservingDisk implements Disk {
       if (isHeld || folder.freeBytes() < 2 * bytes) {
         return;
       }
-      // Zeros would take no room on a file system that compresses.
-      byte[] noise = new byte[(int) Math.min(bytes, 1 << 20)];
-      new SplittableRandom(bytes).nextBytes(noise);
       try (File file = folder.create(BALLAST)) {
-        for (long left = bytes; left > 0; left -= noise.length) {
-          file.append(ByteBuffer.wrap(noise, 0, (int) Math.min(left, noise.length)));
-        }
+        file.allocate(bytes);
         isHeld = true;
       } catch (UncheckedIOException _) {
         folder.delete(BALLAST);
@@ -174,6 +188,17 @@ public final class ReservingDisk implements Disk {
     @Override
     public void append(ByteBuffer bytes) {
       ballast.run(() -> file.append(bytes));
+    }
+
+    /** Some file systems find out only now that they are full. A sync cannot be tried again. */
+    @Override
+    public void sync() {
+      try {
+        file.sync();
+      } catch (UncheckedIOException e) {
+        var _ = ballast.headroom.giveUp();
+        throw e;
+      }
     }
   }
 }

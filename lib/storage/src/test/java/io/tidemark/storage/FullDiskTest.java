@@ -1,5 +1,8 @@
 package io.tidemark.storage;
 
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidemark.storage.Rows.PRICES;
 import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,6 +86,68 @@ class FullDiskTest extends StoreStory {
       settle();
     }
     assertThat(node.store.freeDiskBytes()).isGreaterThan(500_000);
+  }
+
+  /** The rows lie only in the log, in a resident replica's segment, or in a spilled one's. */
+  @ParameterizedTest
+  @CsvSource({"64, 8192", "64, 16", "2, 16"})
+  void aDropFreesItsRowsBesideALargerTableOnADiskThatOthersHaveFilled(int memoryMib, int logKib) {
+    TestNode full = filledByOthers(memoryMib, logKib);
+    for (int epoch = 0; epoch < 6; epoch++) {
+      commitOn(full, STOCK::equals);
+      settle();
+    }
+
+    Usage usage = full.store.usage();
+    assertThat(usage.segmentBytes() + usage.logBytes()).isLessThan(3_300_000);
+    assertThat(full.store.freeDiskBytes()).isGreaterThan(500_000);
+    assertKeepsPrices(full);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64, 8192", "64, 16", "2, 16"})
+  void commitsNeverUseUpADiskThatOthersHaveFilled(int memoryMib, int logKib) {
+    TestNode full = filledByOthers(memoryMib, logKib);
+    for (int epoch = 0; epoch < 6000; epoch++) {
+      Rows.put(full.store.shard(0), STOCK, "note", epoch % 2 == 0 ? "x".repeat(4000) : null);
+      commitOn(full, _ -> false);
+      simulation.runFor(Duration.ofMillis(80));
+      assertThat(full.store.isReserveLow()).as("low in epoch %d", epoch).isFalse();
+    }
+    assertKeepsPrices(full);
+  }
+
+  /** Returns a node with 3 MB of prices and 1 MB of stock, and not a byte free. */
+  private TestNode filledByOthers(int memoryMib, int logKib) {
+    TestNode full = new TestNode(simulation, "b", new StoreLimits((long) memoryMib << 20, (long) logKib << 10, 0));
+    full.machine.keepDiskReserve(RESERVE_BYTES);
+    full.machine.restart();
+    Shard shard = full.store.create(0);
+    List<String> keys = Rows.keys(4000);
+    for (int from = 0; from < keys.size(); from += 50) {
+      Rows.putAll(
+          shard, from < 3000 ? PRICES : STOCK, keys.subList(from, from + 50), _ -> "x".repeat(1000));
+      commitOn(full, _ -> false);
+      settle();
+    }
+    full.machine.disk().setCapacity(full.machine.disk().usedBytes());
+    return full;
+  }
+
+  private static void commitOn(TestNode node, Predicate<TableId> isDropped) {
+    Shard shard = node.store.shard(0);
+    Stamp stamp = shard.seal(new Stamp(1, shard.head().epoch() + 1)).stamp();
+    assertThat(node.sync()).isTrue();
+    node.store.retain(new Retention(stamp, stamp.epoch(), new long[0], isDropped));
+  }
+
+  private static void assertKeepsPrices(TestNode node) {
+    node.machine.kill();
+    node.machine.start();
+    Shard shard = node.store.shard(0);
+    for (String key : Rows.keys(4000).subList(0, 3000)) {
+      assertThat(Rows.get(shard.snapshot(shard.head()), PRICES, key)).hasSize(1000);
+    }
   }
 
   @Test

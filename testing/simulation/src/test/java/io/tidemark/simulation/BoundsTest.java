@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import io.tidemark.fakes.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,13 +126,18 @@ class BoundsTest {
             .write(
                 "INSERT INTO pages SELECT i, repeat('x', 1000) FROM generate_series(1, $1) i",
                 1000));
-    simulation.nodes().stream()
-        .map(SimulatedNode::disk)
-        .filter(disk -> disk.usedBytes() > 1_000_000)
-        .forEach(disk -> disk.setCapacity(disk.usedBytes()));
+    List<SimulatedDisk> full =
+        simulation.nodes().stream()
+            .map(SimulatedNode::disk)
+            .filter(disk -> disk.usedBytes() > 1_000_000)
+            .toList();
 
     String update = "UPDATE pages SET body = repeat(md5(body), 31) WHERE id = $1";
     for (int id = 1; id <= 400; id++) {
+      // Another program takes all that gives way, until only the reserve is left.
+      full.stream()
+          .filter(disk -> disk.paths().contains("reserve"))
+          .forEach(disk -> disk.setCapacity(disk.usedBytes()));
       CompletableFuture<?> written = session().write(update, id);
       simulation.await("an UPDATE", Duration.ofSeconds(10), written::isDone);
     }

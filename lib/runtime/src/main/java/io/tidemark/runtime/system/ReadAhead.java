@@ -22,16 +22,8 @@ final class ReadAhead {
   private static final int SMALL_READ_BYTES = 16 << 10;
   private static final long SLOW_NANOS = 50_000;
   private static final long MOMENT_NANOS = Duration.ofMillis(20).toNanos();
-  private static final int READ_ONLY = 0;
   private static final int WILL_NEED = 3;
 
-  private static final @Nullable MethodHandle OPEN =
-      Linux.find(
-          "open",
-          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
-          Linker.Option.firstVariadicArg(2));
-  private static final @Nullable MethodHandle CLOSE =
-      Linux.find("close", FunctionDescriptor.ofVoid(JAVA_INT));
   private static final @Nullable MethodHandle ADVISE =
       Linux.find(
           "posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
@@ -47,11 +39,10 @@ final class ReadAhead {
     }
   }
 
-  /** Does nothing for a file that has been deleted. Java gives no access to its own descriptor. */
+  /** Does nothing for a file that has been deleted. */
   static void start(Path path, Supplier<long[]> ranges) {
-    if (OPEN == null
-        || CLOSE == null
-        || ADVISE == null
+    MethodHandle advise = ADVISE;
+    if (advise == null
         || System.nanoTime() - slowAtNanos > MOMENT_NANOS) {
       return;
     }
@@ -59,16 +50,15 @@ final class ReadAhead {
     if (bounds.length <= 2) {
       return;
     }
-    try (Arena arena = Arena.ofConfined()) {
-      int file = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), READ_ONLY);
-      if (file >= 0) {
-        for (int i = 0; i < bounds.length; i += 2) {
-          ADVISE.invokeExact(file, bounds[i], bounds[i + 1] - bounds[i], WILL_NEED);
-        }
-        CLOSE.invokeExact(file);
-      }
-    } catch (Throwable e) {
-      throw new IllegalStateException("a system call failed", e);
-    }
+    var _ =
+        Descriptors.use(
+            path,
+            Descriptors.READ_ONLY,
+            file -> {
+              for (int i = 0; i < bounds.length; i += 2) {
+                advise.invokeExact(file, bounds[i], bounds[i + 1] - bounds[i], WILL_NEED);
+              }
+              return true;
+            });
   }
 }

@@ -35,6 +35,19 @@ class SystemPlatformTest {
   private final CompletableFuture<Throwable> halted = new CompletableFuture<>();
 
   @Test
+  void theHeadroomHoldsWhatAllFoldersClaim() {
+    try (SystemPlatform platform = open("ann", "blue")) {
+      platform.keepDiskReserve(1 << 20);
+      platform.disk().folder("shards").claimHeadroom(3 << 20);
+      platform.disk().folder("serving").claimHeadroom(1 << 20);
+      assertThat(folder.resolve("headroom")).hasSize(4 << 20);
+
+      platform.disk().folder("shards").claimHeadroom(0);
+      assertThat(folder.resolve("headroom")).hasSize(1 << 20);
+    }
+  }
+
+  @Test
   void aFolderServesOneNodeAtATime() {
     try (var _ = open("ann", "blue")) {
       assertThatThrownBy(() -> open("ann", "blue")).hasMessageContaining("is in use");

@@ -102,10 +102,16 @@ final class Compactor {
     long freeBytes = files.measureFreeBytes();
     MergeRoom merges = MergeRoom.plan(all, files, freeBytes);
     files.keepForMerges(merges.keptBytes());
+    claimHeadroom(merges);
     long allowance =
         logAllowance.bytes(
             all, logged, Math.max(0, freeBytes - merges.wantedBytes()), files.log.bytes());
-    allowance = freeBytes > 0 ? allowance : Math.min(allowance, allowanceOnFullDisk(all));
+    long spareBytes = freeBytes - merges.keptBytes();
+    if (spareBytes < allowance && canTrimAll(all, merges, freeBytes)) {
+      // Even a short log may be all that a DROP has to give back, or that commits have taken.
+      long shortest = Math.max(littleBytes(), logAllowance.least() / FILES_PER_ALLOWANCE);
+      allowance = Math.min(allowance, Math.max(spareBytes, shortest));
+    }
     limitLogFiles(allowance);
     long step = Math.max(1, allowance / Math.max(1, all.size()));
     pacedUpTo = Math.max(pacedUpTo, logged - allowance);
@@ -130,17 +136,28 @@ final class Compactor {
   }
 
   /**
-   * Even a short log may be all that a DROP has to give back. Trimming it is begun only if that
-   * takes little of the reserve, since no file goes before all replicas have had their checkpoint.
+   * Holds the room for a round of checkpoints against other programs, and that for the commits
+   * beside it. A round that takes little is made in the reserve.
    */
-  private long allowanceOnFullDisk(List<StoredReplica> all) {
-    long littleBytes = files.folder.reservedBytes() / RESERVED_BYTES_PER_LITTLE_BYTE;
+  private void claimHeadroom(MergeRoom merges) {
+    files.folder.claimHeadroom(
+        merges.roundBytes() < littleBytes()
+            ? 0
+            : merges.roundBytes() + files.folder.reservedBytes());
+  }
+
+  private long littleBytes() {
+    return files.folder.reservedBytes() / RESERVED_BYTES_PER_LITTLE_BYTE;
+  }
+
+  /** No file of a short log goes before all replicas have had their checkpoint. */
+  private boolean canTrimAll(List<StoredReplica> all, MergeRoom merges, long freeBytes) {
     long growth =
         all.stream()
             .mapToLong(replica ->
                 Math.max(0, replica.state.wholeBytes() - replica.state.stack().dataBytes()))
             .sum();
-    return growth < littleBytes ? littleBytes : Long.MAX_VALUE;
+    return growth < littleBytes() || merges.growthBytes() <= MergeRoom.roomBytes(files, freeBytes);
   }
 
   /** Evictions move the positions meanwhile, and a sort needs them to stand still. */

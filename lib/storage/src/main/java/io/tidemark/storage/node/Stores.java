@@ -46,5 +46,6 @@ public final class Stores {
     }
     Disk folder = platform.disk().folder(opener.folder());
     folder.list().forEach(folder::delete);
+    folder.claimHeadroom(0);
   }
 }

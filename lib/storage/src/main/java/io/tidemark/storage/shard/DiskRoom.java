@@ -2,12 +2,17 @@ package io.tidemark.storage.shard;
 
 /** What a replica's disk has room for. */
 public interface DiskRoom {
+  /** Returns how large a segment with this much of keys and values is taken to be. */
+  static long fileBytesOf(long dataBytes) {
+    return dataBytes + dataBytes / 4;
+  }
+
   /** Tells whether a new segment fits, which is to replace files of some size. */
   boolean fits(long segmentBytes, long replacedBytes);
 
   /** As {@link #fits}, for a segment with this much of keys and values. */
   default boolean fitsRows(long dataBytes, long replacedBytes) {
-    return fits(dataBytes + dataBytes / 4, replacedBytes);
+    return fits(fileBytesOf(dataBytes), replacedBytes);
   }
 
   /**
