@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.message.FetchRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -116,6 +118,22 @@ class UnusualBrokersTest implements SourceReader.Sink {
 
     changeFetches(_ -> {});
     readUntil(() -> reader.position(0) > position);
+    assertThat(reader.failure()).isEmpty();
+  }
+
+  @Test
+  void fetchesShrinkUnderAQuota() {
+    AtomicInteger askedBytes = new AtomicInteger();
+    front.change =
+        (request, answer) -> {
+          if (request instanceof FetchRequestData asked
+              && answer instanceof FetchResponseData fetched) {
+            askedBytes.set(asked.maxBytes());
+            fetched.setThrottleTimeMs(1000).responses().clear();
+          }
+        };
+
+    readUntil(() -> askedBytes.get() == FetchSize.LEAST_BYTES);
     assertThat(reader.failure()).isEmpty();
   }
 

@@ -1,0 +1,28 @@
+package io.tidemark.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class FetchSizeTest {
+  private final FetchSize size = new FetchSize(0);
+
+  @Test
+  void fetchesStayAtTwoSecondsOfAQuotaUntilItIsLifted() {
+    assertThat(afterQuickFetchAt(0)).isEqualTo(2 << 20);
+
+    size.throttled(Duration.ofSeconds(16), Duration.ofSeconds(1).toNanos());
+    assertThat(afterQuickFetchAt(17)).isEqualTo(256 << 10);
+    size.throttled(Duration.ofMillis(1), Duration.ofSeconds(19).toNanos());
+    assertThat(afterQuickFetchAt(48)).isEqualTo(256 << 10);
+
+    assertThat(afterQuickFetchAt(50)).isEqualTo(1 << 20);
+  }
+
+  private int afterQuickFetchAt(int seconds) {
+    long nanos = Duration.ofSeconds(seconds).toNanos();
+    size.answered(size.within(Long.MAX_VALUE), nanos, nanos + 1000);
+    return size.within(Long.MAX_VALUE);
+  }
+}
