@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventBudget how many live events each lane may read at most
  * @param deadlineNanos how long a worker's stages should take in all; what can wait then does
  * @param freeDiskShare how much of the fullest worker's disk is free
+ * @param freeDiskBytes how much tables may still grow on the worker that has the least room
  * @param isReserveLow whether some worker must keep the rest of its reserve for freeing space
  * @param watermarks for the sources that have one
  */
@@ -33,6 +34,7 @@ public record EpochPlan(
     int eventBudget,
     long deadlineNanos,
     double freeDiskShare,
+    long freeDiskBytes,
     boolean isReserveLow,
     List<Feed> feeds,
     List<Load> loads,
@@ -47,6 +49,7 @@ public record EpochPlan(
         eventBudget,
         Long.MAX_VALUE,
         1,
+        Long.MAX_VALUE,
         false,
         feeds,
         loads,
@@ -62,6 +65,7 @@ public record EpochPlan(
         0,
         deadlineNanos,
         freeDiskShare,
+        freeDiskBytes,
         isReserveLow,
         feeds,
         loads,
@@ -104,6 +108,7 @@ public record EpochPlan(
         eventBudget,
         deadlineNanos,
         freeDiskShare,
+        freeDiskBytes,
         isReserveLow,
         feeds,
         loads,

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
@@ -52,6 +53,9 @@ public interface Dataflow {
 
   /** Returns the most that its views' first step can make of a row of a source or a table. */
   RowCost costOf(RelationId input);
+
+  /** Returns the columns of a table that views other than its indexes read. */
+  BitSet columnsReadByViews(RelationId table);
 
   /** Passes on changes that were just written to a user's table, before stage 1 of its shard. */
   void tableChanged(RelationId table, Batch changes, ShardWriter state, EpochContext epoch);

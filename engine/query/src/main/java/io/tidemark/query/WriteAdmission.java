@@ -34,6 +34,16 @@ public interface WriteAdmission {
         }
 
         @Override
+        public long freeDiskBytes() {
+          return Long.MAX_VALUE;
+        }
+
+@Override
+public boolean isReserveLow() {
+return false;
+}
+
+        @Override
         public long elapsedNanos() {
           return 0;
         }
@@ -69,6 +79,12 @@ public interface WriteAdmission {
 
   /** Returns how much of the fullest worker's disk is free, from 0 to 1. */
   double freeDiskShare();
+
+  /** Returns how much tables may still grow on the worker that has the least room. */
+  long freeDiskBytes();
+
+  /** Returns whether some worker must keep the rest of its reserve for freeing space. */
+  boolean isReserveLow();
 
   /** Returns for how long the epoch's writes have been running. */
   long elapsedNanos();

@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewError;
@@ -29,6 +30,11 @@ public record WriteTarget(
     /** Returns the most that it can make of one row. */
     default RowCost costOf(RelationId table) {
       return RowCost.NONE;
+    }
+
+    /** Returns the columns of a table that views other than its indexes read. */
+    default BitSet columnsReadByViews(RelationId table) {
+      return new BitSet();
     }
 
     /** Returns why it cannot take a table's changes just now, or null if it can. */

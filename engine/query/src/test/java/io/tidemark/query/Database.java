@@ -1,5 +1,6 @@
 package io.tidemark.query;
 
+import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.heap.HeapShard;
@@ -158,6 +159,11 @@ public final class Database {
               @Override
               public RowCost costOf(RelationId table) {
                 return dataflow.costOf(table);
+}
+
+@Override
+public BitSet columnsReadByViews(RelationId table) {
+return dataflow.columnsReadByViews(table);
               }
 
               @Override

@@ -49,6 +49,8 @@ class StagedWritesTest {
               CREATE MATERIALIZED VIEW counted_sum AS SELECT count(*), sum(n) FROM counted;
               CREATE TABLE indexed (id int PRIMARY KEY, n int, pad text);
               CREATE INDEX ON indexed (n);
+              CREATE TABLE tagged (id int PRIMARY KEY, tag text, pad text);
+              CREATE MATERIALIZED VIEW tags AS SELECT tag, count(*) FROM tagged GROUP BY tag;
               CREATE MATERIALIZED VIEW keyed_sum AS SELECT count(*) AS rows, sum(n) FROM keyed;
               CREATE MATERIALIZED VIEW bag_sum AS SELECT count(*) AS rows, sum(n) FROM bag;
               """);
@@ -58,6 +60,8 @@ class StagedWritesTest {
   private final int rowsAtFirst = storedRows();
   private long timeMicros;
   private boolean diskFull;
+  private boolean isReserveLow;
+  private long freeDiskBytes = Long.MAX_VALUE;
   private double freeDiskShare = 1;
 
   /** How much time seems to pass between two looks at the clock. */
@@ -394,6 +398,57 @@ class StagedWritesTest {
   }
 
   @Test
+  void aDeletionByKeysMayGiveAnIndexAThirdOfTheFreeSpaceAndWaitsIfThatIsTaken() {
+    String load = "INSERT INTO indexed SELECT n, n, repeat('x', 200) FROM generate_series(1, 15000) n";
+    commit(client.request(upload(), load));
+    freeDiskBytes = 9_000_000;
+    assertThat(failureOf(() -> commit(client.deleteByKeys("DELETE FROM indexed"))))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+
+    freeDiskBytes = 10_500_000;
+    WriteResult begun = send(client.deleteByKeys("DELETE FROM indexed"));
+    diskFull = true;
+    int rows = storedRows();
+    idle();
+    assertThat(locks()).isOne();
+    assertThat(storedRows()).isEqualTo(rows);
+
+    diskFull = false;
+    assertThat(finish(begun).number()).isEqualTo(15_000);
+  }
+
+  @Test
+  void aDeletionThatFitsAnEpochMustFitTheDiskToo() {
+    commit(client.request("INSERT INTO indexed SELECT n, n, repeat('x', 1000) FROM generate_series(1, 100) n"));
+    freeDiskShare = 0.01;
+    freeDiskBytes = 1_000_000;
+    assertThat(failureOf(() -> commit(client.scan(upload(), "DELETE FROM indexed"))))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+
+    isReserveLow = true;
+    assertThat(failureOf(() -> commit(client.deleteByKeys("DELETE FROM indexed"))))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(commit(client.deleteByKeys("DELETE FROM indexed WHERE id <= 10")).number()).isEqualTo(10);
+
+    isReserveLow = false;
+    assertThat(commit(client.deleteByKeys("DELETE FROM indexed")).number()).isEqualTo(90);
+  }
+
+  @Test
+  void aDeletionByKeysCountsATextThatAViewReadsByItsLength() {
+    String load = "INSERT INTO tagged SELECT n, %s FROM generate_series(%d, %d) n";
+    commit(client.request(upload(), load.formatted("'a', repeat('x', 1000)", 1, 1000)));
+    commit(client.request(upload(), load.formatted("repeat('x', 1000), 'a'", 1001, 2000)));
+    diskFull = true;
+    assertThat(commit(client.deleteByKeys("DELETE FROM tagged WHERE id <= 1000")).number())
+        .isEqualTo(1000);
+    assertThat(failureOf(() -> commit(client.deleteByKeys("DELETE FROM tagged"))))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    diskFull = false;
+    commit(client.scan(upload(), "DELETE FROM tagged"));
+  }
+
+  @Test
   void aDeletionByKeysCountsOnlyTheColumnsThatViewsRead() {
     commit(
         client.request(
@@ -569,6 +624,16 @@ class StagedWritesTest {
     public double freeDiskShare() {
       return freeDiskShare;
     }
+
+    @Override
+    public long freeDiskBytes() {
+      return diskFull ? 0 : freeDiskBytes;
+    }
+
+@Override
+public boolean isReserveLow() {
+return isReserveLow;
+}
 
     @Override
     public void requireDisk() {

@@ -113,6 +113,8 @@ final class StageRun {
                 context.store().memoryBudgetBytes(),
                 epoch.plan.eventBudget() == 0,
                 epoch.plan.freeDiskShare(),
+Math.min(epoch.plan.freeDiskBytes(), context.store().freeDiskBytes()),
+epoch.plan.isReserveLow() || context.store().isReserveLow(),
                 context.store()::usage,
                 dataflow::pendingBytes),
             dataflow,

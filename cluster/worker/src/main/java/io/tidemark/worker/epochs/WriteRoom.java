@@ -52,6 +52,8 @@ final class WriteRoom {
   private final long roomBytes;
   private final boolean diskFull;
   private final double leastFreeDiskShare;
+  private final long leastFreeDiskBytes;
+  private final boolean isReserveLow;
   private final Supplier<Usage> usage;
   private final LongSupplier sentBytes;
   private final long sentBefore;
@@ -62,6 +64,7 @@ final class WriteRoom {
    * Makes an epoch's room.
    *
    * @param leastFreeDiskShare the least that any worker has reported
+   * @param leastFreeDiskBytes likewise
    * @param sentBytes rises by what the views send
    */
   WriteRoom(
@@ -69,6 +72,8 @@ final class WriteRoom {
       long storeBytes,
       boolean diskFull,
       double leastFreeDiskShare,
+      long leastFreeDiskBytes,
+boolean isReserveLow,
       Supplier<Usage> usage,
       LongSupplier sentBytes) {
     this.scheduler = scheduler;
@@ -76,6 +81,8 @@ final class WriteRoom {
     roomBytes = Math.min(MOST_BYTES, storeBytes / STORE_BYTES_PER_BYTE);
     this.diskFull = diskFull;
     this.leastFreeDiskShare = leastFreeDiskShare;
+    this.leastFreeDiskBytes = leastFreeDiskBytes;
+    this.isReserveLow = isReserveLow;
     this.usage = usage;
     this.sentBytes = sentBytes;
     sentBefore = sentBytes.getAsLong();
@@ -152,6 +159,16 @@ final class WriteRoom {
     public double freeDiskShare() {
       return Math.min(leastFreeDiskShare, usage.get().freeDiskShare());
     }
+
+    @Override
+    public long freeDiskBytes() {
+      return Math.max(0, leastFreeDiskBytes - writtenBytes);
+    }
+
+@Override
+public boolean isReserveLow() {
+return isReserveLow;
+}
 
     @Override
     public void requireDisk() {

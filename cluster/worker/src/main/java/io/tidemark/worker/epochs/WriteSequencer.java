@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -233,6 +234,11 @@ final class WriteSequencer {
         @Override
         public RowCost costOf(RelationId table) {
           return views.costOf(table);
+}
+
+@Override
+public BitSet columnsReadByViews(RelationId table) {
+return views.columnsReadByViews(table);
         }
 
         @Override

@@ -74,7 +74,7 @@ class WriteRoomTest {
     Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, freeDiskShare);
     EpochScheduler scheduler = new EpochScheduler(0, () -> nanos);
     scheduler.beginEpoch(Duration.ofMillis(400).toNanos());
-    return new WriteRoom(scheduler, STORE_BYTES, diskFull, 1, () -> usage, sentBytes);
+    return new WriteRoom(scheduler, STORE_BYTES, diskFull, 1, Long.MAX_VALUE, false, () -> usage, sentBytes);
   }
 
   private static WriteAdmission.Demand demand(long bytes, boolean grows) {

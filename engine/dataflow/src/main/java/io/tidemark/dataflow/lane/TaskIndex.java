@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.plan.Relation;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -79,6 +80,16 @@ public final class TaskIndex {
             Route.costOf(
                 Stream.of(new Edge.Events(input), new Edge.Stored(input))
                     .flatMap(origin -> schedule.routesFrom(origin).stream())));
+  }
+
+  BitSet columnsReadByViews(RelationId table) {
+    BitSet read = new BitSet();
+    for (Route route : schedule.routesFrom(new Edge.Stored(table))) {
+      if (!(route.task().graph().relation() instanceof Relation.View view && view.isIndex())) {
+        read.or(route.edge().pipeline().columnsRead());
+      }
+    }
+    return read;
   }
 
   /** Returns whether a view may make kilobytes of each row that one of its operators emits. */

@@ -78,37 +78,14 @@ record DeletedKeys(RelationId table, BytesVector keys) {
     return out.writeLong(table.value()).writeVector(keys, 0);
   }
 
-  /**
-   * Throws if the tables' indexes and views would get more of the rows than from a short write. To
-   * remove what they get they may store as much again, and the deletion cannot be taken back.
-   */
-  static void requireShortIfRead(List<DeletedKeys> tables, WriteTarget target) {
-    if (tables.stream().mapToLong(deleted -> deleted.bytesRead(target)).sum()
-        > Upload.PIECE_BYTES) {
+  /** Throws unless the disks have room for the {@link RemovalCost}. */
+  static void requireRoom(List<DeletedKeys> tables, WriteTarget target, RemovalCost.Room room) {
+    if (!RemovalCost.fits(tables, target, room)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "a worker's disk is nearly full, and this DELETE gives indexes and views over %d KiB to remove; delete fewer rows at once"
-              .formatted(Upload.PIECE_BYTES >> 10));
+          "a worker's disk is nearly full, and has no room for what indexes and views store to remove these rows; delete up to %d KiB of them at once, or try again in a few seconds"
+              .formatted(room.shortBytes() >> 10));
     }
-  }
-
-  /** It stops counting once they are too many. */
-  private long bytesRead(WriteTarget target) {
-    if (target.catalog().withDependents(table).size() == 1) {
-      return 0;
-    }
-    StoredLayout layout = StoredLayouts.of(TableChange.tableIn(target.catalog(), table));
-    Entries rows = new Entries(target.shard(), layout.table());
-    RowCost cost = target.listener().costOf(table);
-    long bytes = 0;
-    long read = 0;
-    for (int row = 0; row < keys.size && read <= Upload.PIECE_BYTES; row++) {
-      byte[] key = keys.bytes(row);
-      byte[] value = rows.get(key);
-      bytes += key.length + (value == null ? 0 : value.length);
-      read = Math.min(bytes, cost.of(row + 1, bytes));
-    }
-    return read;
   }
 
   /** Adds keys to those that have been found, and returns whether all still fit. */

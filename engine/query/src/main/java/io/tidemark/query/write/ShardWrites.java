@@ -27,7 +27,10 @@ public final class ShardWrites {
   private static final long LATEST_START_NANOS = Duration.ofMillis(600).toNanos();
 
   /** An UPDATE that stores no more than this may go on in a full disk's reserve. */
-  private static final int SMALL_UPDATE_BYTES = 16 << 10;
+  static final int SMALL_UPDATE_BYTES = 16 << 10;
+
+  /** The writes of several epochs go by the same report of the free space. */
+  private static final int FREE_BYTES_PER_STORED_BYTE = 8;
 
   private final WriteTarget target;
   private final WriteAdmission admission;
@@ -177,6 +180,7 @@ public final class ShardWrites {
       admission.requireDisk();
     }
     WriteAdmission.Demand demand = demandOf(changes);
+    requireRoomToRemove(changes, demand);
     if (!admission.admits(demand)) {
       return WriteResult.BUSY;
     }
@@ -193,6 +197,30 @@ public final class ShardWrites {
       target.listener().completed(build);
     }
     return WriteResult.done(resolved.stream().mapToLong(Resolved::rowCount).sum());
+  }
+
+  /**
+   * Removed rows may be stored once more for an undo, and by each index and view, before any space
+   * is freed. A deletion that is refused here is sent again as {@link DeletedKeys}.
+   */
+  private void requireRoomToRemove(List<TableChange> changes, WriteAdmission.Demand demand) {
+    long roomBytes =
+        Math.max(SMALL_UPDATE_BYTES, admission.freeDiskBytes() / FREE_BYTES_PER_STORED_BYTE);
+    if (demand.bytes() + demand.viewBytes() <= roomBytes
+        || admission.freeDiskShare() >= StagedRun.ROOMY_DISK_SHARE) {
+      return;
+    }
+    long copiedBytes = 0;
+    for (TableChange change : changes) {
+      long removed = change.removed().byteCount();
+      copiedBytes +=
+          removed == 0 ? 0 : removed * target.catalog().withDependents(change.table().id()).size();
+    }
+    if (copiedBytes > roomBytes) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "a worker's disk is nearly full, and has no room to change so many rows; change fewer at once");
+    }
   }
 
   private WriteAdmission.Demand demandOf(List<TableChange> changes) {

@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import java.util.List;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -40,7 +41,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   private static final int FIRST_TRUNCATED_ROWS = 16;
 
   /** With this much free, the disk can take a deletion for every row that it holds. */
-  private static final double ROOMY_DISK_SHARE = 0.5;
+  static final double ROOMY_DISK_SHARE = 0.5;
 
   /** With less, such a truncation waits. Its deletions take space until no pin sees their rows. */
   private static final double SHORT_DISK_SHARE = 0.1;
@@ -108,7 +109,9 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   private boolean takeNextPiece(WriteAdmission admission) {
     DeletedKeys deleted = deletedKeys();
     if (deleted != null) {
-      return removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
+      // What it has stored counts twice until the next checkpoint, and others may have taken space.
+      return (admission.freeDiskBytes() > 0 || RemovalCost.fits(List.of(deleted), target, RemovalCost.Room.RESERVE))
+          && removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
     }
     if (onlyTruncates()) {
       return admission.freeDiskShare() >= SHORT_DISK_SHARE

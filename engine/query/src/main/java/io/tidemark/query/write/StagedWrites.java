@@ -130,7 +130,8 @@ final class StagedWrites {
     if (!admission.admits(new WriteAdmission.Demand(rowCount, 0, 0, false))) {
       return WriteResult.BUSY;
     }
-    DeletedKeys.requireShortIfRead(tables, target);
+    boolean isAlone = area.writes().stream().noneMatch(StagedWrite::holdsLocks);
+    DeletedKeys.requireRoom(tables, target, RemovalCost.Room.of(admission, isAlone));
     StagedWrite write = open();
     write.tables = tables.stream().mapToInt(deleted -> deleted.table().value()).toArray();
     write.rowCount = rowCount;

@@ -139,9 +139,11 @@ final class NodeFiles {
     return unreservedBytes();
   }
 
-  /** Goes by the last measurement. */
+  /** Goes by the last measurement, and counts what the next checkpoints will take of it. */
   boolean isReserveLow() {
-    return isReserveLow;
+    long reservedBytes = folder.reservedBytes();
+    return isReserveLow
+        || (reservedBytes > 0 && keptForMergesBytes - unreservedBytes() > reservedBytes / 4);
   }
 
   private long unreservedBytes() {
