@@ -102,6 +102,17 @@ boolean isReserveLow,
     return writtenBytes + VIEW_WEIGHT * (sentBytes.getAsLong() - sentBefore);
   }
 
+  /** The epoch's own writes are in no report yet. They go to the log, and then to a segment. */
+  private long freeDiskBytesAfter(long moreBytes) {
+    long storedBytes = writtenBytes + sentBytes.getAsLong() - sentBefore + moreBytes;
+    return leastFreeDiskBytes - Math.clamp(2 * storedBytes, 0, leastFreeDiskBytes);
+  }
+
+  private double freeDiskShareAfter(long moreBytes) {
+    return Math.min(leastFreeDiskShare, usage.get().freeDiskShare())
+        * ((double) freeDiskBytesAfter(moreBytes) / Math.max(1, leastFreeDiskBytes));
+  }
+
   private final class Admission implements WriteAdmission {
     private final long limitBytes;
     private final Priority priority;
@@ -129,7 +140,7 @@ boolean isReserveLow,
       if (demand.rows() <= FEW_ROWS && demand.bytes() <= FEW_BYTES) {
         return usedBytes() <= ROOMS_FOR_FEW_ROWS * roomBytes;
       }
-      if (demand.grows() && freeDiskShare() < SHORT_DISK_SHARE) {
+      if (demand.grows() && freeDiskShareAfter(demand.bytes()) < SHORT_DISK_SHARE) {
         throw diskIsFull();
       }
       return usedBytes() <= roomBytes
@@ -157,12 +168,12 @@ boolean isReserveLow,
 
     @Override
     public double freeDiskShare() {
-      return Math.min(leastFreeDiskShare, usage.get().freeDiskShare());
+      return freeDiskShareAfter(0);
     }
 
     @Override
     public long freeDiskBytes() {
-      return Math.max(0, leastFreeDiskBytes - writtenBytes);
+      return freeDiskBytesAfter(0);
     }
 
 @Override

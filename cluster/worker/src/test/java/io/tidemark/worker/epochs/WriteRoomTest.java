@@ -70,6 +70,18 @@ class WriteRoomTest {
     assertThat(rest.spend(1, 1)).isFalse();
   }
 
+  @Test
+  void theEpochsOwnWritesCountAgainstTheFreeDisk() {
+    Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, 0.1);
+    WriteAdmission write =
+        new WriteRoom(new EpochScheduler(0), STORE_BYTES, false, 1, 8 << 20, false, () -> usage, () -> 0)
+            .forNextWrite();
+    var _ = write.spend(0, 2 << 20);
+
+    assertThat(write.freeDiskBytes()).isEqualTo(4 << 20);
+    assertThat(write.freeDiskShare()).isEqualTo(0.05);
+  }
+
   private WriteRoom room(boolean diskFull, double freeDiskShare, LongSupplier sentBytes) {
     Usage usage = new Usage(0, 0, 0, 0, 0, 0, 0, freeDiskShare);
     EpochScheduler scheduler = new EpochScheduler(0, () -> nanos);

@@ -57,6 +57,7 @@ final class NodeFiles {
   private volatile long fullAt;
 
   private volatile long keptForMergesBytes;
+  private volatile long keptAt;
   private volatile boolean isReserveLow;
 
   NodeFiles(Disk folder, Loop loop, Budget budget) {
@@ -65,6 +66,7 @@ final class NodeFiles {
     this.manifest = Manifest.open(folder);
     this.log = manifest.log();
     this.loop = loop;
+    keptAt = log.end();
     measureFreeBytes();
   }
 
@@ -124,12 +126,19 @@ final class NodeFiles {
    * Returns the free bytes that tables may grow into, as last measured, less what was logged since.
    */
   long freeBytes() {
-    return Math.max(0, unreservedBytes() - keptForMergesBytes);
+    return Math.max(0, unreservedBytes() - keptBytes());
   }
 
   /** Sets how much of the free space tables must leave for merges. */
   void keepForMerges(long bytes) {
     keptForMergesBytes = bytes;
+    keptAt = log.end();
+  }
+
+  /** The compactor may be busy for long, and what was logged meanwhile needs a checkpoint too. */
+  private long keptBytes() {
+    long from = keptAt;
+    return keptForMergesBytes + DiskRoom.fileBytesOf(log.end() - from);
   }
 
   /** Returns the free bytes beyond the reserve, which is negative once that is being used. */
@@ -143,7 +152,7 @@ final class NodeFiles {
   boolean isReserveLow() {
     long reservedBytes = folder.reservedBytes();
     return isReserveLow
-        || (reservedBytes > 0 && keptForMergesBytes - unreservedBytes() > reservedBytes / 4);
+        || (reservedBytes > 0 && keptBytes() - unreservedBytes() > reservedBytes / 4);
   }
 
   private long unreservedBytes() {
