@@ -22,8 +22,20 @@ worker stayed faulty. Such a table now takes only 384 KiB of rows by their keys.
 **Second fix.** A transaction that only deletes falls back to its keys in the same way, over any number of tables. The 384 KiB now
 count what views read of a row, by their `RowCost`, so a view that counts or sums wide rows no longer stands in the way.
 
+**Third fix.** An index's key is the whole row, so its cost is known exactly, and may now be a third of the free space (`RemovalCost`). A view is charged for the
+values that it reads. Before, one short text counted as the whole row.
+
+A client then emptied an indexed table of 700 rows of 96 kB on a disk of 160 MiB, trying 100 rows and then fewer, without a pause. That showed a worse bug:
+
+| Build | Runs that ended stuck |
+| --- | --- |
+| Before. A `DELETE` of up to 4 MiB was never checked against the disk. | 3 of 3, with a faulty worker after the fourth `DELETE` |
+| Such a write must fit an eighth of the free space, or go by its keys. | 3 of 7, with no fault, but with a log that could not be trimmed |
+| What is logged while the compactor is busy counts with its checkpoint. | 1 of 5 |
+| The epoch's own writes count too. Refused large writes had overrun their limit within one epoch. | 0 of 6 |
+
 **Left.** A row without a primary key is its own key, and an index or a view may store as much to remove a row as it read of it. So
-such a deletion needs room, and must be made in parts. The limit is an upper bound: an index that stores only a short key to
-remove a wide row is counted with the whole row.
+such a deletion needs room, and must be made in parts. The reproduction's 100 rows are still refused, where 30 to 50 pass. Letting any deletion begin and wait for
+compaction was not built: it cannot be taken back, so a pin could keep its table locked.
 
 **Cost.** A new kind of piece in the staging area. The statement finds its rows twice.

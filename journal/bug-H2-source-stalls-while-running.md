@@ -14,8 +14,17 @@ others give up what they hold back.
  The large Avro record of this row has its own page.
 
 **What is left.** The reproduction's 2.5 MB at 100 kB/s once took 58 s. With the later fixes to first reads, which fetch a partition with gaps twice, they took 93 and 96 s,
-and missed the script's 100 s in two other runs. That this is the cause was not proven. It is a known issue.
+and missed the script's 100 s in two other runs. That this is the cause was not proven.
 
 **Tried in vain, later.** A first read of 2.5 MB under a quota of 100 kB/s took 94 s. Falling back to 64 kB after each throttled fetch, and letting the survey
 begin with the fetch that met the gap, together gave 83 s (one run each, on a busy machine). Neither was kept. The survey fetches the partition twice, so 50 s is
 the least, and nothing is delivered while it runs.
+
+**Second fix.** A broker sends nothing for a fetch that would pass the quota, but has the reader wait as if it had. Answers came at once, so fetches grew to
+the broker's whole window, and the earlier try had let them grow again after each wait. `FetchSize` now keeps them at about 2 s of the quota, until none
+has been throttled for 30 s. On a busy machine the reproduction took 75 s, where it had missed its 100 s. With a quarter of a second it took 73 s, and 96 s
+on starved CPUs (one run each).
+
+A trace of the run of 73 s shows 92 kB/s, which is all that the broker gives. The rest is the survey's second pass, and the cut batch at the end of each fetch.
+Reading beside the survey would serve rows before their gaps are judged, so it stays, and the manual names it. The tests are `FetchSizeTest` and
+`UnusualBrokersTest.fetchesShrinkUnderAQuota`.

@@ -56,3 +56,8 @@ A transaction whose own fence is not counted can still stand for one lost offset
 - It was open where the reader began. Its fence has no producer's name, so only a count from the log's start could place it, and retention removes that start.
 - It began and ended behind an open one. The same bytes result if it began at the lost offset, and another has begun since without writing.
   Only a moment with no open transaction tells the two apart, and a busy topic may never have one.
+
+## K47 has no simple rule
+
+Trusting a `delete.retention.ms` that is the same before and after an outage is what lost deletes in K1. A record that compaction removed leaves no key
+behind, so nothing shows whether it was a value or a delete. Only reading the topic again and comparing all keys could tell, so the stop stays.

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
@@ -11,6 +10,7 @@ import io.tidemark.plan.Watermark;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;

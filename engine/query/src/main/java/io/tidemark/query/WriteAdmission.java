@@ -38,10 +38,10 @@ public interface WriteAdmission {
           return Long.MAX_VALUE;
         }
 
-@Override
-public boolean isReserveLow() {
-return false;
-}
+        @Override
+        public boolean isReserveLow() {
+          return false;
+        }
 
         @Override
         public long elapsedNanos() {

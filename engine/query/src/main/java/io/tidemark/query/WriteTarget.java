@@ -1,6 +1,5 @@
 package io.tidemark.query;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewError;
@@ -8,6 +7,7 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The shard of users' tables in one epoch, and those who hear of its changes. */

@@ -1,6 +1,5 @@
 package io.tidemark.query;
 
-import java.util.BitSet;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.heap.HeapShard;
@@ -26,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -159,11 +159,11 @@ public final class Database {
               @Override
               public RowCost costOf(RelationId table) {
                 return dataflow.costOf(table);
-}
+              }
 
-@Override
-public BitSet columnsReadByViews(RelationId table) {
-return dataflow.columnsReadByViews(table);
+              @Override
+              public BitSet columnsReadByViews(RelationId table) {
+                return dataflow.columnsReadByViews(table);
               }
 
               @Override

@@ -399,7 +399,8 @@ class StagedWritesTest {
 
   @Test
   void aDeletionByKeysMayGiveAnIndexAThirdOfTheFreeSpaceAndWaitsIfThatIsTaken() {
-    String load = "INSERT INTO indexed SELECT n, n, repeat('x', 200) FROM generate_series(1, 15000) n";
+    String load =
+        "INSERT INTO indexed SELECT n, n, repeat('x', 200) FROM generate_series(1, 15000) n";
     commit(client.request(upload(), load));
     freeDiskBytes = 9_000_000;
     assertThat(failureOf(() -> commit(client.deleteByKeys("DELETE FROM indexed"))))
@@ -419,7 +420,9 @@ class StagedWritesTest {
 
   @Test
   void aDeletionThatFitsAnEpochMustFitTheDiskToo() {
-    commit(client.request("INSERT INTO indexed SELECT n, n, repeat('x', 1000) FROM generate_series(1, 100) n"));
+    commit(
+        client.request(
+            "INSERT INTO indexed SELECT n, n, repeat('x', 1000) FROM generate_series(1, 100) n"));
     freeDiskShare = 0.01;
     freeDiskBytes = 1_000_000;
     assertThat(failureOf(() -> commit(client.scan(upload(), "DELETE FROM indexed"))))
@@ -428,7 +431,8 @@ class StagedWritesTest {
     isReserveLow = true;
     assertThat(failureOf(() -> commit(client.deleteByKeys("DELETE FROM indexed"))))
         .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
-    assertThat(commit(client.deleteByKeys("DELETE FROM indexed WHERE id <= 10")).number()).isEqualTo(10);
+    assertThat(commit(client.deleteByKeys("DELETE FROM indexed WHERE id <= 10")).number())
+        .isEqualTo(10);
 
     isReserveLow = false;
     assertThat(commit(client.deleteByKeys("DELETE FROM indexed")).number()).isEqualTo(90);
@@ -630,10 +634,10 @@ class StagedWritesTest {
       return diskFull ? 0 : freeDiskBytes;
     }
 
-@Override
-public boolean isReserveLow() {
-return isReserveLow;
-}
+    @Override
+    public boolean isReserveLow() {
+      return isReserveLow;
+    }
 
     @Override
     public void requireDisk() {

@@ -1,8 +1,8 @@
 package io.tidemark.runtime;
 
-import java.util.SplittableRandom;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
 
 /**

@@ -3,14 +3,14 @@ package io.tidemark.runtime;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A disk with a file of ballast, which it deletes when a write finds the disk full. Freeing space
- * takes a commit, such as that of a DROP, and a commit takes space. Its {@link Headroom} gives way first. Safe from any thread.
+ * takes a commit, such as that of a DROP, and a commit takes space. Its {@link Headroom} gives way
+ * first. Safe from any thread.
  */
 public final class ReservingDisk implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(ReservingDisk.class);

@@ -1,18 +1,18 @@
 package io.tidemark.storage;
 
-import java.time.Duration;
-import java.util.function.Predicate;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.tidemark.storage.Rows.PRICES;
 import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.Stamp;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** However a disk has filled, the store can still commit a DROP, and that frees it. */
@@ -119,14 +119,19 @@ class FullDiskTest extends StoreStory {
 
   /** Returns a node with 3 MB of prices and 1 MB of stock, and not a byte free. */
   private TestNode filledByOthers(int memoryMib, int logKib) {
-    TestNode full = new TestNode(simulation, "b", new StoreLimits((long) memoryMib << 20, (long) logKib << 10, 0));
+    TestNode full =
+        new TestNode(
+            simulation, "b", new StoreLimits((long) memoryMib << 20, (long) logKib << 10, 0));
     full.machine.keepDiskReserve(RESERVE_BYTES);
     full.machine.restart();
     Shard shard = full.store.create(0);
     List<String> keys = Rows.keys(4000);
     for (int from = 0; from < keys.size(); from += 50) {
       Rows.putAll(
-          shard, from < 3000 ? PRICES : STOCK, keys.subList(from, from + 50), _ -> "x".repeat(1000));
+          shard,
+          from < 3000 ? PRICES : STOCK,
+          keys.subList(from, from + 50),
+          _ -> "x".repeat(1000));
       commitOn(full, _ -> false);
       settle();
     }

@@ -1,9 +1,9 @@
 package io.tidemark.simulation;
 
-import io.tidemark.fakes.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.NodeVerb;

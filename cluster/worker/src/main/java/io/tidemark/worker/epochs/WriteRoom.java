@@ -73,7 +73,7 @@ final class WriteRoom {
       boolean diskFull,
       double leastFreeDiskShare,
       long leastFreeDiskBytes,
-boolean isReserveLow,
+      boolean isReserveLow,
       Supplier<Usage> usage,
       LongSupplier sentBytes) {
     this.scheduler = scheduler;
@@ -176,10 +176,10 @@ boolean isReserveLow,
       return freeDiskBytesAfter(0);
     }
 
-@Override
-public boolean isReserveLow() {
-return isReserveLow;
-}
+    @Override
+    public boolean isReserveLow() {
+      return isReserveLow;
+    }
 
     @Override
     public void requireDisk() {

@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
@@ -35,6 +34,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -234,11 +234,11 @@ final class WriteSequencer {
         @Override
         public RowCost costOf(RelationId table) {
           return views.costOf(table);
-}
+        }
 
-@Override
-public BitSet columnsReadByViews(RelationId table) {
-return views.columnsReadByViews(table);
+        @Override
+        public BitSet columnsReadByViews(RelationId table) {
+          return views.columnsReadByViews(table);
         }
 
         @Override

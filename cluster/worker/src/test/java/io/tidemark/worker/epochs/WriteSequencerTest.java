@@ -155,7 +155,15 @@ class WriteSequencerTest implements ShardRequests {
         .run(
             Catalog.EMPTY,
             shard,
-            new WriteRoom(new EpochScheduler(0), 1 << 30, false, 1, Long.MAX_VALUE, false, () -> empty, () -> 0),
+            new WriteRoom(
+                new EpochScheduler(0),
+                1 << 30,
+                false,
+                1,
+                Long.MAX_VALUE,
+                false,
+                () -> empty,
+                () -> 0),
             DataflowPlan.of(Catalog.EMPTY, 1).newDataflow(),
             new Dataflow.EpochContext(epoch, 0, (_, _) -> Dataflow.Phase.WAITING));
   }

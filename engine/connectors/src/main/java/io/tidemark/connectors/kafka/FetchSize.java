@@ -13,7 +13,9 @@ final class FetchSize {
   /** Fetches are sized to take about this long, so that events flow evenly over a slow link. */
   private static final long FETCH_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** Under a quota they are sized to wait this long. Smaller ones lose more to their cut last batch. */
+  /**
+   * Under a quota they are sized to wait this long. Smaller ones lose more to their cut last batch.
+   */
   private static final long THROTTLE_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** A broker measures a quota over 11 s by default. Until it is used up, fetches seem quick. */
@@ -34,7 +36,9 @@ final class FetchSize {
   /** Only a fetch that was half full says anything about the link. */
   void answered(long fetchedBytes, long sentNanos, long nowNanos) {
     if (fetchedBytes >= bytes / 2) {
-      fit(fetchedBytes * FETCH_NANOS / Math.max(1, nowNanos - sentNanos), nowNanos - growsFromNanos >= 0 ? 4L * bytes : bytes);
+      fit(
+          fetchedBytes * FETCH_NANOS / Math.max(1, nowNanos - sentNanos),
+          nowNanos - growsFromNanos >= 0 ? 4L * bytes : bytes);
     }
   }
 

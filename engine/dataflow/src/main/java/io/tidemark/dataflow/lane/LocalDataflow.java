@@ -86,11 +86,11 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public RowCost costOf(RelationId input) {
     return index.costOf(input);
-}
+  }
 
-@Override
-public BitSet columnsReadByViews(RelationId table) {
-return index.columnsReadByViews(table);
+  @Override
+  public BitSet columnsReadByViews(RelationId table) {
+    return index.columnsReadByViews(table);
   }
 
   @Override

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.Relation;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.Map;

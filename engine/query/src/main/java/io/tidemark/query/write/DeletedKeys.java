@@ -2,7 +2,6 @@ package io.tidemark.query.write;
 
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;

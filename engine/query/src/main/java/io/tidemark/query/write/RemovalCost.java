@@ -1,14 +1,14 @@
 package io.tidemark.query.write;
 
-import io.tidemark.query.WriteAdmission;
-import io.tidemark.types.BytesVector;
-import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.types.Batch;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Relation;
+import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
 import java.util.BitSet;
 import java.util.List;
 
@@ -23,7 +23,9 @@ import java.util.List;
 record RemovalCost(long indexedBytes, long indexBytes, long viewBytes) {
   private static final RemovalCost NONE = new RemovalCost(0, 0, 0);
 
-  /** Tombstones lie in the log and in a segment at once, and the report of free space is not new. */
+  /**
+   * Tombstones lie in the log and in a segment at once, and the report of free space is not new.
+   */
   private static final int FREE_BYTES_PER_INDEX_BYTE = 3;
 
   /**

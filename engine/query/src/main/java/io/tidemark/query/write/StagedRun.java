@@ -1,6 +1,5 @@
 package io.tidemark.query.write;
 
-import java.util.List;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -28,6 +27,7 @@ import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -110,7 +110,8 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     DeletedKeys deleted = deletedKeys();
     if (deleted != null) {
       // What it has stored counts twice until the next checkpoint, and others may have taken space.
-      return (admission.freeDiskBytes() > 0 || RemovalCost.fits(List.of(deleted), target, RemovalCost.Room.RESERVE))
+      return (admission.freeDiskBytes() > 0
+              || RemovalCost.fits(List.of(deleted), target, RemovalCost.Room.RESERVE))
           && removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
     }
     if (onlyTruncates()) {

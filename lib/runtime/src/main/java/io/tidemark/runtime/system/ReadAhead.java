@@ -1,13 +1,10 @@
 package io.tidemark.runtime.system;
 
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.tidemark.runtime.Linux;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,8 +39,7 @@ final class ReadAhead {
   /** Does nothing for a file that has been deleted. */
   static void start(Path path, Supplier<long[]> ranges) {
     MethodHandle advise = ADVISE;
-    if (advise == null
-        || System.nanoTime() - slowAtNanos > MOMENT_NANOS) {
+    if (advise == null || System.nanoTime() - slowAtNanos > MOMENT_NANOS) {
       return;
     }
     long[] bounds = ranges.get();
