@@ -9,6 +9,7 @@ public final class Verdict {
   private static final int MAX_EXAMPLES = 20;
 
   private final List<String> examples = new ArrayList<>();
+  private final List<String> unchecked = new ArrayList<>();
   private long wrong;
   int epochs;
   long rows;
@@ -16,18 +17,31 @@ public final class Verdict {
   int answers;
   int undecidedAnswers;
 
-  public void addWrong(String what) {
+  public synchronized void addWrong(String what) {
     if (wrong++ < MAX_EXAMPLES) {
       examples.add(what);
     }
   }
 
-  /** Adds what another check has found in tables. */
+  /** Notes why something could not be checked. */
+  public synchronized void addUnchecked(String why) {
+    unchecked.add(why);
+  }
+
+  public synchronized List<String> unchecked() {
+    return List.copyOf(unchecked);
+  }
+
+  /** Adds what another check has found so far. */
   public void add(Verdict other) {
-    other.examples.stream().limit(MAX_EXAMPLES - examples.size()).forEach(examples::add);
+    other.examples().stream().limit(MAX_EXAMPLES - examples.size()).forEach(examples::add);
     wrong += other.wrong;
     epochs += other.epochs;
     rows += other.rows;
+    audits += other.audits;
+    answers += other.answers;
+    undecidedAnswers += other.undecidedAnswers;
+    unchecked.addAll(other.unchecked());
   }
 
   public long wrong() {
@@ -35,7 +49,7 @@ public final class Verdict {
   }
 
   /** Returns the first few things that were wrong. */
-  public List<String> examples() {
+  public synchronized List<String> examples() {
     return List.copyOf(examples);
   }
 

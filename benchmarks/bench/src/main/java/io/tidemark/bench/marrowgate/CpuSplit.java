@@ -52,11 +52,24 @@ record CpuSplit(String engine, String serving, String others) {
         .join();
   }
 
+  void runBehindQueries(Runnable start) {
+    var _ = behindQueries(() -> { start.run(); return true; });
+  }
+
   /** Moves this process, and so all that it starts without a list of its own, off the engine. */
   void leaveEngineCpus() {
+    moveTo(others);
+  }
+
+  /** Lets the checks share the engine's CPUs, once nothing is measured there. */
+  void useAllCpus() {
+    moveTo(String.join(",", engine, serving, others));
+  }
+
+  private void moveTo(String cpus) {
     if (!others.isEmpty()) {
       String pid = Long.toString(ProcessHandle.current().pid());
-      Commands.run("taskset", "--all-tasks", "--cpu-list", "--pid", others, pid).checkedOutput();
+      Commands.run("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, pid).checkedOutput();
     }
   }
 }

@@ -77,7 +77,7 @@ record Drill(
       Offsets end =
           events == null ? sightings.getLast().offsets() : Offsets.dueBy(schedule, events.finish());
       if (!watcher.awaitIncluding(end, Run.STANDSTILL)) {
-        verdict.addWrong("the restored cluster stood still before it held every event");
+        verdict.addUnchecked("the restored cluster stood still before it held every event");
       }
       Duration caughtUp = underLoad ? fresh : since(commandMillis);
       watcher.violations().forEach(verdict::addWrong);
@@ -97,7 +97,7 @@ record Drill(
       return new Result(
           epoch,
           made,
-          Duration.ofMillis(cutMillis - restored.seenMillis()),
+          Duration.ofMillis(Math.max(0, cutMillis - restored.seenMillis())),
           answered,
           caughtUp,
           underLoad);

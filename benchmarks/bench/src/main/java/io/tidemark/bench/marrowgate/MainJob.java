@@ -38,7 +38,7 @@ public final class MainJob {
                 load.warmupSeconds,
                 load.backlog,
                 load.retryMillis,
-                load.retentionSeconds,
+                load.retentionSeconds, load.patienceSeconds,
                 where.engineCores)
             .allMatch(value -> value >= 0),
         "no count or duration may be negative");
@@ -70,7 +70,7 @@ public final class MainJob {
       new Report(load, where, machine, testbed.startUp(), outcome)
           .lines()
           .forEach(System.out::println);
-      return outcome.verdict().wrong() == 0 && outcome.drained();
+      return outcome.verdict().wrong() == 0 && outcome.verdict().unchecked().isEmpty();
     }
   }
 

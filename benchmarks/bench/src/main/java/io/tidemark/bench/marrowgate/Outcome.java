@@ -14,7 +14,6 @@ import java.util.Optional;
  * @param allTicks one for each second, from the start of the load
  * @param ticks one for each second after the warm-up, with both ends
  * @param failures of the audit and of the queries that watch freshness
- * @param drained whether the tables came to hold every event
  * @param backup its age and size, in words
  */
 record Outcome(
@@ -25,7 +24,6 @@ record Outcome(
     QueryResults queries,
     List<Auditor.Audit> audits,
     List<String> failures,
-    boolean drained,
     Verdict verdict,
     Optional<String> backup,
     Optional<Drill.Result> drill) {}

@@ -100,6 +100,7 @@ final class Report {
         .forEach((why, count) -> lines.add(row("missed", count + ": " + why)));
     outcome.failures().stream().distinct().limit(5).forEach(why -> lines.add(row("failed", why)));
     outcome.verdict().examples().forEach(what -> lines.add(row("WRONG", what)));
+    outcome.verdict().unchecked().forEach(why -> lines.add(row("INCOMPLETE", why)));
     lines.addAll(
         List.of(
             "",
@@ -266,8 +267,8 @@ final class Report {
   private String describeResult() {
     if (outcome.verdict().wrong() > 0) {
       return outcome.verdict().wrong() + " WRONG ANSWERS";
-    } else if (!outcome.drained()) {
-      return "INCOMPLETE: the tables stood still before they held every event";
+    } else if (!outcome.verdict().unchecked().isEmpty()) {
+      return "INCOMPLETE, with no wrong answer";
     }
     List<String> missed = new ArrayList<>();
     if (freshness.getValueAtPercentile(99) > FRESHNESS_TARGET_MILLIS) {

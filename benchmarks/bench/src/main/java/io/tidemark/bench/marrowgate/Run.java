@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.load.Answer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.backup.Backup;
@@ -46,10 +47,14 @@ final class Run {
   private static final Duration DDL_PATIENCE = Duration.ofHours(1);
   static final Duration STANDSTILL = Duration.ofSeconds(30);
 
+  /** What Kafka, the nodes and a backup write in about ten seconds. */
+  private static final long RESERVE_BYTES_PER_RATE = 1500;
+
   private final LoadOptions options;
   private final Testbed testbed;
   private final Scenario scenario;
   private final List<HeldEpoch> held = new ArrayList<>();
+  private final Verdict verdict = new Verdict();
   private List<Gateway> gateways = List.of();
   private @Nullable Transfers transfers;
 
@@ -158,6 +163,7 @@ final class Run {
       throws SQLException, InterruptedException {
     Schedule schedule = marketplace.schedule();
     Auditor auditor = options.beside ? null : new Auditor(gateways.reversed());
+    Checks checks = new Checks(Duration.ofSeconds(options.patienceSeconds), verdict);
     QueryResults results;
     List<Tick> ticks;
     long endMillis;
@@ -181,46 +187,39 @@ final class Run {
                 scenario.queries())) {
       results = queries.results();
       scenario.loadStarts(
-          new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.clients()));
+          new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.clients(), testbed.cpus()::runBehindQueries));
       queries.start(Duration.ofSeconds(options.warmupSeconds), Duration.ofSeconds(options.seconds));
       ticks = tickAway(schedule, events, watcher, queries);
       cutMillis = System.currentTimeMillis();
-      if (testbed.backup().isPresent()) {
-        prepareRestore();
-      }
       endMillis = options.drill ? cutMillis : events.finish();
+      if (testbed.backup().isPresent()) {
+        checks.run("preparing the restore", _ -> prepareRestore());
+      }
       backup = testbed.backup().map(Backup::endWatch);
       queries.finish();
       told = scenario.loadEnded();
     }
-    boolean drained = watcher.awaitIncluding(Offsets.dueBy(schedule, endMillis), STANDSTILL);
-    if (!options.beside && !options.drill) {
-      hold();
-    }
+    checks.run("catching up", found -> drain(watcher, Offsets.dueBy(schedule, endMillis), found));
     List<Auditor.Audit> audits = auditor == null ? List.of() : auditor.audits();
     watcher.close();
     List<Sighting> sightings = watcher.sightings();
-    Verdict earlier = new Verdict();
-    Drill.Result restored = null;
+    Optional<Drill.Result> restored = Optional.empty();
     if (options.drill) {
-      restored = drill(marketplace, sightings).underLoad(events, earlier);
-    } else if (transfers != null) {
-      transfers.close();
-      transfers.check(held.getLast(), held.getLast().offsets().epoch(), earlier);
+      restored = checks.call("the drill", found -> drill(marketplace, sightings).underLoad(events, found));
     }
-    System.out.println("Checking the answers, and all tables at " + held.size() + " epochs");
-    Verdict verdict =
-        Checker.check(
-            marketplace,
-            sightings,
-            Stream.concat(results.samples().stream(), told.answers().stream()).toList(),
-            Stream.concat(audits.stream(), told.audits().stream()).toList(),
-            held);
-    verdict.add(earlier);
-    scenario.check(sightings, verdict);
+    testbed.cpus().useAllCpus();
+    List<Answer> answers = Stream.concat(results.samples().stream(), told.answers().stream()).toList();
+    List<Auditor.Audit> allAudits = Stream.concat(audits.stream(), told.audits().stream()).toList();
+    checks.run("the main job's check", found -> {
+      holdLast(found);
+      found.add(Checker.check(marketplace, sightings, answers, allAudits, held));
+    });
+    checks.run("the scenario's check", found -> scenario.check(sightings, found));
     if (backup.isPresent() && !options.drill) {
-      restored = drill(marketplace, sightings).afterLoad(cutMillis, verdict);
-      scenario.checkRestored(testbed.gateways(), verdict);
+      restored = checks.call("the restore", found -> drill(marketplace, sightings).afterLoad(cutMillis, found));
+      if (restored.isPresent()) {
+        checks.run("the scenario's check of the restore", found -> scenario.checkRestored(testbed.gateways(), found));
+      }
     }
     watcher.violations().forEach(verdict::addWrong);
     List<String> failures =
@@ -236,10 +235,37 @@ final class Run {
         results,
         audits,
         failures,
-        drained,
         verdict,
         backup,
-        Optional.ofNullable(restored));
+        restored);
+  }
+
+  private static void drain(EpochWatcher watcher, Offsets end, Verdict verdict) throws InterruptedException {
+    if (!watcher.awaitIncluding(end, STANDSTILL)) {
+      verdict.addUnchecked("the tables stood still before they held every event");
+    }
+  }
+
+  /** Holds the last epoch for the main job's check, and checks the transfers at it. */
+  private void holdLast(Verdict verdict) throws SQLException {
+    if (options.beside || options.drill) {
+      return;
+    }
+    hold();
+    if (transfers != null) {
+      transfers.close();
+      transfers.check(held.getLast(), held.getLast().offsets().epoch(), verdict);
+    }
+  }
+
+  private boolean runsOutOfSpace() {
+    long freeBytes = testbed.freeBytes();
+    boolean isShort = freeBytes < options.rate * RESERVE_BYTES_PER_RATE;
+    if (isShort) {
+      System.out.printf("The load ENDS EARLY, since only %d MiB are free%n", freeBytes >> 20);
+      verdict.addUnchecked("the load ended early for lack of space");
+    }
+    return isShort;
   }
 
   /** Leaves the backup at a point under load, and has Kafka keep the events that follow it. */
@@ -288,7 +314,7 @@ final class Run {
       for (int due = Collections.frequency(options.holdSeconds(), second); due > 0; due--) {
         hold();
       }
-      if (second > options.warmupSeconds && scenario.isOver()) {
+      if (second > options.warmupSeconds && (scenario.isOver() || runsOutOfSpace())) {
         options.seconds = second - options.warmupSeconds;
         queries.cutShort();
       }

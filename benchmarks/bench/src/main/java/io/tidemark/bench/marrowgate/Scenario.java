@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import java.util.concurrent.Executor;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Clients;
@@ -21,9 +22,13 @@ public interface Scenario {
   /** Nothing but the job. */
   Scenario CALM = new Scenario() {};
 
-  /** The job that is running. */
+  /**
+   * The job that is running.
+   *
+   * @param behindQueries runs a task to its end. The threads that it starts do not go before Kafka.
+   */
   record Job(
-      Marketplace marketplace, List<Gateway> gateways, long queriesPerSecond, Clients clients) {}
+      Marketplace marketplace, List<Gateway> gateways, long queriesPerSecond, Clients clients, Executor behindQueries) {}
 
   /** Answers that the job checks along with its own. */
   record Told(List<Answer> answers, List<Auditor.Audit> audits) {}

@@ -1,5 +1,10 @@
 package io.tidemark.bench.marrowgate;
 
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.nio.file.Files;
+import java.nio.file.FileStore;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -198,6 +203,23 @@ public final class Testbed implements AutoCloseable {
         .flatMap(pid -> Usage.procField(pid, "status", "VmHWM").stream())
         .mapToLong(kibibytes -> 1024 * Long.parseLong(kibibytes))
         .max();
+  }
+
+  /** Returns the least room that any of the run's folders has. One in memory has no more than that. */
+  long freeBytes() {
+    long least = Long.MAX_VALUE;
+    for (Path folder : Stream.of(dir, options.kafkaDir, options.backupDir).filter(Objects::nonNull).filter(Files::exists).toList()) {
+      try {
+        FileStore store = Files.getFileStore(folder);
+        least = Math.min(least, store.getUsableSpace());
+        if (store.type().equals("tmpfs")) {
+          least = Math.min(least, Usage.availableMemoryBytes());
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return least;
   }
 
   public List<Long> deadNodes() {

@@ -1,5 +1,6 @@
 package io.tidemark.bench.peakday;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -42,7 +43,7 @@ final class ClosedMinutes {
 
   private record Open(IntStream.Builder buyers, IntStream.Builder cents) {}
 
-  private final Map<Minute, Totals> exact = new HashMap<>();
+  private final Map<Minute, Totals> exact = new ConcurrentHashMap<>();
   private final Map<String, Open> open = new HashMap<>();
   private long openMillis;
 
@@ -60,7 +61,8 @@ final class ClosedMinutes {
   }
 
   private void close() {
-    open.forEach((country, minute) -> {
+    open.keySet().parallelStream().forEach(country -> {
+      Open minute = requireNonNull(open.get(country));
       int[] cents = minute.cents.build().sorted().toArray();
       BitSet buyers = new BitSet();
       minute.buyers.build().forEach(buyers::set);

@@ -1,5 +1,6 @@
 package io.tidemark.bench.peakday;
 
+import io.tidemark.bench.wire.Gateway;
 import com.google.common.collect.Comparators;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
@@ -28,6 +29,7 @@ final class Day {
   private final Spike spike;
   private final int killed;
   private final int paused;
+  private volatile boolean hasCopied;
 
   Day(
       Scenario.Job job,
@@ -43,7 +45,8 @@ final class Day {
     prices = new PriceList(job.marketplace());
     spike = new Spike(false, length.dividedBy(30));
     // Later a gateway may be away, and the first connections must all open.
-    spike.connect(job, listener);
+    // Senders that starved Kafka would make the tables look stale.
+    job.behindQueries().execute(() -> spike.connect(job, listener));
     int nodes = cluster.members().size();
     killed = random.nextInt(nodes);
     paused = (killed + 1 + random.nextInt(Math.max(1, nodes - 1))) % nodes;
@@ -54,7 +57,7 @@ final class Day {
       case PIN -> analyst.work(client, length.dividedBy(3));
       case HOPELESS_VIEW -> HopelessView.keepFor(client, HopelessView.lengthIn(length));
       case REPLACEMENT -> client.value(Versions.definition(1));
-      case COPY -> Stage.announce("Copied " + client.call("the COPY", prices::load) + " rows");
+      case COPY -> { Stage.announce("Copied " + client.call("the COPY", prices::load) + " rows"); hasCopied = true; }
       case SPIKE -> spike.send(job.gateways());
       case KILL -> inflict(Fault.KILL, killed);
       case PAUSE -> inflict(Fault.PAUSE, paused);
@@ -66,8 +69,15 @@ final class Day {
     return spike.told();
   }
 
-  void check(HeldEpoch last, Verdict verdict) throws SQLException {
-    last.compare(prices, verdict);
+  void checkPrices(Gateway gateway, Verdict verdict) throws SQLException {
+    if (hasCopied) {
+      try (HeldEpoch last = HeldEpoch.open(gateway, job.marketplace().schedule().partitions())) {
+        last.compare(prices, verdict);
+      }
+    }
+  }
+
+  void checkAnalyst(Verdict verdict) {
     analyst.check(verdict);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.bench.peakday;
 
+import io.tidemark.bench.watch.StalenessWatcher;
 import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.overload.Target;
 import io.tidemark.bench.watch.Freshness;
@@ -25,7 +26,7 @@ record DayReport(
     Schedule schedule,
     List<Sighting> sightings,
     Latencies latencies,
-    StateWatcher states) {
+    StateWatcher states, StalenessWatcher staleness) {
   /** How long after its end a spike or a fault still counts. */
   private static final Duration AFTERMATH = Duration.ofSeconds(10);
 
@@ -50,6 +51,7 @@ record DayReport(
     lines.add(line("none of these", outside(_ -> true)));
     lines.add(line("no spike or fault", outside(Phase::isExcused)));
     lines.add(line("whole day", agenda.wholeDay()));
+    FraudRules.VIEWS.forEach(view -> lines.add("%-19s %s".formatted(view, staleness.describe(view))));
     return lines;
   }
 
@@ -60,6 +62,12 @@ record DayReport(
         states.during(ordinary).keySet().stream()
             .filter(seen -> seen.refusesReads() && !MAY_BE_BEHIND.contains(seen.name()))
             .map(StateWatcher.Seen::name)
+            .toList();
+    // The views of a source that trails stay live.
+    List<String> trailing =
+        states.during(ordinary).entrySet().stream()
+            .filter(seen -> seen.getKey().state().equals("stale") && 100 * seen.getValue() > ordinary.cardinality())
+            .map(seen -> seen.getKey().name())
             .toList();
     BitSet hopeless = seconds(Phase.HOPELESS_VIEW);
     long costlySeconds =
@@ -86,6 +94,7 @@ record DayReport(
             POINT_MILLIS,
             "ms"),
         none("other views behind outside the spike and the faults", behind),
+ none("sources that trailed in over 1% of that time", trailing),
         none(
             "phases that outlasted the load", agenda.overran().stream().map(Phase::label).toList()),
         none("nodes that died by themselves", List.copyOf(deaths)));

@@ -50,7 +50,7 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
   private final List<String> figures = new ArrayList<>();
   private String brokers = "";
   private Duration usualRetention = Duration.ZERO;
-  private boolean keepsAllEvents;
+  private @Nullable Retention retention;
   private @Nullable StalenessWatcher staleness;
   private @Nullable Job job;
   private @Nullable Rates rates;
@@ -79,6 +79,7 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
   @Override
   public void loadStarts(Job started) {
     job = started;
+    retention = new Retention(brokers, usualRetention);
     staleness = new StalenessWatcher(started.gateways());
     rates = new Rates(brokers, started.marketplace().schedule().startMillis());
   }
@@ -86,7 +87,7 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
   @Override
   public void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {
     StalenessWatcher watcher = requireNonNull(staleness);
-    keepAllEvents(watcher.ofStalestSource().compareTo(usualRetention.dividedBy(3)) > 0);
+    requireNonNull(retention).follow(schedule, sightings, watcher.ofStalestSource());
     if (second == 0) {
       watcher.reset();
     }
@@ -99,7 +100,7 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
   @Override
   public Told loadEnded() {
     StalenessWatcher watcher = requireNonNull(staleness);
-    keepAllEvents(true);
+    EventLoad.setRetention(brokers, Retention.ALL, EventStream.values());
     watcher.close();
     FraudRules.VIEWS.forEach(
         view -> figures.add("%-17s%s".formatted(view, watcher.describe(view))));
@@ -107,15 +108,6 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
     figures.add(sizes());
     figures.forEach(System.out::println);
     return Scenario.super.loadEnded();
-  }
-
-  /** A source stops if Kafka deletes events that it has not read, and nothing could be checked. */
-  private void keepAllEvents(boolean wanted) {
-    if (wanted != keepsAllEvents) {
-      keepsAllEvents = wanted;
-      EventLoad.setRetention(
-          brokers, wanted ? Duration.ofDays(1) : usualRetention, EventStream.values());
-    }
   }
 
   private String sizes() {
@@ -135,10 +127,7 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
   public void check(List<Sighting> sightings, Verdict verdict)
       throws SQLException, InterruptedException {
     Job ended = requireNonNull(job);
-    try (HeldEpoch last =
-        HeldEpoch.open(ended.gateways().getFirst(), ended.marketplace().schedule().partitions())) {
-      FraudRules.check(
-          ended, brokers, last.offsets().of(EventStream.ORDERS), requireNonNull(rates), verdict);
-    }
+    long[] ends = sightings.getLast().offsets().of(EventStream.ORDERS);
+    new FraudRules(ended.marketplace(), ends, requireNonNull(rates)).checkViewsAndTopics(ended.gateways(), brokers, verdict);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.bench.peakday;
 
+import io.tidemark.connectors.marketplace.Marketplace;
+import io.tidemark.bench.wire.Gateway;
 import io.tidemark.bench.check.ExpectedTable;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
@@ -30,12 +32,35 @@ final class FraudRules {
       """
       SELECT concat_ws('; ',
         (SELECT string_agg(concat_ws(' ', name, state, lag_events, error), ', ' ORDER BY name) FROM tidemark.sources),
+        (SELECT min(sent_epoch) FROM tidemark.sinks WHERE sent_epoch < current_epoch() - 100),
         (SELECT string_agg(concat_ws(' ', name, state, rows_in, rows_out), ', ' ORDER BY name)
          FROM tidemark.relations JOIN tidemark.view_costs USING (name) WHERE name IN ('%s')))
       """
           .formatted(String.join("', '", VIEWS));
 
-  private FraudRules() {}
+  private final int partitions;
+  private final FraudTables expected;
+  private final String caughtUp;
+
+  /** The offsets are the ends of the topic of orders, to which nothing more is written. */
+  FraudRules(Marketplace marketplace, long[] ends, Rates rates) {
+    long rateCount = rates.finish();
+    partitions = ends.length;
+    expected = new FraudTables(marketplace, ends);
+    caughtUp =
+        """
+        SELECT (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'timed_orders') = %d
+          AND (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'rates') = %d
+          AND (SELECT watermark FROM tidemark.sources WHERE name = 'timed_orders') >= '%s'
+          AND (SELECT count(*) FROM tidemark.relations WHERE name IN ('%s') AND state = 'live') = %d
+        """
+            .formatted(
+                LongStream.of(ends).sum(),
+                rateCount,
+                Instant.ofEpochMilli(expected.watermarks().getMin()),
+                String.join("', '", VIEWS),
+                VIEWS.size());
+  }
 
   static void create(RetryingClient client, String brokers)
       throws SQLException, InterruptedException {
@@ -54,65 +79,47 @@ final class FraudRules {
     }
   }
 
-  /** The offsets are the ends of the topic of orders, to which nothing more is written. */
-  static void check(Scenario.Job job, String brokers, long[] ends, Rates rates, Verdict verdict)
+  /** Waits for the views, checks them, and returns the rows of {@code closed_minutes}. */
+  Map<ClosedMinutes.Minute, ClosedMinutes.Totals> checkViews(List<Gateway> gateways, Verdict verdict)
       throws SQLException, InterruptedException {
-    RetryingClient client = new RetryingClient(job.gateways());
-    long rateCount = rates.finish();
-    FraudTables expected = new FraudTables(job.marketplace(), ends);
-    String caughtUp =
-        """
-        SELECT (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'timed_orders') = %d
-          AND (SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = 'rates') = %d
-          AND (SELECT watermark FROM tidemark.sources WHERE name = 'timed_orders') >= '%s'
-          AND (SELECT count(*) FROM tidemark.relations WHERE name IN ('%s') AND state = 'live') = %d
-        """
-            .formatted(
-                LongStream.of(ends).sum(),
-                rateCount,
-                Instant.ofEpochMilli(expected.watermarks().getMin()),
-                String.join("', '", VIEWS),
-                VIEWS.size());
+    RetryingClient client = new RetryingClient(gateways);
     if (!await(client, caughtUp)) {
-      verdict.addWrong(
-          "the fraud rules stood still, so they could not be checked: " + client.value(PROGRESS));
-      return;
+      throw new IllegalStateException("the fraud rules stood still: " + client.value(PROGRESS));
     }
-    var closed = client.call("closed_minutes", ClosedMinutes::readView);
-    long epoch;
-    try (HeldEpoch last = HeldEpoch.open(job.gateways().getFirst(), ends.length)) {
-      epoch = last.offsets().epoch();
+    try (HeldEpoch last = HeldEpoch.open(gateways.getFirst(), partitions)) {
       for (ExpectedTable table : expected.tables()) {
         last.compare(table, verdict);
-        System.out.printf(
-            "Checked %s rows of %s%n",
-            client.value("SELECT count(*) FROM " + table.name()), table.name());
+        System.out.printf("Checked %s rows of %s%n", last.value("SELECT count(*) FROM " + table.name()), table.name());
       }
     }
+    var closed = client.call("closed_minutes", ClosedMinutes::readView);
+    checkMinutes("closed_minutes", closed, verdict);
+    return closed;
+  }
+
+  void checkViewsAndTopics(List<Gateway> gateways, String brokers, Verdict verdict) throws SQLException, InterruptedException {
+    var closed = checkViews(gateways, verdict);
+    RetryingClient client = new RetryingClient(gateways);
+    String epoch = client.value("SELECT current_epoch()");
     if (!await(client, "SELECT min(sent_epoch) >= " + epoch + " FROM tidemark.sinks")) {
-      verdict.addWrong("a sink did not reach epoch " + epoch);
+      throw new IllegalStateException("a sink did not reach epoch " + epoch);
     }
     HopAlerts alerts = new HopAlerts(verdict);
     long records = SinkTopics.readAll(brokers, HopAlerts.TOPIC, verdict, alerts::take);
     alerts.compare(expected.hops());
     System.out.printf("Checked %d records of %s%n", records, HopAlerts.TOPIC);
-    checkMinutes(expected, closed, ClosedMinutes.readLedger(brokers, verdict), verdict);
-  }
-
-  /** The ledger was read later, when one more minute may have closed. */
-  private static void checkMinutes(
-      FraudTables expected,
-      Map<ClosedMinutes.Minute, ClosedMinutes.Totals> view,
-      Map<ClosedMinutes.Minute, ClosedMinutes.Totals> ledger,
-      Verdict verdict) {
-    LongSummaryStatistics marks = expected.watermarks();
-    expected.minutes().check("closed_minutes", view, marks.getMin(), marks.getMax(), verdict);
-    expected.minutes().check(ClosedMinutes.TOPIC, ledger, marks.getMin(), marks.getMax(), verdict);
-    if (!ledger.entrySet().containsAll(view.entrySet())) {
+    // One more minute may have closed by now.
+    var ledger = ClosedMinutes.readLedger(brokers, verdict);
+    checkMinutes(ClosedMinutes.TOPIC, ledger, verdict);
+    if (!ledger.entrySet().containsAll(closed.entrySet())) {
       verdict.addWrong("the ledger lacks rows of closed_minutes");
     }
-    System.out.printf(
-        "Checked %d rows of closed_minutes, and %d of the ledger%n", view.size(), ledger.size());
+  }
+
+  private void checkMinutes(String where, Map<ClosedMinutes.Minute, ClosedMinutes.Totals> found, Verdict verdict) {
+    LongSummaryStatistics marks = expected.watermarks();
+    expected.minutes().check(where, found, marks.getMin(), marks.getMax(), verdict);
+    System.out.printf("Checked %d rows of %s%n", found.size(), where);
   }
 
   private static boolean await(RetryingClient client, String condition)

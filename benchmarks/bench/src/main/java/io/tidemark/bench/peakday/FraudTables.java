@@ -1,5 +1,8 @@
 package io.tidemark.bench.peakday;
 
+import java.util.stream.Stream;
+import java.util.function.IntFunction;
+import java.util.function.BiConsumer;
 import io.tidemark.bench.check.ExpectedTable;
 import io.tidemark.bench.check.ExpectedTable.Heading;
 import io.tidemark.connectors.marketplace.Event;
@@ -38,19 +41,19 @@ final class FraudTables {
   /** The buyers of the orders that were placed in one millisecond. */
   private record Placed(long millis, int[] buyers) {}
 
-  private record ById(String name, List<Heading> headings, int slots, Map<Integer, long[]> rows)
+  private record ById(String name, List<Heading> headings, int slots, IntFunction<long @Nullable []> rows)
       implements ExpectedTable {
     @Override
     public long @Nullable [] row(int id) {
-      return rows.get(id);
+      return rows.apply(id);
     }
   }
 
   private final Map<Integer, long[]> bursts = new HashMap<>();
   private final Map<Integer, long[]> hops = new HashMap<>();
 
-  /** Each row has a seller, whole cents, and millionths of a cent. One long would overflow. */
-  private final Map<Integer, long[]> dollars = new HashMap<>();
+  /** Each seller has whole cents, and then millionths of a cent. One long would overflow. */
+  private final long[] dollars;
 
   private final ClosedMinutes minutes = new ClosedMinutes();
   private final Marketplace marketplace;
@@ -63,6 +66,7 @@ final class FraudTables {
   /** Takes in each partition's orders up to its end offset. */
   FraudTables(Marketplace marketplace, long[] ends) {
     int slots = marketplace.population().buyers() + 1;
+    dollars = new long[2 * (marketplace.population().sellers() + 1)];
     inMinute = new int[slots];
     lastMillis = new long[slots];
     lastCountry = new byte[slots];
@@ -79,9 +83,9 @@ final class FraudTables {
             "buyer_bursts",
             List.of(buyer, Heading.count("orders"), Heading.count("peak"), seen),
             inMinute.length,
-            bursts),
+            bursts::get),
         new ById(
-            "country_hops", List.of(buyer, Heading.count("hops"), seen), inMinute.length, hops),
+            "country_hops", List.of(buyer, Heading.count("hops"), seen), inMinute.length, hops::get),
         new ById(
             "seller_dollars",
             List.of(
@@ -89,7 +93,7 @@ final class FraudTables {
                 new Heading("trunc(dollars, 2)", ExpectedTable.Unit.CENTS),
                 Heading.count("(mod(dollars * 100, 1) * 1000000)::bigint")),
             marketplace.population().sellers() + 1,
-            dollars));
+            seller -> dollars[2 * seller] + dollars[2 * seller + 1] == 0 ? null : new long[] {seller, dollars[2 * seller], dollars[2 * seller + 1]}));
   }
 
   ClosedMinutes minutes() {
@@ -106,31 +110,36 @@ final class FraudTables {
     return hops;
   }
 
+  /** The partitions are read side by side, and then the four rules are applied so. */
   private void replay(long[] ends) {
-    Schedule schedule = marketplace.schedule();
-    NavigableMap<Long, List<Order>> waiting = new TreeMap<>();
+    List<NavigableMap<Long, List<Order>>> waiting = new ArrayList<>();
+    LongStream.of(ends).forEach(_ -> waiting.add(new TreeMap<>()));
     long[] next = new long[ends.length];
-    Event event = new Event();
-    for (long until = schedule.startMillis(); !Arrays.equals(next, ends); until += STEP_MILLIS) {
-      for (int partition = 0; partition < ends.length; partition++) {
-        long end =
-            Math.min(ends[partition], schedule.endOffset(EventStream.ORDERS, partition, until));
-        for (; next[partition] < end; next[partition]++) {
-          marketplace.generate(EventStream.ORDERS, partition, next[partition], event);
-          long millis = event.get(EventField.TS);
-          if (millis >= watermarks[partition]) {
-            waiting.computeIfAbsent(millis, _ -> new ArrayList<>()).add(orderOf(event));
-            watermarks[partition] =
-                Math.max(watermarks[partition], millis - WATERMARK_DELAY_MILLIS);
-          }
-        }
-      }
-      Map<Long, List<Order>> complete =
-          waiting.headMap(LongStream.of(watermarks).min().orElseThrow());
-      complete.forEach(this::take);
-      complete.clear();
+    Schedule schedule = marketplace.schedule();
+    for (long step = 0; !Arrays.equals(next, ends); step++) {
+      long until = schedule.startMillis() + step * STEP_MILLIS;
+      IntStream.range(0, ends.length).parallel().forEach(partition -> {
+        long end = Math.min(ends[partition], schedule.endOffset(EventStream.ORDERS, partition, until));
+        read(partition, next[partition], end, waiting.get(partition));
+        next[partition] = end;
+      });
+      takeBefore(LongStream.of(watermarks).min().orElseThrow(), waiting);
     }
-    waiting.forEach(this::take);
+    takeBefore(Long.MAX_VALUE, waiting);
+  }
+
+  private void read(int partition, long from, long to, Map<Long, List<Order>> waiting) {
+    Event event = new Event();
+    long watermark = watermarks[partition];
+    for (long offset = from; offset < to; offset++) {
+      marketplace.generate(EventStream.ORDERS, partition, offset, event);
+      long millis = event.get(EventField.TS);
+      if (millis >= watermark) {
+        waiting.computeIfAbsent(millis, _ -> new ArrayList<>()).add(orderOf(event));
+        watermark = Math.max(watermark, millis - WATERMARK_DELAY_MILLIS);
+      }
+    }
+    watermarks[partition] = watermark;
   }
 
   private static Order orderOf(Event event) {
@@ -144,24 +153,31 @@ final class FraudTables {
         (int) event.get(EventField.UNIT_PRICE));
   }
 
-  private void take(long millis, List<Order> orders) {
-    orders.sort(Comparator.comparingLong(Order::id));
-    for (Order order : orders) {
-      countHop(millis, order);
-      countDollars(millis, order);
-      minutes.add(millis, order.country, order.buyer, order.cents);
+  private void takeBefore(long endMillis, List<NavigableMap<Long, List<Order>>> waiting) {
+    Map<Long, List<Order>> complete = new TreeMap<>();
+    for (NavigableMap<Long, List<Order>> partition : waiting) {
+      Map<Long, List<Order>> head = partition.headMap(endMillis);
+      head.forEach((millis, orders) -> complete.computeIfAbsent(millis, _ -> new ArrayList<>()).addAll(orders));
+      head.clear();
     }
-    countBursts(
-        new Placed(millis, orders.stream().filter(Order::placed).mapToInt(Order::buyer).toArray()));
+    complete.values().parallelStream().forEach(orders -> orders.sort(Comparator.comparingLong(Order::id)));
+    Stream.<BiConsumer<Long, List<Order>>>of(
+            (millis, orders) -> orders.forEach(order -> countHop(millis, order)),
+            (millis, orders) -> orders.forEach(order -> countDollars(millis, order)),
+            (millis, orders) -> orders.forEach(order -> minutes.add(millis, order.country, order.buyer, order.cents)),
+            (millis, orders) ->
+                countBursts(new Placed(millis, orders.stream().filter(Order::placed).mapToInt(Order::buyer).toArray())))
+        .parallel()
+        .forEach(complete::forEach);
   }
 
   private void countDollars(long millis, Order order) {
     long second = Math.floorDiv(millis - marketplace.schedule().startMillis(), 1000);
     if (order.placed && second >= 0) {
-      long[] row = dollars.computeIfAbsent(order.seller, _ -> new long[] {order.seller, 0, 0});
-      long millionths = row[2] + Rates.at(second, order.country) * order.quantity * order.cents;
-      row[1] += millionths / 1_000_000;
-      row[2] = millionths % 1_000_000;
+      int at = 2 * order.seller;
+      long millionths = dollars[at + 1] + Rates.at(second, order.country) * order.quantity * order.cents;
+      dollars[at] += millionths / 1_000_000;
+      dollars[at + 1] = millionths % 1_000_000;
     }
   }
 

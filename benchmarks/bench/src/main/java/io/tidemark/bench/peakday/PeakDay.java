@@ -1,5 +1,6 @@
 package io.tidemark.bench.peakday;
 
+import io.tidemark.bench.watch.StalenessWatcher;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.check.HeldEpoch;
@@ -35,10 +36,12 @@ final class PeakDay implements Scenario {
   private Duration usualRetention = Duration.ZERO;
   private @Nullable LocalCluster cluster;
   private @Nullable Running running;
-  private @Nullable DayReport report;
+  private volatile @Nullable DayReport report;
+  private volatile @Nullable FraudRules rules;
+  private volatile boolean needsAllOrders = true;
   private Set<String> deaths = Set.of();
 
-  private record Running(Job job, Day day, Agenda agenda, StateWatcher states, Rates rates) {}
+  private record Running(Job job, Day day, Agenda agenda, StateWatcher states, StalenessWatcher staleness, Retention retention, Rates rates) {}
 
   PeakDay(Duration warmUp, Duration length, long seed) {
     this.warmUp = warmUp;
@@ -95,15 +98,29 @@ final class PeakDay implements Scenario {
             day,
             agenda,
             new StateWatcher(job.gateways(), startMillis),
+            new StalenessWatcher(job.gateways()),
+ new Retention(brokers, usualRetention),
             new Rates(brokers, job.marketplace().schedule().startMillis()));
     agenda.start(
         random,
         phase -> {
-          day.run(phase);
-          if (phase == Phase.REPLACEMENT) {
-            EventLoad.setRetention(brokers, usualRetention, EventStream.ORDERS);
+          try {
+            day.run(phase);
+          } finally {
+            if (phase == Phase.REPLACEMENT) {
+              needsAllOrders = false;
+            }
           }
         });
+  }
+
+  @Override
+  public void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {
+    Running run = requireNonNull(running);
+    if (second == 0) {
+      run.staleness.reset();
+    }
+    run.retention.follow(schedule, sightings, needsAllOrders ? Retention.ALL : run.staleness.ofStalestSource());
   }
 
   @Override
@@ -114,6 +131,8 @@ final class PeakDay implements Scenario {
   @Override
   public Told loadEnded() {
     Running run = requireNonNull(running);
+    EventLoad.setRetention(brokers, Retention.ALL, EventStream.values());
+    run.staleness.close();
     run.agenda.finish(OVERTIME);
     run.states.close();
     deaths = requireNonNull(cluster).deaths();
@@ -125,10 +144,22 @@ final class PeakDay implements Scenario {
       throws SQLException, InterruptedException {
     Running run = requireNonNull(running);
     Schedule schedule = run.job.marketplace().schedule();
-    report = new DayReport(run.agenda, schedule, sightings, latencies, run.states);
-    try (HeldEpoch last = HeldEpoch.open(run.job.gateways().getFirst(), schedule.partitions())) {
-      run.day.check(last, verdict);
-      FraudRules.check(run.job, brokers, last.offsets().of(EventStream.ORDERS), run.rates, verdict);
+    report = new DayReport(run.agenda, schedule, sightings, latencies, run.states, run.staleness);
+    // The checks are long, so the figures come now too.
+    report.lines().forEach(System.out::println);
+    rules = new FraudRules(run.job.marketplace(), sightings.getLast().offsets().of(EventStream.ORDERS), run.rates);
+    run.day.checkAnalyst(verdict);
+    run.day.checkPrices(run.job.gateways().getFirst(), verdict);
+    rules.checkViewsAndTopics(run.job.gateways(), brokers, verdict);
+  }
+
+  @Override
+  public void checkRestored(List<Gateway> gateways, Verdict verdict) throws SQLException, InterruptedException {
+    Running run = requireNonNull(running);
+    // The backup ends with the load.
+    if (!run.agenda.overran().contains(Phase.COPY)) {
+      run.day.checkPrices(gateways.getFirst(), verdict);
     }
+    requireNonNull(rules).checkViews(gateways, verdict);
   }
 }

@@ -16,7 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
 @Command(
     name = "peak-day",
     description =
-        "Runs the main job, the dashboards and the fraud rules through a pin, a hopeless view, a replacement, a COPY,"
+        "Runs the main job, the dashboards, the fraud rules and a backup through a pin, a hopeless view, a replacement, a COPY,"
             + " a spike, a kill, a pause and a rolling restart, at times drawn from the seed.",
     footer = {
       "The full day has --rate 2500000 --seconds 1800 --connections 8000. Phases shrink with --seconds,"
@@ -29,7 +29,6 @@ public final class PeakDayCommand implements Callable<Integer> {
   private static final long FULL_RATE = 2_500_000;
   private static final long FULL_DASHBOARD_RATE = 8000;
   private static final int TARGET_MISSED = 3;
-  private static final String NOT_RUN = "the continuous backup and its restore";
 
   @Mixin private MainJob job = new MainJob();
 
@@ -56,6 +55,7 @@ public final class PeakDayCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     job.addDashboards(Math.ceilDiv(job.rate() * FULL_DASHBOARD_RATE, FULL_RATE));
     job.checkOnlyAtEnd();
+    job.addBackup();
     PeakDay day =
         new PeakDay(
             Duration.ofSeconds(job.warmupSeconds()), Duration.ofSeconds(job.seconds()), job.seed());
@@ -68,7 +68,6 @@ public final class PeakDayCommand implements Callable<Integer> {
     System.out.println();
     targets.forEach(target -> System.out.println(target.line()));
     failures.forEach((phase, why) -> System.out.println("FAILED  " + phase.label() + ": " + why));
-    System.out.println("Not run: " + NOT_RUN);
     if (!right || !failures.isEmpty() || !day.deaths().isEmpty()) {
       return 1;
     }

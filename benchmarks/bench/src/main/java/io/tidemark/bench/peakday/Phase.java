@@ -9,10 +9,11 @@ import java.util.random.RandomGenerator;
 /** What happens in the course of the day. Phases may overlap, but the three faults come in turn. */
 enum Phase {
   PIN(0, 55),
-  HOPELESS_VIEW(0, 75),
+  /** Comes after the replacement has begun, since its backfill reads all orders that Kafka has. */
+  HOPELESS_VIEW(25, 70),
 
   /** Comes early, since Kafka must keep all orders until it has ended. */
-  REPLACEMENT(0, 30),
+  REPLACEMENT(0, 15),
   COPY(0, 75),
   SPIKE(0, 80),
   KILL(0, 25),

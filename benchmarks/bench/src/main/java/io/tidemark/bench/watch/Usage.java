@@ -44,8 +44,17 @@ public record Usage(double cpuSeconds, long memoryBytes, long writtenBytes, long
 
   /** Returns the first word after a name in one of a process's files under /proc. */
   public static Optional<String> procField(long pid, String file, String name) {
+    return field(Path.of("/proc", Long.toString(pid), file), name);
+  }
+
+  /** Returns how much more memory this Linux machine can give. */
+  public static long availableMemoryBytes() {
+    return 1024 * Long.parseLong(field(Path.of("/proc/meminfo"), "MemAvailable").orElseThrow());
+  }
+
+  private static Optional<String> field(Path file, String name) {
     try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(pid), file)).stream()
+      return Files.readAllLines(file).stream()
           .filter(line -> line.startsWith(name + ":"))
           .map(line -> line.split("\\s+", -1)[1])
           .findFirst();
