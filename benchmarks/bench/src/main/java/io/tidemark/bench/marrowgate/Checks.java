@@ -8,7 +8,10 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Runs the steps that follow the load. One that fails or hangs costs neither the others nor the figures. */
+/**
+ * Runs the steps that follow the load. One that fails or hangs costs neither the others nor the
+ * figures.
+ */
 record Checks(Duration patience, Verdict verdict) {
   /** A step that adds what it finds to a verdict, and gives a result. */
   interface Step<T> {
@@ -45,7 +48,8 @@ record Checks(Duration patience, Verdict verdict) {
       verdict.add(found);
       task.cancel(true);
       System.out.printf(
-          "%d wrong after %d s: %s%n", found.wrong(), (System.currentTimeMillis() - startMillis) / 1000, what);
+          "%d wrong after %d s: %s%n",
+          found.wrong(), (System.currentTimeMillis() - startMillis) / 1000, what);
     }
     return Optional.empty();
   }

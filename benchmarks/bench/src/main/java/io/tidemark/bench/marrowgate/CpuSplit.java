@@ -53,7 +53,11 @@ record CpuSplit(String engine, String serving, String others) {
   }
 
   void runBehindQueries(Runnable start) {
-    var _ = behindQueries(() -> { start.run(); return true; });
+    var _ =
+        behindQueries(() -> {
+          start.run();
+          return true;
+        });
   }
 
   /** Moves this process, and so all that it starts without a list of its own, off the engine. */

@@ -120,7 +120,11 @@ final class LoadOptions {
       description = "Adds a client that runs transactions on two tables. --backup does so too.")
   boolean transfers;
 
-  @Option(names = "--patience", paramLabel = "SECONDS", description = "How long each step after the load may take, such as catching up or a check. Default: 3600.")
+  @Option(
+      names = "--patience",
+      paramLabel = "SECONDS",
+      description =
+          "How long each step after the load may take, such as catching up or a check. Default: 3600.")
   int patienceSeconds = 3600;
 
   /** Whether the cluster is lost while the events flow. */

@@ -38,7 +38,8 @@ public final class MainJob {
                 load.warmupSeconds,
                 load.backlog,
                 load.retryMillis,
-                load.retentionSeconds, load.patienceSeconds,
+                load.retentionSeconds,
+                load.patienceSeconds,
                 where.engineCores)
             .allMatch(value -> value >= 0),
         "no count or duration may be negative");

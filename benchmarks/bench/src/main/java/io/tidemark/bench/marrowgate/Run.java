@@ -1,6 +1,5 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.bench.load.Answer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.backup.Backup;
@@ -8,6 +7,7 @@ import io.tidemark.bench.backup.Transfers;
 import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
+import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.EventJson;
 import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.EventSupply;
@@ -187,7 +187,12 @@ final class Run {
                 scenario.queries())) {
       results = queries.results();
       scenario.loadStarts(
-          new Scenario.Job(marketplace, gateways, options.queriesPerSecond(), options.clients(), testbed.cpus()::runBehindQueries));
+          new Scenario.Job(
+              marketplace,
+              gateways,
+              options.queriesPerSecond(),
+              options.clients(),
+              testbed.cpus()::runBehindQueries));
       queries.start(Duration.ofSeconds(options.warmupSeconds), Duration.ofSeconds(options.seconds));
       ticks = tickAway(schedule, events, watcher, queries);
       cutMillis = System.currentTimeMillis();
@@ -205,20 +210,28 @@ final class Run {
     List<Sighting> sightings = watcher.sightings();
     Optional<Drill.Result> restored = Optional.empty();
     if (options.drill) {
-      restored = checks.call("the drill", found -> drill(marketplace, sightings).underLoad(events, found));
+      restored =
+          checks.call("the drill", found -> drill(marketplace, sightings).underLoad(events, found));
     }
     testbed.cpus().useAllCpus();
-    List<Answer> answers = Stream.concat(results.samples().stream(), told.answers().stream()).toList();
+    List<Answer> answers =
+        Stream.concat(results.samples().stream(), told.answers().stream()).toList();
     List<Auditor.Audit> allAudits = Stream.concat(audits.stream(), told.audits().stream()).toList();
-    checks.run("the main job's check", found -> {
-      holdLast(found);
-      found.add(Checker.check(marketplace, sightings, answers, allAudits, held));
-    });
+    checks.run(
+        "the main job's check",
+        found -> {
+          holdLast(found);
+          found.add(Checker.check(marketplace, sightings, answers, allAudits, held));
+        });
     checks.run("the scenario's check", found -> scenario.check(sightings, found));
     if (backup.isPresent() && !options.drill) {
-      restored = checks.call("the restore", found -> drill(marketplace, sightings).afterLoad(cutMillis, found));
+      restored =
+          checks.call(
+              "the restore", found -> drill(marketplace, sightings).afterLoad(cutMillis, found));
       if (restored.isPresent()) {
-        checks.run("the scenario's check of the restore", found -> scenario.checkRestored(testbed.gateways(), found));
+        checks.run(
+            "the scenario's check of the restore",
+            found -> scenario.checkRestored(testbed.gateways(), found));
       }
     }
     watcher.violations().forEach(verdict::addWrong);
@@ -240,7 +253,8 @@ final class Run {
         restored);
   }
 
-  private static void drain(EpochWatcher watcher, Offsets end, Verdict verdict) throws InterruptedException {
+  private static void drain(EpochWatcher watcher, Offsets end, Verdict verdict)
+      throws InterruptedException {
     if (!watcher.awaitIncluding(end, STANDSTILL)) {
       verdict.addUnchecked("the tables stood still before they held every event");
     }

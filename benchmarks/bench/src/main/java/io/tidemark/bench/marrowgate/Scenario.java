@@ -1,6 +1,5 @@
 package io.tidemark.bench.marrowgate;
 
-import java.util.concurrent.Executor;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Clients;
@@ -15,6 +14,7 @@ import io.tidemark.testkit.LocalCluster;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What goes on beside the main job, and what it is told about the job. */
@@ -28,7 +28,11 @@ public interface Scenario {
    * @param behindQueries runs a task to its end. The threads that it starts do not go before Kafka.
    */
   record Job(
-      Marketplace marketplace, List<Gateway> gateways, long queriesPerSecond, Clients clients, Executor behindQueries) {}
+      Marketplace marketplace,
+      List<Gateway> gateways,
+      long queriesPerSecond,
+      Clients clients,
+      Executor behindQueries) {}
 
   /** Answers that the job checks along with its own. */
   record Told(List<Answer> answers, List<Auditor.Audit> audits) {}

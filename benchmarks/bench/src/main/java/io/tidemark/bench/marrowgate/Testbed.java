@@ -1,10 +1,5 @@
 package io.tidemark.bench.marrowgate;
 
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import java.util.Objects;
-import java.nio.file.Files;
-import java.nio.file.FileStore;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -17,11 +12,15 @@ import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.Launcher;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and a cluster: started and cleared away here, unless the options name others. */
@@ -205,10 +205,16 @@ public final class Testbed implements AutoCloseable {
         .max();
   }
 
-  /** Returns the least room that any of the run's folders has. One in memory has no more than that. */
+  /**
+   * Returns the least room that any of the run's folders has. One in memory has no more than that.
+   */
   long freeBytes() {
     long least = Long.MAX_VALUE;
-    for (Path folder : Stream.of(dir, options.kafkaDir, options.backupDir).filter(Objects::nonNull).filter(Files::exists).toList()) {
+    for (Path folder :
+        Stream.of(dir, options.kafkaDir, options.backupDir)
+            .filter(Objects::nonNull)
+            .filter(Files::exists)
+            .toList()) {
       try {
         FileStore store = Files.getFileStore(folder);
         least = Math.min(least, store.getUsableSpace());

@@ -1,6 +1,5 @@
 package io.tidemark.bench.peakday;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
@@ -13,6 +12,7 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -61,18 +61,19 @@ final class ClosedMinutes {
   }
 
   private void close() {
-    open.keySet().parallelStream().forEach(country -> {
-      Open minute = requireNonNull(open.get(country));
-      int[] cents = minute.cents.build().sorted().toArray();
-      BitSet buyers = new BitSet();
-      minute.buyers.build().forEach(buyers::set);
-      exact.put(
-          new Minute(openMillis, country),
-          new Totals(
-              cents.length,
-              buyers.cardinality(),
-              cents[(int) Math.ceil(0.99 * cents.length) - 1] / 100.0));
-    });
+    open.keySet().parallelStream()
+        .forEach(country -> {
+          Open minute = requireNonNull(open.get(country));
+          int[] cents = minute.cents.build().sorted().toArray();
+          BitSet buyers = new BitSet();
+          minute.buyers.build().forEach(buyers::set);
+          exact.put(
+              new Minute(openMillis, country),
+              new Totals(
+                  cents.length,
+                  buyers.cardinality(),
+                  cents[(int) Math.ceil(0.99 * cents.length) - 1] / 100.0));
+        });
     open.clear();
   }
 

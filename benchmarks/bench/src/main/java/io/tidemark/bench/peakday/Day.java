@@ -1,6 +1,5 @@
 package io.tidemark.bench.peakday;
 
-import io.tidemark.bench.wire.Gateway;
 import com.google.common.collect.Comparators;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
@@ -10,6 +9,7 @@ import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.overload.Spike;
 import io.tidemark.bench.overload.Stage;
 import io.tidemark.bench.overload.Versions;
+import io.tidemark.bench.wire.Gateway;
 import io.tidemark.testkit.LocalCluster;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -57,7 +57,10 @@ final class Day {
       case PIN -> analyst.work(client, length.dividedBy(3));
       case HOPELESS_VIEW -> HopelessView.keepFor(client, HopelessView.lengthIn(length));
       case REPLACEMENT -> client.value(Versions.definition(1));
-      case COPY -> { Stage.announce("Copied " + client.call("the COPY", prices::load) + " rows"); hasCopied = true; }
+      case COPY -> {
+        Stage.announce("Copied " + client.call("the COPY", prices::load) + " rows");
+        hasCopied = true;
+      }
       case SPIKE -> spike.send(job.gateways());
       case KILL -> inflict(Fault.KILL, killed);
       case PAUSE -> inflict(Fault.PAUSE, paused);

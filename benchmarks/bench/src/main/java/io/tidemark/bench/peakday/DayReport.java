@@ -1,10 +1,10 @@
 package io.tidemark.bench.peakday;
 
-import io.tidemark.bench.watch.StalenessWatcher;
 import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.overload.Target;
 import io.tidemark.bench.watch.Freshness;
 import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.watch.StalenessWatcher;
 import io.tidemark.bench.watch.StateWatcher;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.time.Duration;
@@ -26,7 +26,8 @@ record DayReport(
     Schedule schedule,
     List<Sighting> sightings,
     Latencies latencies,
-    StateWatcher states, StalenessWatcher staleness) {
+    StateWatcher states,
+    StalenessWatcher staleness) {
   /** How long after its end a spike or a fault still counts. */
   private static final Duration AFTERMATH = Duration.ofSeconds(10);
 
@@ -51,7 +52,8 @@ record DayReport(
     lines.add(line("none of these", outside(_ -> true)));
     lines.add(line("no spike or fault", outside(Phase::isExcused)));
     lines.add(line("whole day", agenda.wholeDay()));
-    FraudRules.VIEWS.forEach(view -> lines.add("%-19s %s".formatted(view, staleness.describe(view))));
+    FraudRules.VIEWS.forEach(
+        view -> lines.add("%-19s %s".formatted(view, staleness.describe(view))));
     return lines;
   }
 
@@ -66,7 +68,9 @@ record DayReport(
     // The views of a source that trails stay live.
     List<String> trailing =
         states.during(ordinary).entrySet().stream()
-            .filter(seen -> seen.getKey().state().equals("stale") && 100 * seen.getValue() > ordinary.cardinality())
+            .filter(seen ->
+                seen.getKey().state().equals("stale")
+                    && 100 * seen.getValue() > ordinary.cardinality())
             .map(seen -> seen.getKey().name())
             .toList();
     BitSet hopeless = seconds(Phase.HOPELESS_VIEW);
@@ -94,7 +98,7 @@ record DayReport(
             POINT_MILLIS,
             "ms"),
         none("other views behind outside the spike and the faults", behind),
- none("sources that trailed in over 1% of that time", trailing),
+        none("sources that trailed in over 1% of that time", trailing),
         none(
             "phases that outlasted the load", agenda.overran().stream().map(Phase::label).toList()),
         none("nodes that died by themselves", List.copyOf(deaths)));

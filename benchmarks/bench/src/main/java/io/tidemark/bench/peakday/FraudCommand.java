@@ -2,7 +2,6 @@ package io.tidemark.bench.peakday;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.Scripts;
@@ -128,6 +127,7 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
       throws SQLException, InterruptedException {
     Job ended = requireNonNull(job);
     long[] ends = sightings.getLast().offsets().of(EventStream.ORDERS);
-    new FraudRules(ended.marketplace(), ends, requireNonNull(rates)).checkViewsAndTopics(ended.gateways(), brokers, verdict);
+    new FraudRules(ended.marketplace(), ends, requireNonNull(rates))
+        .checkViewsAndTopics(ended.gateways(), brokers, verdict);
   }
 }

@@ -1,13 +1,12 @@
 package io.tidemark.bench.peakday;
 
-import io.tidemark.connectors.marketplace.Marketplace;
-import io.tidemark.bench.wire.Gateway;
 import io.tidemark.bench.check.ExpectedTable;
 import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.Scripts;
-import io.tidemark.bench.marrowgate.Scenario;
+import io.tidemark.bench.wire.Gateway;
+import io.tidemark.connectors.marketplace.Marketplace;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -80,8 +79,8 @@ final class FraudRules {
   }
 
   /** Waits for the views, checks them, and returns the rows of {@code closed_minutes}. */
-  Map<ClosedMinutes.Minute, ClosedMinutes.Totals> checkViews(List<Gateway> gateways, Verdict verdict)
-      throws SQLException, InterruptedException {
+  Map<ClosedMinutes.Minute, ClosedMinutes.Totals> checkViews(
+      List<Gateway> gateways, Verdict verdict) throws SQLException, InterruptedException {
     RetryingClient client = new RetryingClient(gateways);
     if (!await(client, caughtUp)) {
       throw new IllegalStateException("the fraud rules stood still: " + client.value(PROGRESS));
@@ -89,7 +88,9 @@ final class FraudRules {
     try (HeldEpoch last = HeldEpoch.open(gateways.getFirst(), partitions)) {
       for (ExpectedTable table : expected.tables()) {
         last.compare(table, verdict);
-        System.out.printf("Checked %s rows of %s%n", last.value("SELECT count(*) FROM " + table.name()), table.name());
+        System.out.printf(
+            "Checked %s rows of %s%n",
+            last.value("SELECT count(*) FROM " + table.name()), table.name());
       }
     }
     var closed = client.call("closed_minutes", ClosedMinutes::readView);
@@ -97,7 +98,8 @@ final class FraudRules {
     return closed;
   }
 
-  void checkViewsAndTopics(List<Gateway> gateways, String brokers, Verdict verdict) throws SQLException, InterruptedException {
+  void checkViewsAndTopics(List<Gateway> gateways, String brokers, Verdict verdict)
+      throws SQLException, InterruptedException {
     var closed = checkViews(gateways, verdict);
     RetryingClient client = new RetryingClient(gateways);
     String epoch = client.value("SELECT current_epoch()");
@@ -116,7 +118,8 @@ final class FraudRules {
     }
   }
 
-  private void checkMinutes(String where, Map<ClosedMinutes.Minute, ClosedMinutes.Totals> found, Verdict verdict) {
+  private void checkMinutes(
+      String where, Map<ClosedMinutes.Minute, ClosedMinutes.Totals> found, Verdict verdict) {
     LongSummaryStatistics marks = expected.watermarks();
     expected.minutes().check(where, found, marks.getMin(), marks.getMax(), verdict);
     System.out.printf("Checked %d rows of %s%n", found.size(), where);

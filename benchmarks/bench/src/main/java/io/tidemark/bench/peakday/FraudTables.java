@@ -1,8 +1,5 @@
 package io.tidemark.bench.peakday;
 
-import java.util.stream.Stream;
-import java.util.function.IntFunction;
-import java.util.function.BiConsumer;
 import io.tidemark.bench.check.ExpectedTable;
 import io.tidemark.bench.check.ExpectedTable.Heading;
 import io.tidemark.connectors.marketplace.Event;
@@ -21,8 +18,11 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,8 @@ final class FraudTables {
   /** The buyers of the orders that were placed in one millisecond. */
   private record Placed(long millis, int[] buyers) {}
 
-  private record ById(String name, List<Heading> headings, int slots, IntFunction<long @Nullable []> rows)
+  private record ById(
+      String name, List<Heading> headings, int slots, IntFunction<long @Nullable []> rows)
       implements ExpectedTable {
     @Override
     public long @Nullable [] row(int id) {
@@ -85,7 +86,10 @@ final class FraudTables {
             inMinute.length,
             bursts::get),
         new ById(
-            "country_hops", List.of(buyer, Heading.count("hops"), seen), inMinute.length, hops::get),
+            "country_hops",
+            List.of(buyer, Heading.count("hops"), seen),
+            inMinute.length,
+            hops::get),
         new ById(
             "seller_dollars",
             List.of(
@@ -93,7 +97,10 @@ final class FraudTables {
                 new Heading("trunc(dollars, 2)", ExpectedTable.Unit.CENTS),
                 Heading.count("(mod(dollars * 100, 1) * 1000000)::bigint")),
             marketplace.population().sellers() + 1,
-            seller -> dollars[2 * seller] + dollars[2 * seller + 1] == 0 ? null : new long[] {seller, dollars[2 * seller], dollars[2 * seller + 1]}));
+            seller ->
+                dollars[2 * seller] + dollars[2 * seller + 1] == 0
+                    ? null
+                    : new long[] {seller, dollars[2 * seller], dollars[2 * seller + 1]}));
   }
 
   ClosedMinutes minutes() {
@@ -118,11 +125,14 @@ final class FraudTables {
     Schedule schedule = marketplace.schedule();
     for (long step = 0; !Arrays.equals(next, ends); step++) {
       long until = schedule.startMillis() + step * STEP_MILLIS;
-      IntStream.range(0, ends.length).parallel().forEach(partition -> {
-        long end = Math.min(ends[partition], schedule.endOffset(EventStream.ORDERS, partition, until));
-        read(partition, next[partition], end, waiting.get(partition));
-        next[partition] = end;
-      });
+      IntStream.range(0, ends.length)
+          .parallel()
+          .forEach(partition -> {
+            long end =
+                Math.min(ends[partition], schedule.endOffset(EventStream.ORDERS, partition, until));
+            read(partition, next[partition], end, waiting.get(partition));
+            next[partition] = end;
+          });
       takeBefore(LongStream.of(watermarks).min().orElseThrow(), waiting);
     }
     takeBefore(Long.MAX_VALUE, waiting);
@@ -157,16 +167,23 @@ final class FraudTables {
     Map<Long, List<Order>> complete = new TreeMap<>();
     for (NavigableMap<Long, List<Order>> partition : waiting) {
       Map<Long, List<Order>> head = partition.headMap(endMillis);
-      head.forEach((millis, orders) -> complete.computeIfAbsent(millis, _ -> new ArrayList<>()).addAll(orders));
+      head.forEach((millis, orders) ->
+          complete.computeIfAbsent(millis, _ -> new ArrayList<>()).addAll(orders));
       head.clear();
     }
-    complete.values().parallelStream().forEach(orders -> orders.sort(Comparator.comparingLong(Order::id)));
+    complete.values().parallelStream()
+        .forEach(orders -> orders.sort(Comparator.comparingLong(Order::id)));
     Stream.<BiConsumer<Long, List<Order>>>of(
             (millis, orders) -> orders.forEach(order -> countHop(millis, order)),
             (millis, orders) -> orders.forEach(order -> countDollars(millis, order)),
-            (millis, orders) -> orders.forEach(order -> minutes.add(millis, order.country, order.buyer, order.cents)),
             (millis, orders) ->
-                countBursts(new Placed(millis, orders.stream().filter(Order::placed).mapToInt(Order::buyer).toArray())))
+                orders.forEach(
+                    order -> minutes.add(millis, order.country, order.buyer, order.cents)),
+            (millis, orders) ->
+                countBursts(
+                    new Placed(
+                        millis,
+                        orders.stream().filter(Order::placed).mapToInt(Order::buyer).toArray())))
         .parallel()
         .forEach(complete::forEach);
   }
@@ -175,7 +192,8 @@ final class FraudTables {
     long second = Math.floorDiv(millis - marketplace.schedule().startMillis(), 1000);
     if (order.placed && second >= 0) {
       int at = 2 * order.seller;
-      long millionths = dollars[at + 1] + Rates.at(second, order.country) * order.quantity * order.cents;
+      long millionths =
+          dollars[at + 1] + Rates.at(second, order.country) * order.quantity * order.cents;
       dollars[at] += millionths / 1_000_000;
       dollars[at + 1] = millionths % 1_000_000;
     }

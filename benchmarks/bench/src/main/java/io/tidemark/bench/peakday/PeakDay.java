@@ -1,14 +1,13 @@
 package io.tidemark.bench.peakday;
 
-import io.tidemark.bench.watch.StalenessWatcher;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.bench.check.HeldEpoch;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.EventLoad;
 import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.marrowgate.Scenario;
 import io.tidemark.bench.watch.Sighting;
+import io.tidemark.bench.watch.StalenessWatcher;
 import io.tidemark.bench.watch.StateWatcher;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.connectors.marketplace.EventStream;
@@ -41,7 +40,14 @@ final class PeakDay implements Scenario {
   private volatile boolean needsAllOrders = true;
   private Set<String> deaths = Set.of();
 
-  private record Running(Job job, Day day, Agenda agenda, StateWatcher states, StalenessWatcher staleness, Retention retention, Rates rates) {}
+  private record Running(
+      Job job,
+      Day day,
+      Agenda agenda,
+      StateWatcher states,
+      StalenessWatcher staleness,
+      Retention retention,
+      Rates rates) {}
 
   PeakDay(Duration warmUp, Duration length, long seed) {
     this.warmUp = warmUp;
@@ -99,7 +105,7 @@ final class PeakDay implements Scenario {
             agenda,
             new StateWatcher(job.gateways(), startMillis),
             new StalenessWatcher(job.gateways()),
- new Retention(brokers, usualRetention),
+            new Retention(brokers, usualRetention),
             new Rates(brokers, job.marketplace().schedule().startMillis()));
     agenda.start(
         random,
@@ -120,7 +126,8 @@ final class PeakDay implements Scenario {
     if (second == 0) {
       run.staleness.reset();
     }
-    run.retention.follow(schedule, sightings, needsAllOrders ? Retention.ALL : run.staleness.ofStalestSource());
+    run.retention.follow(
+        schedule, sightings, needsAllOrders ? Retention.ALL : run.staleness.ofStalestSource());
   }
 
   @Override
@@ -147,14 +154,17 @@ final class PeakDay implements Scenario {
     report = new DayReport(run.agenda, schedule, sightings, latencies, run.states, run.staleness);
     // The checks are long, so the figures come now too.
     report.lines().forEach(System.out::println);
-    rules = new FraudRules(run.job.marketplace(), sightings.getLast().offsets().of(EventStream.ORDERS), run.rates);
+    rules =
+        new FraudRules(
+            run.job.marketplace(), sightings.getLast().offsets().of(EventStream.ORDERS), run.rates);
     run.day.checkAnalyst(verdict);
     run.day.checkPrices(run.job.gateways().getFirst(), verdict);
     rules.checkViewsAndTopics(run.job.gateways(), brokers, verdict);
   }
 
   @Override
-  public void checkRestored(List<Gateway> gateways, Verdict verdict) throws SQLException, InterruptedException {
+  public void checkRestored(List<Gateway> gateways, Verdict verdict)
+      throws SQLException, InterruptedException {
     Running run = requireNonNull(running);
     // The backup ends with the load.
     if (!run.agenda.overran().contains(Phase.COPY)) {

@@ -28,11 +28,14 @@ final class Retention {
   /** Takes the main job's epochs, and how old the orders may be that other readers need. */
   void follow(Schedule schedule, List<Sighting> sightings, Duration neededOrders) {
     long readMillis =
-        sightings.isEmpty() ? schedule.startMillis() : sightings.getLast().offsets().completeUntilMillis(schedule);
+        sightings.isEmpty()
+            ? schedule.startMillis()
+            : sightings.getLast().offsets().completeUntilMillis(schedule);
     long lagMillis = Math.max(0, System.currentTimeMillis() - readMillis);
     long stepMillis = Math.max(1000, usual.toMillis() / 4);
     for (EventStream stream : EventStream.values()) {
-      long millis = stream == EventStream.ORDERS ? Math.max(lagMillis, neededOrders.toMillis()) : lagMillis;
+      long millis =
+          stream == EventStream.ORDERS ? Math.max(lagMillis, neededOrders.toMillis()) : lagMillis;
       Duration wanted = usual.plusMillis(millis - millis % stepMillis);
       if (!wanted.equals(set.put(stream, wanted))) {
         EventLoad.setRetention(brokers, wanted, stream);

@@ -16,10 +16,13 @@ import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.shard.Checkpoint;
 import io.tidemark.storage.shard.EpochState;
 import io.tidemark.types.Stamp;
-import java.io.ByteArrayOutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,9 @@ final class Exporter implements Shard.Export {
   private final Stamp theirHead;
   private final Output out = new Output();
   private final Deque<StoredReplica.Logged> deltas = new ArrayDeque<>();
+
+  /** Up to a chunk of the queued deltas' records, which so need not be read a second time. */
+  private final Map<StoredReplica.Logged, LogRecord.Append> kept = new HashMap<>();
 
   /** Those that have yet to be sent, newest first. */
   private final Deque<FrameFile> segments = new ArrayDeque<>();
@@ -147,12 +153,18 @@ final class Exporter implements Shard.Export {
    */
   private StoredReplica.Logged followBack(StoredReplica.Logged last, Stamp head, long oldestEpoch) {
     StoredReplica.Logged at = last;
+    long bytes = 0;
+    kept.clear();
     while (!at.stamp().equals(head) && at.stamp().epoch() > oldestEpoch) {
       LogRecord.Append record = find(at);
       if (record == null) {
         break;
       }
       deltas.addFirst(at);
+      bytes += EPOCH_COST_BYTES + record.changes().length;
+      if (bytes <= CHUNK_BYTES) {
+        kept.put(at, record);
+      }
       at = new StoredReplica.Logged(record.predecessor(), record.previous());
     }
     return at;
@@ -253,16 +265,19 @@ final class Exporter implements Shard.Export {
 
   private TransferPart writeSegment(FrameFile file) {
     out.number(file.position());
-    ByteArrayOutputStream frames = new ByteArrayOutputStream();
+    List<byte[]> frames = new ArrayList<>();
+    int bytes = 0;
     boolean ended = false;
-    while (!ended && frames.size() < CHUNK_BYTES) {
+    while (!ended && bytes < CHUNK_BYTES) {
       long position = file.position();
       byte[] frame = file.next();
       ended = !file.hasNext();
       requireInPlace(frame, position, ended);
-      frames.writeBytes(frame);
+      frames.add(frame);
+      bytes += frame.length;
     }
-    out.bytes(frames.toByteArray());
+    out.number(bytes).reserve(bytes);
+    frames.forEach(frame -> out.append(frame, 0, frame.length));
     if (ended) {
       segments.removeLast().close();
       out.number(segments.size());
@@ -280,14 +295,16 @@ final class Exporter implements Shard.Export {
 
   private TransferPart writeDeltas() {
     Output frame = new Output();
+    out.reserve(kept.values().stream().mapToInt(record -> record.changes().length).sum());
     while (!deltas.isEmpty() && out.size() < CHUNK_BYTES) {
-      LogRecord.Append record = find(deltas.getFirst());
+      StoredReplica.Logged delta = deltas.removeFirst();
+      LogRecord.Append record = kept.containsKey(delta) ? kept.remove(delta) : find(delta);
       if (record == null) {
-        throw lost(deltas.getFirst());
+        throw lost(delta);
       }
       record.writeTo(frame);
-      out.bytes(frame.take());
-      deltas.removeFirst();
+      out.bytes(frame.array(), 0, frame.size());
+      frame.clear();
     }
     return TransferPart.DELTAS;
   }
