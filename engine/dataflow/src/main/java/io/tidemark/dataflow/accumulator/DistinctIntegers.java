@@ -27,6 +27,10 @@ final class DistinctIntegers extends DistinctCount {
   private static final int BITMAP_BYTES = (1 << BLOCK_BITS) / Byte.SIZE;
   private static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+  /** With more new values than this, marking a list in a bitmap costs less than searching it. */
+  private static final int MAX_SEARCHES = 8;
+
+  private static final long ONES = 0x0001_0001_0001_0001L;
   private static final int NONE = -1;
   private static final int RECENT_SLOTS = 512;
   private static final long MIXER = 0x9e3779b97f4a7c15L;
@@ -41,6 +45,7 @@ final class DistinctIntegers extends DistinctCount {
 
   private int[] unseen = {};
   private byte[] bitmap = {};
+  
   private int[] offsets = {};
   private int[] groups = {};
   private int[] blockOf = {};
@@ -95,7 +100,6 @@ final class DistinctIntegers extends DistinctCount {
     state.get(table, blocks.keys(), before);
     keys.clear();
     after.clear();
-    bitmap = Scratch.atLeast(bitmap, BITMAP_BYTES);
     for (int block = 0; block < blocks.size(); block++) {
       update(block);
     }
@@ -129,34 +133,30 @@ final class DistinctIntegers extends DistinctCount {
     }
   }
 
-  /** Adds a block's new values, and leaves the bitmap empty again. */
+  /** Adds a block's new values to a copy of it, which is stored if any is new to it. */
   private void update(int block) {
-    int oldLength = before.isNull(block) ? 0 : before.lengths[block];
-    after.reserveBytes(BITMAP_BYTES + Short.BYTES);
-    System.arraycopy(
-        before.data, oldLength == 0 ? 0 : before.starts[block], after.data, after.used, oldLength);
-    if (oldLength == BITMAP_BYTES) {
-      System.arraycopy(after.data, after.used, bitmap, 0, BITMAP_BYTES);
-    } else {
-      for (int at = 0; at < oldLength; at += Short.BYTES) {
-        mark(offsetAt(at));
-      }
+    int length = before.isNull(block) ? 0 : before.lengths[block];
+    after.reserveBytes(BITMAP_BYTES + Long.BYTES);
+    System.arraycopy(before.data, length == 0 ? 0 : before.starts[block], after.data, after.used, length);
+    boolean isMarked = length < BITMAP_BYTES && hasManyValues(block);
+    if (isMarked) {
+      markList(length);
     }
-    int length = oldLength;
     int added = 0;
     for (int value = first[block]; value != NONE; value = next[value]) {
-      if (mark(offsets[value])) {
-        SHORTS.set(after.data, after.used + length, (short) offsets[value]);
-        length = Math.min(BITMAP_BYTES, length + Short.BYTES);
-        added++;
+      int offset = offsets[value];
+      if (length == BITMAP_BYTES) {
+        added += mark(after.data, after.used, offset) ? 1 : 0;
+        continue;
       }
-    }
-    if (length == BITMAP_BYTES) {
-      System.arraycopy(bitmap, 0, after.data, after.used, BITMAP_BYTES);
-      Arrays.fill(bitmap, (byte) 0);
-    } else {
-      for (int at = 0; at < length; at += Short.BYTES) {
-        bitmap[offsetAt(at) / Byte.SIZE] = 0;
+      SHORTS.set(after.data, after.used + length, (short) offset);
+      if (isMarked ? mark(bitmap, 0, offset) : firstPlaceOf(offset) == length) {
+        added++;
+        length += Short.BYTES;
+        if (length == BITMAP_BYTES) {
+          markList(length);
+          System.arraycopy(bitmap, 0, after.data, after.used, BITMAP_BYTES);
+        }
       }
     }
     if (added > 0) {
@@ -166,14 +166,39 @@ final class DistinctIntegers extends DistinctCount {
     }
   }
 
-  private int offsetAt(int at) {
-    return (short) SHORTS.get(after.data, after.used + at);
+  private boolean hasManyValues(int block) {
+    int value = first[block];
+    for (int i = 0; i < MAX_SEARCHES && value != NONE; i++) {
+      value = next[value];
+    }
+    return value != NONE;
+  }
+
+  /** Searches the list, four offsets at a time, for one that it has. */
+  private int firstPlaceOf(int offset) {
+    for (int at = 0; ; at += Long.BYTES) {
+      long differences = Words.loadWithin(after.data, after.used + at) ^ (offset * ONES);
+      long matches = (differences - ONES) & ~differences & (ONES << (Short.SIZE - 1));
+      if (matches != 0) {
+        return at + Long.numberOfTrailingZeros(matches) / Short.SIZE * Short.BYTES;
+      }
+    }
+  }
+
+  /** Makes the bitmap have just the offsets in so many bytes of the list. */
+  private void markList(int length) {
+    bitmap = Scratch.atLeast(bitmap, BITMAP_BYTES);
+    Arrays.fill(bitmap, (byte) 0);
+    for (int at = 0; at < length; at += Short.BYTES) {
+      var _ = mark(bitmap, 0, (short) SHORTS.get(after.data, after.used + at));
+    }
   }
 
   /** Sets a value's bit, and returns whether it is new. */
-  private boolean mark(int offset) {
-    byte old = bitmap[offset / Byte.SIZE];
-    bitmap[offset / Byte.SIZE] = (byte) (old | (1 << (offset % Byte.SIZE)));
-    return bitmap[offset / Byte.SIZE] != old;
+  private static boolean mark(byte[] data, int start, int offset) {
+    int at = start + offset / Byte.SIZE;
+    byte old = data[at];
+    data[at] = (byte) (old | (1 << (offset % Byte.SIZE)));
+    return data[at] != old;
   }
 }

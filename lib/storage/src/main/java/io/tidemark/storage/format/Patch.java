@@ -16,12 +16,17 @@ public final class Patch {
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = LOW_BITS << 7;
 
+  /** The bytes whose masks make one word. In a long value, most such stretches stay the same. */
+  private static final int STRETCH = Long.BYTES * Long.BYTES;
+
   private static final long BYTES_OF_MASKS =
       Arena.global()
           .allocateFrom(
               ValueLayout.JAVA_LONG,
               LongStream.range(0, 256).map(mask -> Long.expand(mask, LOW_BITS) * 0xff).toArray())
           .address();
+
+  private static final long ZEROS = Arena.global().allocate(STRETCH).address();
 
   private Patch() {}
 
@@ -37,12 +42,47 @@ public final class Patch {
       byte[] data, int mask, long value, int oldLength, byte[] source, int from, int length) {
     int padded = NativeWords.padded(length);
     Objects.checkFromIndexSize(mask, padded + padded / Long.BYTES, data.length);
-    int at = mask + padded / Long.BYTES;
-    for (int offset = 0; offset != padded; offset += Long.BYTES) {
+    Objects.checkFromIndexSize(from, Math.max(0, length), Math.max(from, source.length));
+    long at = mask + padded / Long.BYTES;
+    int offset = 0;
+    for (; offset + STRETCH <= length; offset += STRETCH, mask += Long.BYTES) {
+      if (offset >= oldLength) {
+        at = writeStretch(data, mask, at, ZEROS, source, from + offset, value + offset);
+      } else if (offset + STRETCH > oldLength) {
+        at = writeEach(data, mask, at, value + offset, oldLength - offset, source, from + offset, STRETCH);
+      } else if (differs(value + offset, source, from + offset)) {
+        at = writeStretch(data, mask, at, value + offset, source, from + offset, value + offset);
+      } else {
+        Native.putLong(data, mask, 0);
+      }
+    }
+    return (int) writeEach(data, mask, at, value + offset, oldLength - offset, source, from + offset, length - offset);
+  }
+
+  private static boolean differs(long stretch, byte[] source, long from) {
+    long differences = 0;
+    for (int offset = 0; offset < STRETCH; offset += Long.BYTES) {
+      differences |= Native.getLong(stretch + offset) ^ Native.getLong(source, from + offset);
+    }
+    return differences != 0;
+  }
+
+  private static long writeStretch(byte[] data, long mask, long at, long old, byte[] source, long from, long value) {
+    for (int offset = 0; offset < STRETCH; offset += Long.BYTES) {
+      long word = Native.getLong(source, from + offset);
+      at = writeWord(data, mask++, at, word ^ Native.getLong(old + offset));
+      Native.putLong(value + offset, word);
+    }
+    return at;
+  }
+
+  /** Writes words among which the old value or the new one may end. */
+  private static long writeEach(byte[] data, long mask, long at, long value, int oldLength, byte[] source, int from, int length) {
+    for (int offset = 0, end = NativeWords.padded(length); offset != end; offset += Long.BYTES) {
       long word = NativeWords.read(source, from + offset, length - offset);
       long difference = word ^ oldWord(value, oldLength, offset);
       Native.putLong(value + offset, word);
-      at = (int) writeWord(data, mask++, at, difference);
+      at = writeWord(data, mask++, at, difference);
     }
     return at;
   }
@@ -87,11 +127,20 @@ public final class Patch {
   public static int apply(byte[] data, int mask, long value, int oldLength, int length) {
     int padded = NativeWords.padded(length);
     int at = mask + padded / Long.BYTES;
-    for (int offset = 0; offset != padded; offset += Long.BYTES) {
-      long changed = data[mask++] & 0xff;
-      long difference = Bytewise.expand(NativeWords.read(data, at), bytesOf(changed));
-      Native.putLong(value + offset, difference ^ oldWord(value, oldLength, offset));
-      at += Long.bitCount(changed);
+    int lastStretch = Math.min(oldLength, length) - STRETCH;
+    for (int offset = 0; offset != padded; ) {
+      long masks = NativeWords.read(data, mask + offset / Long.BYTES);
+      if (masks == 0 && offset <= lastStretch) {
+        offset += STRETCH;
+        continue;
+      }
+      for (int end = Math.min(padded, offset + STRETCH); offset != end; offset += Long.BYTES) {
+        long changed = masks & 0xff;
+        long difference = Bytewise.expand(NativeWords.read(data, at), bytesOf(changed));
+        Native.putLong(value + offset, difference ^ oldWord(value, oldLength, offset));
+        at += Long.bitCount(changed);
+        masks >>>= Byte.SIZE;
+      }
     }
     return at;
   }
