@@ -42,10 +42,10 @@ public final class Patch {
       byte[] data, int mask, long value, int oldLength, byte[] source, int from, int length) {
     int padded = NativeWords.padded(length);
     Objects.checkFromIndexSize(mask, padded + padded / Long.BYTES, data.length);
-    Objects.checkFromIndexSize(from, Math.max(0, length), Math.max(from, source.length));
     long at = mask + padded / Long.BYTES;
     int offset = 0;
     for (; offset + STRETCH <= length; offset += STRETCH, mask += Long.BYTES) {
+      Objects.checkFromIndexSize(from + offset, STRETCH, source.length);
       if (offset >= oldLength) {
         at = writeStretch(data, mask, at, ZEROS, source, from + offset, value + offset);
       } else if (offset + STRETCH > oldLength) {
