@@ -80,9 +80,9 @@ add_full_options() {
   options+=(-XX:MaxInlineLevel=6 -XX:InlineSmallCode=600 -XX:FreqInlineSize=150)
   # The store's innermost loops need these inlined all the same, or they lose their registers.
   options+=(-XX:CompileCommand=quiet)
-  options+=(-XX:CompileCommand=inline,io.tidemark.storage.table.{Probe::isIn,HashIndex::seekFrom,Row::has{ShortKey,KeyWord}})
-  options+=(-XX:CompileCommand=inline,io.tidemark.storage.format.{NativeWords::{read,{load,put,copy}Short},Patch::{apply{Word,Words},write{Word,Words,Short}}})
-  options+=(-XX:CompileCommand=inline,io.tidemark.storage.{shard.ShortRows::save,memory.Native::copyQuad})
+  options+=(-XX:CompileCommand=inline,io.tidemark.storage.table.{Probe::{isIn,hasWord},HashIndex::seekFrom,Row::{header,has{ShortKey,KeyWord}}})
+  options+=(-XX:CompileCommand=inline,io.tidemark.storage.format.{NativeWords::{read,{load,put,copy}Short},Patch::{bytesOf,difference,apply{Word,Words},write{Word,Words,Short}}})
+  options+=(-XX:CompileCommand=inline,io.tidemark.storage.{shard.ShortRows::save,memory.Native::{copyQuad,{get,put}{Long,Int},getUnsignedByte,putByte}})
   options+=(-XX:CompileCommand=inline,io.tidemark.dataflow.accumulator.Packed{Sum,Extreme}::tryAdd)
   options+=('-XX:CompileCommand=inline,io.tidemark.storage.format.Bytewise::*')
   # More passes over loops do not pay, nor do guesses about them that the next view proves wrong.

@@ -27,6 +27,7 @@ final class DistinctIntegers extends DistinctCount {
   private static final int BITMAP_BYTES = (1 << BLOCK_BITS) / Byte.SIZE;
   private static final VarHandle SHORTS =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
+
   /** With more new values than this, marking a list in a bitmap costs less than searching it. */
   private static final int MAX_SEARCHES = 8;
 
@@ -45,7 +46,7 @@ final class DistinctIntegers extends DistinctCount {
 
   private int[] unseen = {};
   private byte[] bitmap = {};
-  
+
   private int[] offsets = {};
   private int[] groups = {};
   private int[] blockOf = {};
@@ -137,7 +138,8 @@ final class DistinctIntegers extends DistinctCount {
   private void update(int block) {
     int length = before.isNull(block) ? 0 : before.lengths[block];
     after.reserveBytes(BITMAP_BYTES + Long.BYTES);
-    System.arraycopy(before.data, length == 0 ? 0 : before.starts[block], after.data, after.used, length);
+    System.arraycopy(
+        before.data, length == 0 ? 0 : before.starts[block], after.data, after.used, length);
     boolean isMarked = length < BITMAP_BYTES && hasManyValues(block);
     if (isMarked) {
       markList(length);

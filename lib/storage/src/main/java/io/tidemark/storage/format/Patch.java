@@ -49,14 +49,25 @@ public final class Patch {
       if (offset >= oldLength) {
         at = writeStretch(data, mask, at, ZEROS, source, from + offset, value + offset);
       } else if (offset + STRETCH > oldLength) {
-        at = writeEach(data, mask, at, value + offset, oldLength - offset, source, from + offset, STRETCH);
+        at =
+            writeEach(
+                data, mask, at, value + offset, oldLength - offset, source, from + offset, STRETCH);
       } else if (differs(value + offset, source, from + offset)) {
         at = writeStretch(data, mask, at, value + offset, source, from + offset, value + offset);
       } else {
         Native.putLong(data, mask, 0);
       }
     }
-    return (int) writeEach(data, mask, at, value + offset, oldLength - offset, source, from + offset, length - offset);
+    return (int)
+        writeEach(
+            data,
+            mask,
+            at,
+            value + offset,
+            oldLength - offset,
+            source,
+            from + offset,
+            length - offset);
   }
 
   private static boolean differs(long stretch, byte[] source, long from) {
@@ -67,7 +78,8 @@ public final class Patch {
     return differences != 0;
   }
 
-  private static long writeStretch(byte[] data, long mask, long at, long old, byte[] source, long from, long value) {
+  private static long writeStretch(
+      byte[] data, long mask, long at, long old, byte[] source, long from, long value) {
     for (int offset = 0; offset < STRETCH; offset += Long.BYTES) {
       long word = Native.getLong(source, from + offset);
       at = writeWord(data, mask++, at, word ^ Native.getLong(old + offset));
@@ -77,7 +89,15 @@ public final class Patch {
   }
 
   /** Writes words among which the old value or the new one may end. */
-  private static long writeEach(byte[] data, long mask, long at, long value, int oldLength, byte[] source, int from, int length) {
+  private static long writeEach(
+      byte[] data,
+      long mask,
+      long at,
+      long value,
+      int oldLength,
+      byte[] source,
+      int from,
+      int length) {
     for (int offset = 0, end = NativeWords.padded(length); offset != end; offset += Long.BYTES) {
       long word = NativeWords.read(source, from + offset, length - offset);
       long difference = word ^ oldWord(value, oldLength, offset);

@@ -24,7 +24,9 @@ class PatchTest {
       byte[] old = new byte[Math.max(0, oldLength)];
       random.nextBytes(old);
       byte[] next = Arrays.copyOf(old, Math.max(0, length));
-      for (int changes = random.nextInt(1 << random.nextInt(8)); changes > 0 && length > 0; changes--) {
+      for (int changes = random.nextInt(1 << random.nextInt(8));
+          changes > 0 && length > 0;
+          changes--) {
         next[random.nextInt(length)] = (byte) random.nextInt();
       }
       try (Arena arena = Arena.ofConfined()) {
