@@ -69,6 +69,7 @@ The [bugs](bugs.md) have a short page each.
 | [The write path](write-path.md) | Stored rows got smaller, and did not get a fixed word for each number. |
 | [Adding to groups in place](packed-groups.md) | Busy aggregates keep bit fields that are changed where they lie. Each row tells its own form and widths. |
 | [Shorter loops](shorter-loops.md) | Records are found once, and the loops for JSON and rows keep their values in registers. Work for each shard is now the largest item. |
+| [Huge pages for the heap](huge-pages.md) | ZGC's heap gets huge pages, and scans read packed fields directly. The work for each shard has no large part, and the aims for CPU time stay missed. |
 | [Eviction](eviction.md) | A replica that does not fit keeps its latest rows in memory, over a stack of segments. |
 | [Long pins](archives.md) | A pin waits in the undo log, and then becomes a file. |
 | [Headroom](headroom.md) | A file holds the room for one round of checkpoints, so that a full disk can still free space. |

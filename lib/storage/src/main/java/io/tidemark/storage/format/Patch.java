@@ -42,7 +42,7 @@ public final class Patch {
       byte[] data, int mask, long value, int oldLength, byte[] source, int from, int length) {
     int padded = NativeWords.padded(length);
     Objects.checkFromIndexSize(mask, padded + padded / Long.BYTES, data.length);
-    long at = mask + padded / Long.BYTES;
+    long at = (long) mask + padded / Long.BYTES;
     int offset = 0;
     for (; offset + STRETCH <= length; offset += STRETCH, mask += Long.BYTES) {
       Objects.checkFromIndexSize(from + offset, STRETCH, source.length);
