@@ -3,7 +3,6 @@ package io.tidemark.coordinator.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -299,7 +298,7 @@ public final class EpochDriver {
     if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())) {
       return inFlight < Timings.EPOCHS_IN_FLIGHT;
     }
-    return inFlight == 0 && ageNanos >= PlacementLimits.HURRIED_EPOCH_NANOS && isAwaited(open);
+    return inFlight == 0 && isAwaited(open);
   }
 
   /** Returns whether anything has come since the open epoch began that needs epochs. */

@@ -92,9 +92,6 @@ public final class PlacementLimits {
 
   // The length and size of epochs
 
-  /** The shortest epoch, used while a write or DDL waits. */
-  public static final long HURRIED_EPOCH_NANOS = Duration.ofMillis(15).toNanos();
-
   /** The cluster rests once nothing has changed for this long. */
   public static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
 

@@ -144,7 +144,8 @@ public final class CopyReader {
   }
 
   private void readUtf8(byte[] chunk) {
-    for (byte b : chunk) {
+    for (int at = appendPlain(chunk, 0); at < chunk.length; at = appendPlain(chunk, at + 1)) {
+      byte b = chunk[at];
       boolean breaksLine = (b == '\n' || b == '\r') && !quoted && !escaped;
       if (afterCarriageReturn || (breaksLine && b == '\n')) {
         noteLineEnd(breaksLine && b == '\n');
@@ -156,6 +157,29 @@ public final class CopyReader {
       }
       afterCarriageReturn = breaksLine && b == '\r';
     }
+  }
+
+  /**
+   * Appends bytes up to the first that may end a line or change how others are read, and returns
+   * its place.
+   */
+  private int appendPlain(byte[] chunk, int from) {
+    if (linesRead == 0 || escaped || afterCarriageReturn) {
+      return from;
+    }
+    int quote = options.csv() ? options.quote() : '\\';
+    int escape = options.escape();
+    int end = Math.min(chunk.length, from + line.length - length);
+    int at = from;
+    for (; at < end; at++) {
+      byte b = chunk[at];
+      if (b == '\n' || b == '\r' || b == quote || b == escape) {
+        break;
+      }
+    }
+    System.arraycopy(chunk, from, line, length, at - from);
+    length += at - from;
+    return at;
   }
 
   /** Reads a last line that has no line break, and hands over the remaining rows. */

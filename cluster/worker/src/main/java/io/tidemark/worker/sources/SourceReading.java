@@ -66,6 +66,9 @@ final class SourceReading implements AutoCloseable {
   /** That count before the last poll that found nothing, if the reader announces what comes. */
   private volatile long quietAt = -1;
 
+  /** What its first poll has to wait for, if no published view read it when it came. */
+  private @Nullable OpeningTime opening;
+
   private Set<RelationId> liveViews = Set.of();
   private RejectionLedger ledger = new RejectionLedger(List.of());
   private int livePolls;
@@ -75,7 +78,13 @@ final class SourceReading implements AutoCloseable {
   private long horizonMillis;
   private long heldNanos;
 
-  SourceReading(Connectors connectors, Clock clock, Relation.Source source, Runnable onArrival) {
+  SourceReading(
+      Connectors connectors,
+      Clock clock,
+      Relation.Source source,
+      Runnable onArrival,
+      @Nullable OpeningTime opening) {
+    this.opening = opening;
     this.clock = clock;
     this.source = source;
     live =
@@ -184,10 +193,11 @@ final class SourceReading implements AutoCloseable {
     long chance = chances.get();
     Ingestion sink;
     synchronized (this) {
-      if (!reading || isHeldForMeeting()) {
+      if (!reading || isHeldForMeeting() || (opening != null && !opening.isLeft())) {
         noteNothingAt(chance);
         return 0;
       }
+      opening = null;
       livePolls++;
       sink =
           new Ingestion(

@@ -36,6 +36,7 @@ public final class WorkerSources {
   private final int lanes;
   private final Runnable onArrival;
   private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
+  private final OpeningTime opening;
   private SourceReading[] all = {};
   private long generation = -1;
 
@@ -49,6 +50,7 @@ public final class WorkerSources {
     this.onArrival = onArrival;
     this.connectors = connectors;
     this.clock = clock;
+    opening = new OpeningTime(clock);
   }
 
   /**
@@ -63,6 +65,7 @@ public final class WorkerSources {
       IntPredicate isOwn) {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();
+    opening.renew();
     retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
     for (EpochPlan.Feed feed : plan.feeds()) {
       int[] partitions =
@@ -74,7 +77,11 @@ public final class WorkerSources {
               feed.source(),
               id ->
                   new SourceReading(
-                      connectors, clock, (Relation.Source) catalog.get(id), onArrival));
+                      connectors,
+                      clock,
+                      (Relation.Source) catalog.get(id),
+                      onArrival,
+                      catalog.hasPublishedReader(id) ? null : opening));
       WantedColumns columns = columnsRead.apply(feed.source());
       WatermarkPlan watermark = plan.watermarks().get(feed.source());
       reading.open(feed, watermark, catalog, columns, partitions, rewinds, lanes);

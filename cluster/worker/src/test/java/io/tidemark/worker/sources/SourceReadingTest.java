@@ -46,7 +46,8 @@ class SourceReadingTest {
             null,
             false,
             List.of());
-    try (SourceReading reading = new SourceReading(null, new ManualClock(), source, () -> {})) {
+    try (SourceReading reading =
+        new SourceReading(null, new ManualClock(), source, () -> {}, null)) {
       reading.open(
           feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 

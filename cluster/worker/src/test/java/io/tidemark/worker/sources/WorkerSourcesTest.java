@@ -6,6 +6,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Catalog;
@@ -19,6 +20,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.Vector;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +41,9 @@ class WorkerSourcesTest {
 
   private final List<Reader> readers = new ArrayList<>();
   private final Map<RelationId, Integer> delivered = new TreeMap<>();
-  private final WorkerSources sources = new WorkerSources(new Log(), new ManualClock());
+  private final ManualClock clock = new ManualClock();
+  private final WorkerSources sources = new WorkerSources(new Log(), clock);
+  private Duration openingTime = Duration.ZERO;
   private Catalog catalog =
       Catalog.EMPTY.adding(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false));
   private long end = HISTORY;
@@ -119,6 +123,21 @@ class WorkerSourcesTest {
     assertThat(decoded).isEqualTo(50);
   }
 
+  @Test
+  void manyNewSourcesAreOpenedOverSeveralEpochs() {
+    openingTime = Duration.ofNanos(EpochScheduler.SLICE_NANOS / 2);
+    for (int i = 0; i < 4; i++) {
+      catalog =
+          catalog.adding(
+              new Relation.Source(SOURCE, "s" + i, List.of(), List.of(), Map.of(), false));
+    }
+
+    for (int opened : List.of(2, 4, 5)) {
+      runEpoch(1, _ -> 0);
+      assertThat(readers).hasSize(opened);
+    }
+  }
+
   private void build(int views) {
     catalog =
         catalog.adding(
@@ -152,23 +171,26 @@ class WorkerSourcesTest {
                     new long[0],
                     EpochPlan.Judging.NONE))
             .toList();
-    EpochPlan.Feed feed =
-        new EpochPlan.Feed(
-            SOURCE,
-            "log",
-            new int[1],
-            new long[] {HISTORY},
-            new int[1],
-            null,
-            true,
-            0,
-            SourceReader.UNLIMITED,
-            NeededRecords.NONE,
-            null,
-            false,
-            replays);
+    List<EpochPlan.Feed> feeds =
+        catalog.sources().stream()
+            .map(source ->
+                new EpochPlan.Feed(
+                    source.id(),
+                    "log",
+                    new int[1],
+                    new long[] {HISTORY},
+                    new int[1],
+                    null,
+                    true,
+                    0,
+                    SourceReader.UNLIMITED,
+                    NeededRecords.NONE,
+                    null,
+                    false,
+                    replays))
+            .toList();
     sources.open(
-        new EpochPlan(new Stamp(generation, ++epoch), catalog, HISTORY, List.of(feed), List.of()),
+        new EpochPlan(new Stamp(generation, ++epoch), catalog, HISTORY, feeds, List.of()),
         catalog,
         _ -> new WantedColumns(new BitSet()),
         _ -> true);
@@ -190,6 +212,7 @@ class WorkerSourcesTest {
 
     @Override
     public SourceReader reader(Relation.Source source, BitSet columns) {
+      clock.advance(openingTime);
       readers.add(new Reader());
       return readers.getLast();
     }

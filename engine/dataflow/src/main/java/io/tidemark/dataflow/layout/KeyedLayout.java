@@ -8,6 +8,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -54,6 +55,14 @@ record KeyedLayout(Relation relation, TableId table, List<Integer> keyColumns, i
     RowFormat format = newFormat();
     CountedRows netChanges = new CountedRows(relation.types(), keyOrder());
     return (changes, state) -> {
+      if (changes.weights() == null) {
+        Vector[] columns = changes.columns();
+        state.put(
+            table,
+            format.encodeKeys(columns, null, changes.size()),
+            format.encodeRests(columns, null, changes.size()));
+        return;
+      }
       // A row may be added and taken away again, so only net changes can be put in order.
       Batch net = netChanges.consolidate(changes);
       int[] removed = IntStream.range(0, net.size()).filter(row -> net.weight(row) < 0).toArray();

@@ -330,8 +330,10 @@ final class PendingTable {
 
   private TableWrites writes(Relation.Table target) {
     RowLog added = new RowLog(table, new WriteBudget());
-    QueryContext noValues = new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(own));
-    LocalQuery.run(table, WriteCandidates.all(table), noValues, own, added::add);
+    if (own.rowCount() > 0) {
+      QueryContext noValues = new Bindings(new Vector[0], 0, 0).contextOn(new OneShard(own));
+      LocalQuery.run(table, WriteCandidates.all(table), noValues, own, added::add);
+    }
     added.addAll(unchecked);
     return new TableWrites(
         mode,

@@ -12,6 +12,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowCodec;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,6 +27,10 @@ final class RowLog {
   /** Rows that were sent before the table gained columns get these values there. */
   private final List<Vector> added = new ArrayList<>();
 
+  /** A shard goes through a request's rows several times, so it decodes a piece's only once. */
+  private final IdentityHashMap<byte[], Batch> decoded = new IdentityHashMap<>(0);
+
+  private boolean keepsDecoded;
   private long rowCount;
 
   RowLog(Relation.Table table, WriteBudget budget) {
@@ -137,7 +142,12 @@ final class RowLog {
 
   /** Returns the batches, each decoded only when it is reached. */
   Stream<Batch> batches() {
-    return batches.stream().map(each -> codec.decodeBatch(each, added));
+    return batches.stream()
+        .map(each -> keepsDecoded ? decoded.computeIfAbsent(each, this::decode) : decode(each));
+  }
+
+  private Batch decode(byte[] batch) {
+    return codec.decodeBatch(batch, added);
   }
 
   /** Returns all rows as one batch. */
@@ -149,9 +159,7 @@ final class RowLog {
 
   /** Returns a supplier of each batch. */
   List<Supplier<Batch>> deferred() {
-    return batches.stream()
-        .<Supplier<Batch>>map(each -> () -> codec.decodeBatch(each, added))
-        .toList();
+    return batches.stream().<Supplier<Batch>>map(each -> () -> decode(each)).toList();
   }
 
   void writeTo(WireWriter out) {
@@ -165,5 +173,6 @@ final class RowLog {
     for (int count = in.readInt(); count > 0; count--) {
       batches.add(in.readBytes());
     }
+    keepsDecoded = byteCount() <= 2 * Upload.PIECE_BYTES;
   }
 }
