@@ -27,6 +27,9 @@ public final class StoreKeeper {
   private volatile @Nullable Store store;
   private @Nullable String fault;
 
+  /** A store that has been unable to write since it was opened, for a whole pause between tries. */
+  private @Nullable Store overdue;
+
   /** Loading and closing take long, so they run on the loop {@code aside}. */
   public StoreKeeper(Supplier<Store> opener, Loop control, Loop aside, Consumer<Store> onOpened) {
     this.opener = opener;
@@ -71,10 +74,12 @@ public final class StoreKeeper {
     }
     store = null;
     noteFault(failure);
+    Duration pause = failed.equals(overdue) ? Duration.ZERO : REOPEN_AFTER;
+    overdue = null;
     onceUnused.accept(() ->
         aside.execute(() -> {
           failed.close();
-          control.schedule(REOPEN_AFTER, this::open);
+          control.schedule(pause, this::open);
         }));
   }
 
@@ -82,7 +87,21 @@ public final class StoreKeeper {
     fault = null;
     store = opened;
     LOG.info("The worker is in service with {} copies of shards", opened.shards().cardinality());
+    // While no epochs come, nothing else finds out that it was opened on a full disk.
+    var _ =
+        opened
+            .sync()
+            .exceptionally(_ -> {
+              control.schedule(REOPEN_AFTER, () -> noteOverdue(opened));
+              return null;
+            });
     onOpened.accept(opened);
+  }
+
+  private void noteOverdue(Store opened) {
+    if (opened.equals(store)) {
+      overdue = opened;
+    }
   }
 
   private void noteFault(RuntimeException cause) {
