@@ -7,7 +7,9 @@ import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.types.NodeId;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -75,7 +77,10 @@ final class HistoryCheck {
    */
   boolean isWitnessed(long epoch, ClusterState state, int voters) {
     Placement placement = state.placement();
-    Predicate<NodeId> hasKept = node -> knows(node, known -> known.keptEpoch() >= epoch);
+    // Each worker holds many shards.
+    Map<NodeId, Boolean> kept = new HashMap<>();
+    Predicate<NodeId> hasKept =
+        node -> kept.computeIfAbsent(node, _ -> knows(node, known -> known.keptEpoch() >= epoch));
     if (voters <= 1) {
       Predicate<NodeId> counts = hasKept.or(node -> sharesDisk(node, placement));
       return placement.redundancy().replicas() == 1
