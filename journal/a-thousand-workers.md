@@ -87,6 +87,7 @@ Defining the job took about 100 s on cold workers, and 30 s the second time.
 
 **What to try next.** Share a relay's 8 MiB among the workers that read, and bound the peers of a bypass. Many processes on one machine can show that by their sockets, with a smaller share.
 Then move leads and relays off a starved machine as a whole, find what delays the coordinators' heartbeats, and compare the batch class and its long slices with the default on two cores. Serving nodes were not tried.
+[Backlogs and false failures](backlogs-and-false-failures.md) goes on from here.
 
 ## What else went wrong
 

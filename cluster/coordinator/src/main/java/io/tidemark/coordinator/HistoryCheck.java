@@ -1,15 +1,12 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.epochs.ReadinessCheck;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.types.NodeId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -25,7 +22,6 @@ final class HistoryCheck {
   private final String machine;
   private final WorkerHeartbeats workers;
   private final int startingWorkers;
-  private final ReadinessCheck witnessing = new ReadinessCheck();
   private boolean vouchedFor;
   private long servedByLeader;
 
@@ -77,21 +73,16 @@ final class HistoryCheck {
    */
   boolean isWitnessed(long epoch, ClusterState state, int voters) {
     Placement placement = state.placement();
-    // Each worker holds many shards.
-    Map<NodeId, Boolean> kept = new HashMap<>();
-    Predicate<NodeId> hasKept =
-        node -> kept.computeIfAbsent(node, _ -> knows(node, known -> known.keptEpoch() >= epoch));
+    Predicate<NodeId> hasKept = node -> knows(node, known -> known.keptEpoch() >= epoch);
     if (voters <= 1) {
       Predicate<NodeId> counts = hasKept.or(node -> sharesDisk(node, placement));
       return placement.redundancy().replicas() == 1
-          || witnessing.allMatch(
-              placement.shards(), shard -> couldCommit(placement, shard, counts));
+          || placement.shards().stream().allMatch(shard -> couldCommit(placement, shard, counts));
     }
     // The floor never passes what a leader has served.
     return epoch <= Math.max(servedByLeader, state.history().floor())
-        || (witnessing.allMatch(
-                placement.shards(),
-                shard ->
+        || (placement.shards().stream()
+                .allMatch(shard ->
                     couldCommit(placement, shard, hasKept)
                         || shard.holders().stream().filter(workers::isUp).allMatch(hasKept))
             && workers.known().stream().anyMatch(hasKept));
