@@ -8,6 +8,7 @@ import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
+import io.tidemark.gateway.session.TableWaits;
 import io.tidemark.plan.SessionOrder;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.BackupPages;
@@ -59,6 +60,7 @@ final class SessionCalls {
   }
 
   static Execution start(Session session, Planning planning, Vector[] parameters) {
+    TableWaits.checkCanBackUp(planning.plan(), planning.snapshot());
     List<SessionCall> calls = planning.plan().calls();
     return new SessionCalls(session, planning, parameters).goOn(calls.iterator());
   }

@@ -10,6 +10,7 @@ import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,11 +42,27 @@ public final class TableWaits {
             .anyMatch(error -> error.isLargeWrite() && stops(error, plan, snapshot.catalog()));
   }
 
-  /**
-   * A backup has only the stored rows of its epoch, and a write is better off with the new rows.
-   */
-  private static boolean stops(ViewError lock, Plan plan, Catalog catalog) {
+  /** Fails a backup that is tied to an epoch whose copy would have other rows than it shows. */
+  public static void checkCanBackUp(Plan plan, Snapshot snapshot) {
+    for (ViewError error : snapshot.errors()) {
+      if (error.isLargeWrite() && stopsBackup(error, plan, snapshot.catalog())) {
+        throw new SqlException(
+            error.state(),
+            "epoch %d cannot be backed up, since a large write to \"%s\" was being applied; take a later one"
+                .formatted(snapshot.epoch(), snapshot.catalog().get(error.view()).name()));
+      }
+    }
+  }
+
+  /** A backup has no prior versions, and a restore leaves out the tables that are being built. */
+  private static boolean stopsBackup(ViewError lock, Plan plan, Catalog catalog) {
     return calls(plan, SessionCall.Kind.BACKUP_ORIGIN)
+        && catalog.find(lock.view()).filter(table -> !table.building()).isPresent();
+  }
+
+  /** A write is better off with the new rows. */
+  private static boolean stops(ViewError lock, Plan plan, Catalog catalog) {
+    return stopsBackup(lock, plan, catalog)
         || (plan.query() != null && plan.query().isStoppedBy(lock))
         || feeds(lock.view(), usedToWrite(plan), catalog);
   }

@@ -1,8 +1,10 @@
 package io.tidemark.systemtests.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -73,6 +75,17 @@ class LockedTablesTest {
           assertThat(resumed.until("commit", pin)).containsExactly(OLD);
           assertThat(resumed.until("commit", after)).containsExactly(NEW);
         }
+
+        assertThatThrownBy(() ->
+                Commands.run(
+                        Commands.tidemark(
+                            "backup",
+                            "--gateway=" + cluster.sqlPort(0),
+                            "--epoch=" + pin,
+                            "--dir=" + dir.resolve("backup")))
+                    .checkedOutput())
+            .as("its copy would have the new rows")
+            .hasMessageContaining("cannot be backed up, since a large write to \"items\"");
       }
     }
   }
