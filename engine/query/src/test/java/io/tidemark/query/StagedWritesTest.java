@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.heap.HeapShard;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.write.TablesRead;
@@ -416,6 +417,25 @@ class StagedWritesTest {
 
     diskFull = false;
     assertThat(finish(begun).number()).isEqualTo(15_000);
+  }
+
+  @Test
+  void aDeletionThatWaitsForSpaceEndsWhenItsTableIsDropped() {
+    String load =
+        "INSERT INTO indexed SELECT n, n, repeat('x', 200) FROM generate_series(1, 15000) n";
+    commit(client.request(upload(), load));
+    WriteResult begun = send(client.deleteByKeys("DELETE FROM indexed"));
+    diskFull = true;
+    Catalog before = database.catalog();
+    database.drop("indexed_n_idx");
+    database.drop("indexed");
+    idle();
+    assertThat(finish(begun).number()).isEqualTo(15_000);
+
+    // Nothing here collects a dropped table's rows.
+    database.define(before);
+    diskFull = false;
+    commit(client.request("TRUNCATE indexed"));
   }
 
   @Test

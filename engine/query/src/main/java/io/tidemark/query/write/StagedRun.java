@@ -109,10 +109,15 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
   private boolean takeNextPiece(WriteAdmission admission) {
     DeletedKeys deleted = deletedKeys();
     if (deleted != null) {
-      // What it has stored counts twice until the next checkpoint, and others may have taken space.
-      return (admission.freeDiskBytes() > 0
-              || RemovalCost.fits(List.of(deleted), target, RemovalCost.Room.RESERVE))
-          && removeForGood((table, steps) -> removeNextOf(deleted.keys(), table, steps), admission);
+      return removeForGood(
+          (table, steps) -> {
+            // Its own writes count twice until the next checkpoint, and others may have taken space.
+            if (admission.freeDiskBytes() == 0) {
+              DeletedKeys.requireRoom(List.of(deleted), target, RemovalCost.Room.RESERVE);
+            }
+            return removeNextOf(deleted.keys(), table, steps);
+          },
+          admission);
     }
     if (onlyTruncates()) {
       return admission.freeDiskShare() >= SHORT_DISK_SHARE
@@ -220,7 +225,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
       try {
         last = next.cut(table, steps::add);
       } catch (HeapGuard.Exhausted | SqlException _) {
-        // Memory is short. The rows that are gone cannot come back, so it tries again.
+        // Memory or disk is short. The rows that are gone cannot come back, so it tries again.
         return false;
       }
     }
