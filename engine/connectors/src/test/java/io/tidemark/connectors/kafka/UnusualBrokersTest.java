@@ -20,8 +20,8 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.compress.Compression;
@@ -123,17 +123,18 @@ class UnusualBrokersTest implements SourceReader.Sink {
 
   @Test
   void fetchesShrinkUnderAQuota() {
-    AtomicInteger askedBytes = new AtomicInteger();
+    List<Integer> askedBytes = new CopyOnWriteArrayList<>();
     front.change =
         (request, answer) -> {
           if (request instanceof FetchRequestData asked
               && answer instanceof FetchResponseData fetched) {
-            askedBytes.set(asked.maxBytes());
-            fetched.setThrottleTimeMs(1000).responses().clear();
+            askedBytes.add(asked.maxBytes());
+            fetched.setThrottleTimeMs(4000).responses().clear();
           }
         };
 
-    readUntil(() -> askedBytes.get() == FetchSize.LEAST_BYTES);
+    readUntil(() -> askedBytes.contains(FetchSize.LEAST_BYTES));
+    assertThat(askedBytes).startsWith(512 << 10, 256 << 10, 128 << 10, FetchSize.LEAST_BYTES);
     assertThat(reader.failure()).isEmpty();
   }
 

@@ -111,7 +111,8 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     if (deleted != null) {
       return removeForGood(
           (table, steps) -> {
-            // Its own writes count twice until the next checkpoint, and others may have taken space.
+            // Its own writes count twice until the next checkpoint, and others may have taken
+            // space.
             if (admission.freeDiskBytes() == 0) {
               DeletedKeys.requireRoom(List.of(deleted), target, RemovalCost.Room.RESERVE);
             }
