@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.budget;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.tidemark.plan.CatchUp;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
@@ -45,6 +47,11 @@ public final class EpochScheduler {
   private final LongSupplier clockNanos;
   private final Map<RelationId, Account> accounts = new ConcurrentHashMap<>();
   private final Map<RelationId, Integer> pacedRows = new ConcurrentHashMap<>();
+
+  // By paced view, how many logs have asked for their share in this epoch, and in the last.
+  private Multiset<RelationId> logs = HashMultiset.create();
+  private Multiset<RelationId> lastLogs = HashMultiset.create();
+
   private long spentBytes;
   private int lanesAtWork;
   private volatile long startNanos;
@@ -74,10 +81,12 @@ public final class EpochScheduler {
   }
 
   /** Starts an epoch whose stages should all have ended after so long. */
-  public void beginEpoch(long nanos) {
+  public synchronized void beginEpoch(long nanos) {
     startNanos = nanos();
     deadlineNanos = nanos;
     pacedRows.clear();
+    lastLogs = logs;
+    logs = HashMultiset.create();
   }
 
   /**
@@ -138,6 +147,15 @@ public final class EpochScheduler {
         Math.clamp(paced.rows() - (long) pacedRows.getOrDefault(paced.view(), 0), 0, rows);
     pacedRows.merge(paced.view(), granted, Integer::sum);
     return granted;
+  }
+
+  /**
+   * Returns one log's share of the rows that a paced view may still have, if as many logs ask in
+   * this epoch as in the last.
+   */
+  public synchronized int shareOfLog(CatchUp paced) {
+    int waiting = lastLogs.count(paced.view()) - logs.add(paced.view(), 1);
+    return Math.ceilDiv(paced.rows() - pacedRows.getOrDefault(paced.view(), 0), Math.max(1, waiting));
   }
 
   /** Names the views in which the size of an operator's output says little about its cost. */

@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Gives one lane's {@linkplain CatchUp paced} views the input that they have time for, and stores
  * the rest. Rows wait before their edge, so they have cost the view nothing yet. Changes of a
  * relation wait in their own shard and keep their order. Events have no order, and are dealt over
- * all shards, so that every core can work them off.
+ * all shards, so that every core can work them off. The shards do so at the same pace, since a window
+ * pays for each event that comes after later ones.
  */
 final class PacedInput {
   /** The time is looked at only between steps. */
@@ -108,7 +109,7 @@ final class PacedInput {
       wiring.sendAtOnce(route, rows);
       return;
     }
-    int taken = log.isEmpty() ? sendInSteps(route, rows, 0) : 0;
+    int taken = log.isEmpty() ? sendInSteps(route, rows, 0, rows.size()) : 0;
     if (taken < rows.size()) {
       Gate gate = gateOf(route);
       int[] rest = IntStream.range(taken, rows.size()).toArray();
@@ -141,17 +142,21 @@ final class PacedInput {
 
   private void catchUp(Route route) {
     InputLog log = new InputLog(route, requireNonNull(shard));
+    boolean hasOldEvents = !log.isEmpty() && route.edge().origin() instanceof Edge.Events;
+    int rowsLeft = hasOldEvents ? scheduler.shareOfLog(turnOf(route.view()).view) : Integer.MAX_VALUE;
     Records arrived = wiring.inbox.take(route.task().logChannel());
     for (int i = 0; i < arrived.size(); i++) {
       if (Counts.read(arrived.values, i) == route.number() + 1L) {
         log.add(arrived.keys.bytes(i));
       }
     }
-    while (!log.isEmpty() && hasTime(route)) {
+    while (!log.isEmpty() && rowsLeft > 0 && hasTime(route)) {
       BytesVector chunk = log.peek();
       InputChunks.Decoded waiting = gateOf(route).chunks.decode(chunk);
       wiring.errors.nameEventsBy(waiting.eventNames()::text);
-      int taken = sendInSteps(route, waiting.rows(), log.takenRows());
+      int from = log.takenRows();
+      int taken = sendInSteps(route, waiting.rows(), from, from + Math.min(rowsLeft, waiting.rows().size() - from));
+      rowsLeft -= taken - from;
       wiring.errors.nameEventsBy(null);
       if (taken < waiting.rows().size()) {
         log.pause(taken);
@@ -162,14 +167,14 @@ final class PacedInput {
     log.save(wiring.errors);
   }
 
-  /** Sends rows from a position on while the view has time, and returns the first that is left. */
-  private int sendInSteps(Route route, Batch rows, int from) {
+  /** Sends a range of rows while the view has time, and returns the first that is left. */
+  private int sendInSteps(Route route, Batch rows, int from, int to) {
     Gate gate = gateOf(route);
     Turn turn = turnOf(route.view());
     int at = from;
-    while (at < rows.size() && hasTime(route)) {
+    while (at < to && hasTime(route)) {
       int wanted = Math.min(gate.stepRows, gate.cost.rowsIn(turn.budget.available()));
-      int count = scheduler.admit(turn.view, Math.min(wanted, rows.size() - at));
+      int count = scheduler.admit(turn.view, Math.min(wanted, to - at));
       if (count == 0) {
         break;
       }
