@@ -115,6 +115,7 @@ The [bugs](bugs.md) have a short page each.
 | [Infinite times and `NaN`](non-finite-values.md) | Such values have stand-ins that sort correctly and cost ordinary values nothing. |
 | [Time zones](time-zones.md) | The binder writes the session's zone into the plan. |
 | [Watermarks](watermarks.md) | An event is judged by its own partition, and one analysis says when rows close and state can go. |
+| [What a window costs](window-costs.md) | Visits share lists, the tree works a leaf at a time, and stored events come back nearly in order. |
 | [As-of joins](as-of-joins.md) | An as-of join is a window over both sides, in which the right rows are marked. |
 | [Approximate aggregates](approximate-aggregates.md) | Both sketches depend only on the rows, also under retraction. |
 | [Padded text](padded-text.md) | A `char(n)` is held without its spaces, and padded on output. |

@@ -83,21 +83,27 @@ class PacedViewsTest {
     }
   }
 
-  /** Each event that comes after later ones changes all of their totals, and so reads their nodes. */
+  /**
+   * Each event that comes after later ones changes all of their totals, and so reads their nodes.
+   */
   @Test
   void storedEventsReachAWindowRoughlyInOrder() {
     Engine engine =
         new Engine(8, 1)
             .create(Sql.source("e", "id int"))
-            .create("CREATE MATERIALIZED VIEW paced AS SELECT sum(n) FROM (SELECT row_number() OVER (ORDER BY id) n FROM e) r")
+            .create(
+                "CREATE MATERIALIZED VIEW paced AS SELECT sum(n) FROM (SELECT row_number() OVER (ORDER BY id) n FROM e) r")
             .commit();
     for (int id = 0; id < 10_000; id += 20) {
-      String[] events = IntStream.range(id, id + 20).mapToObj(Integer::toString).toArray(String[]::new);
+      String[] events =
+          IntStream.range(id, id + 20).mapToObj(Integer::toString).toArray(String[]::new);
       pace(engine, true, 0).insert("e", events).step();
     }
     long before = engine.shard(0).readKeys();
     assertThat(pace(engine, true, 400).catchUp().read("paced")).containsExactly("50005000");
-    assertThat(engine.shard(0).readKeys() - before).as("shard after shard takes 9,000").isLessThan(6000);
+    assertThat(engine.shard(0).readKeys() - before)
+        .as("shard after shard takes 9,000")
+        .isLessThan(6000);
   }
 
   private static void change(Engine engine, Random random) {

@@ -155,7 +155,8 @@ public final class EpochScheduler {
    */
   public synchronized int shareOfLog(CatchUp paced) {
     int waiting = lastLogs.count(paced.view()) - logs.add(paced.view(), 1);
-    return Math.ceilDiv(paced.rows() - pacedRows.getOrDefault(paced.view(), 0), Math.max(1, waiting));
+    return Math.ceilDiv(
+        paced.rows() - pacedRows.getOrDefault(paced.view(), 0), Math.max(1, waiting));
   }
 
   /** Names the views in which the size of an operator's output says little about its cost. */

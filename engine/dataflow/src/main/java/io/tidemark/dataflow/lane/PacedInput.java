@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Gives one lane's {@linkplain CatchUp paced} views the input that they have time for, and stores
  * the rest. Rows wait before their edge, so they have cost the view nothing yet. Changes of a
  * relation wait in their own shard and keep their order. Events have no order, and are dealt over
- * all shards, so that every core can work them off. The shards do so at the same pace, since a window
- * pays for each event that comes after later ones.
+ * all shards, so that every core can work them off. The shards do so at the same pace, since a
+ * window pays for each event that comes after later ones.
  */
 final class PacedInput {
   /** The time is looked at only between steps. */
@@ -143,7 +143,8 @@ final class PacedInput {
   private void catchUp(Route route) {
     InputLog log = new InputLog(route, requireNonNull(shard));
     boolean hasOldEvents = !log.isEmpty() && route.edge().origin() instanceof Edge.Events;
-    int rowsLeft = hasOldEvents ? scheduler.shareOfLog(turnOf(route.view()).view) : Integer.MAX_VALUE;
+    int rowsLeft =
+        hasOldEvents ? scheduler.shareOfLog(turnOf(route.view()).view) : Integer.MAX_VALUE;
     Records arrived = wiring.inbox.take(route.task().logChannel());
     for (int i = 0; i < arrived.size(); i++) {
       if (Counts.read(arrived.values, i) == route.number() + 1L) {
@@ -155,7 +156,9 @@ final class PacedInput {
       InputChunks.Decoded waiting = gateOf(route).chunks.decode(chunk);
       wiring.errors.nameEventsBy(waiting.eventNames()::text);
       int from = log.takenRows();
-      int taken = sendInSteps(route, waiting.rows(), from, from + Math.min(rowsLeft, waiting.rows().size() - from));
+      int taken =
+          sendInSteps(
+              route, waiting.rows(), from, from + Math.min(rowsLeft, waiting.rows().size() - from));
       rowsLeft -= taken - from;
       wiring.errors.nameEventsBy(null);
       if (taken < waiting.rows().size()) {
