@@ -3,8 +3,8 @@
 **Problem.** After [the shorter loops](shorter-loops.md) the main job took 0.80 of release 0.3.0's CPU time, where the aim is 0.6. At 100,000 events a second a
 cluster took two cores, where the aim is one. We took the work for each shard and epoch for the largest item left.
 
-**Today.** ZGC's heap has huge pages, scans read packed fields directly, and a shard's epoch does a little less. **Both aims are still missed**, and we found
-no design that reaches them and keeps the promises. No format has changed.
+**Today.** ZGC's heap has huge pages, scans read packed fields directly, and a shard's epoch does a little less. No format has changed.
+The whole job was not timed with these changes alone. By arithmetic they take 3 to 6% off it, so **both aims are still missed**. We found no design that reaches them and keeps the promises.
 
 ## How it was measured
 
@@ -13,6 +13,7 @@ they took turns epoch by epoch on one thread. Equal code then mostly agrees with
 The write path counts two followers. Its epochs had 200,000 events for the full load, with 3 or 4 million keys, and 8,000 for the light one.
 
 Huge pages were compared within a cluster, whose nodes got different options. That is rougher, since one node also leads and one has shard 0.
+In both clusters at 100,000 events a second, the node without huge pages was the leader.
 
 ## What each change gains
 
@@ -37,7 +38,7 @@ Huge pages were compared within a cluster, whose nodes got different options. Th
 | Fetching the addresses of a table's blocks ahead; dealing rows to shards unchecked; a method for each loop of the tuples' encoder | Within the noise |
 | Comparing integers without a jump, with an unchecked walk of the hash index | Scans took 1.13. The two were not tried apart. |
 
-## Why the aims are out of reach
+## What is left
 
 - **The work for each shard and epoch has no large part.** At the light load a leader takes 69 µs for it and a follower 24. Waiting for rows is a tenth of that, and no other method
   has over 3% of the leader's time. It is some hundred short loops, each of which runs for a few rows. Only fewer shards remove it, and a cluster cannot gain shards later.
