@@ -123,6 +123,7 @@ The [bugs](bugs.md) have a short page each.
 | [Timestamps with a precision](timestamp-precision.md) | A value is rounded where it gets the type, and compared without it. |
 | [Windows, percentiles and variances](windows-in-queries.md) | One sorting operator on the gateway computes windows and percentiles, and variances are exact sums. |
 | [PostgreSQL's system catalog](catalog-tables.md) | The catalog is ordinary tables, which the ordinary planner reads. |
+| [The speed of writes](speed-of-writes.md) | An epoch that a write waits for closes at once. Loads and indexes are still bound by storing three copies row by row. |
 | [Users' writes](user-writes.md) | A lone statement runs on the latest rows, and a transaction is checked at its commit. |
 | [Upserts](upserts.md) | `ON CONFLICT` runs at the commit whenever its client cannot tell the difference. |
 | [Large writes](staging-large-writes.md) | Rows are staged, and then applied over several epochs under a table lock. |

@@ -39,6 +39,15 @@ These are single runs of the same transaction, on four CPUs that the broker shar
 Planning still shares Raft's thread. Raft's clock instead stands still while the voter that it waits for says from another thread that it is computing, for 10 s at most.
 The price is that a leader which dies just after such a spell is replaced up to a second later.
 
+## Opening readers over several epochs
+
+A trace of each epoch showed that one took 4.7 s to seal: that in which the lanes opened all 450 readers. They needed only half a second of CPU on each node, but waited ten times as long for it,
+behind the fetch threads and the broker that they had just set to work, and the compilers. An epoch now opens new sources' readers for one slice of time (`OpeningTime`), and so opens fewer when CPUs are short.
+Sources that published views already read are opened at once, so recovery is unchanged.
+
+On four CPUs and without the warm-up, the other view's worst age fell from 6.4 and 7.0 s to 3.2 and 3.0 s, and the transaction from 17 and 15 s to 11 s. The price is that the last new views get their first events some epochs later.
+**The goal is still missed.** Workers take 1.1 s to load the graphs, and commits stop for 2.6 s while the first readers start.
+
 ## Idle topics
 
 With 500 topics a node has 53 threads, as with five, where release 0.3.0 had 555. But a busy source beside them reads 5.1 million events a second, against 12.4 million beside five. That is 41%, where the release
