@@ -13,3 +13,7 @@ running.
 
 **Tried in vain.** At first the old figure was kept after the worker had returned. The simulation cut that worker off, and a pin was
 refused on a roomy disk.
+
+**A stale figure.** The simulation later had a pin refused 6 s after the disk was freed. The store had been opened on the full disk, and had failed at once.
+No epoch came to show that, so it stayed in service with its first measurement. A failed store now goes on measuring (`FullDiskTest`), and
+one that has been so for 3 s is opened again without a pause.

@@ -76,6 +76,22 @@ class FullDiskTest extends StoreStory {
   }
 
   @Test
+  void aStoreThatWasOpenedOnAFullDiskSeesItFreed() {
+    TestNode full = new TestNode(simulation, "b", ROOMY);
+    full.store.create(0).seal(new Stamp(1, 1));
+    assertThat(full.sync()).isTrue();
+    full.machine.disk().setCapacity(full.machine.disk().usedBytes());
+    full.machine.restart();
+    assertThat(full.sync()).isFalse();
+    settle();
+    assertThat(full.store.freeDiskShare()).isZero();
+
+    full.machine.disk().setCapacity(DISK_BYTES);
+    settle();
+    assertThat(full.store.freeDiskShare()).isGreaterThan(0.9);
+  }
+
+  @Test
   void aDropFreesALogThatIsTooShortToBeTrimmedOtherwise() {
     assertThat(grow(1000)).isTrue();
     node.machine.disk().setCapacity(node.machine.disk().usedBytes());

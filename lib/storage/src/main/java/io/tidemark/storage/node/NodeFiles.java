@@ -59,6 +59,7 @@ final class NodeFiles {
   private volatile long keptForMergesBytes;
   private volatile long keptAt;
   private volatile boolean isReserveLow;
+  private volatile boolean isClosed;
 
   NodeFiles(Disk folder, Loop loop, Budget budget) {
     this.segments = new SegmentFile.Context(budget, new AtomicLong(), this::fail);
@@ -178,7 +179,21 @@ final class NodeFiles {
   void fail(StorageFailure cause) {
     if (failure.compareAndSet(null, cause)) {
       LOG.error("The store takes no more writes", cause);
+      loop.schedule(NodeStore.SWEEP_DELAY, this::keepMeasuring);
     }
+  }
+
+  /** The compactor has stopped, but the free space is reported until the store is closed. */
+  private void keepMeasuring() {
+    if (isClosed) {
+      return;
+    }
+    try {
+      measureFreeBytes();
+    } catch (UncheckedIOException e) {
+      LOG.debug("The failed disk cannot be measured", e);
+    }
+    loop.schedule(NodeStore.SWEEP_DELAY, this::keepMeasuring);
   }
 
   /** Queues a record, and returns its position. */
@@ -235,6 +250,7 @@ final class NodeFiles {
 
   /** Waits for writes that have begun, so that another store may then open the folder. */
   void close() {
+    isClosed = true;
     failure.compareAndSet(null, new StorageFailure("the store is closed", null));
     closing.writeLock().lock();
     try {

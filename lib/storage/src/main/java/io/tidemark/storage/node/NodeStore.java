@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store of one node. */
 final class NodeStore implements Store {
-  private static final Duration SWEEP_DELAY = Duration.ofSeconds(1);
+  static final Duration SWEEP_DELAY = Duration.ofSeconds(1);
   private static final long BYTES_PER_LOADER = 32 << 20;
   private static final int SEGMENTS_PER_LOADER = 40;
   private static final int MAX_LOADERS = 6;
