@@ -207,6 +207,7 @@ The [bugs](bugs.md) have a short page each.
 | [Where the manual promised less](weaker-promises.md) | Each of eleven caveats of release 0.2.0 is gone, cannot go, or is a known issue, but for one missed goal of speed. |
 | [Restoring the tests](restoring-the-tests.md) | Four weakened tests have their sizes and loads back, except for one hop and one share of a fast path. |
 | [Time zone rules that ship](shipped-zone-rules.md) | Named zones have the rules of ICU, so an update of the JDK changes no view. |
+| [The drill of a rolling upgrade](rolling-upgrades.md) | A kept patch plays the next release, and a node's next process warms up before the present one stops. |
 | [Messages that can gain fields](messages-that-gain-fields.md) | Added fields go ahead of a message with their lengths, so earlier builds skip them. |
 | [Running the tests side by side](tests-side-by-side.md) | One runner plans all modules' classes by their recorded costs, and timed tests get CPUs of their own. |
 | [Fuzzing the parsers](fuzzing.md) | A difference from a reference counts as a finding, and not only a crash. |

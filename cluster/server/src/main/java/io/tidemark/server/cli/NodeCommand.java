@@ -148,10 +148,8 @@ final class NodeCommand implements Callable<Integer> {
   boolean createCluster;
 
   // Under the full load it cut a new cluster's largest lag from 15-21 s to 7-10 s, and delayed its
-  // start by
-  // about 16 s. It is off at a restart, where clients are waiting. Turn it on for a node that joins
-  // a busy cluster and
-  // may start slowly. See journal/warm-up.md.
+  // start by about 16 s. It is off after a stop, where clients are waiting. Turn it on for a node
+  // that joins a busy cluster and may start slowly. See journal/warm-up.md.
   @Option(
       names = "--warm-up",
       negatable = true,
