@@ -33,3 +33,9 @@ The last two runs were ended after six and four restarts. In the last, the two g
 
 **Cost.** A node's restart takes about 50 s instead of 25 s, and needs a second heap for 20 s. Even an idle node takes 10 s to regain its weight.
 A node that a service manager restarts gets no such warm-up.
+
+## What is still missed
+
+- [At the full load](../docs/performance.md#a-rolling-upgrade) no gap passed 609 ms, but gateways refused 3,301 queries in the first three restarts, and none in the other six. We have not found out why.
+- The fault checker did not pass on the mixed cluster, in one run on four busy CPUs. In 24 faults and 500,072 requests no answer was wrong and no write lost.
+  It broke the limits on freshness and recovery, as a cluster of one build did on those CPUs. One read also got `72000`.
