@@ -25,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BoundsTest {
   private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
   private static final String BALANCES = "SELECT account, balance FROM balances";
+  private static final String UPDATE_PAGE =
+      "UPDATE pages SET body = repeat(md5(body), 31) WHERE id = $1";
 
   private final Simulation simulation = new Simulation(Long.getLong("firstSeed", 1));
   private final Bank bank = new Bank();
@@ -115,6 +117,31 @@ class BoundsTest {
 
   @Test
   void smallUpdatesLeaveAFullDiskEnoughOfItsReserveForADrop() {
+    List<SimulatedDisk> full = storePages();
+    for (int id = 1; id <= 400; id++) {
+      // Another program takes all that gives way, until only the reserve is left.
+      full.stream()
+          .filter(disk -> disk.paths().contains("reserve"))
+          .forEach(disk -> disk.setCapacity(disk.usedBytes()));
+      tryToUpdatePage(id);
+    }
+    assertFails(() -> await(session().write(UPDATE_PAGE, 1)), SqlState.INSUFFICIENT_RESOURCES);
+
+    assertDroppingPagesMakesRoom();
+  }
+
+  @Test
+  void aDiskThatWasFilledOnceTakesADropAfterSmallUpdates() {
+    storePages().forEach(disk -> disk.setCapacity(disk.usedBytes()));
+    for (int id = 1; id <= 400; id++) {
+      tryToUpdatePage(id);
+    }
+
+    assertDroppingPagesMakesRoom();
+  }
+
+  /** Returns the disks that have them. */
+  private List<SimulatedDisk> storePages() {
     for (SimulatedNode node : simulation.nodes()) {
       node.keepDiskReserve(256 << 10);
       node.restart();
@@ -126,23 +153,18 @@ class BoundsTest {
             .write(
                 "INSERT INTO pages SELECT i, repeat('x', 1000) FROM generate_series(1, $1) i",
                 1000));
-    List<SimulatedDisk> full =
-        simulation.nodes().stream()
-            .map(SimulatedNode::disk)
-            .filter(disk -> disk.usedBytes() > 1_000_000)
-            .toList();
+    return simulation.nodes().stream()
+        .map(SimulatedNode::disk)
+        .filter(disk -> disk.usedBytes() > 1_000_000)
+        .toList();
+  }
 
-    String update = "UPDATE pages SET body = repeat(md5(body), 31) WHERE id = $1";
-    for (int id = 1; id <= 400; id++) {
-      // Another program takes all that gives way, until only the reserve is left.
-      full.stream()
-          .filter(disk -> disk.paths().contains("reserve"))
-          .forEach(disk -> disk.setCapacity(disk.usedBytes()));
-      CompletableFuture<?> written = session().write(update, id);
-      simulation.await("an UPDATE", Duration.ofSeconds(10), written::isDone);
-    }
-    assertFails(() -> await(session().write(update, 1)), SqlState.INSUFFICIENT_RESOURCES);
+  private void tryToUpdatePage(int id) {
+    CompletableFuture<?> written = session().write(UPDATE_PAGE, id);
+    simulation.await("an UPDATE", Duration.ofSeconds(10), written::isDone);
+  }
 
+  private void assertDroppingPagesMakesRoom() {
     await(session().define("DROP TABLE pages"));
     simulation.runFor(Duration.ofSeconds(20));
     await(session().define("CREATE TABLE pages (id bigint PRIMARY KEY, body text)"));
