@@ -34,6 +34,9 @@ A client then emptied an indexed table of 700 rows of 96 kB on a disk of 160 MiB
 | What is logged while the compactor is busy counts with its checkpoint. | 1 of 5 |
 | The epoch's own writes count too. Refused large writes had overrun their limit within one epoch. | 0 of 6 |
 
+A deletion that waited for space measured its table in every epoch, even after `DROP TABLE`, which threw in the epoch itself. It now looks for the table first
+(`StagedWritesTest.aDeletionThatWaitsForSpaceEndsWhenItsTableIsDropped`).
+
 **Left.** A row without a primary key is its own key, and an index or a view may store as much to remove a row as it read of it. So
 such a deletion needs room, and must be made in parts. The reproduction's 100 rows are still refused, where 30 to 50 pass. Letting any deletion begin and wait for
 compaction was not built: it cannot be taken back, so a pin could keep its table locked.

@@ -26,5 +26,6 @@ has been throttled for 30 s. On a busy machine the reproduction took 75 s, where
 on starved CPUs (one run each).
 
 A trace of the run of 73 s shows 92 kB/s, which is all that the broker gives. The rest is the survey's second pass, and the cut batch at the end of each fetch.
-Reading beside the survey would serve rows before their gaps are judged, so it stays, and the manual names it. The tests are `FetchSizeTest` and
+Reading beside the survey would serve rows before their gaps are judged, so it stays a known issue: a later run on a busy machine took 82 s,
+and delivered nothing in its first 54. The tests are `FetchSizeTest` and
 `UnusualBrokersTest.fetchesShrinkUnderAQuota`.
