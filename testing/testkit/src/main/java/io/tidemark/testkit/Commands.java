@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Runs programs to their end. */
 public final class Commands {
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   private Commands() {}
 

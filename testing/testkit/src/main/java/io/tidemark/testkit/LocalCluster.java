@@ -1,5 +1,7 @@
 package io.tidemark.testkit;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -119,12 +121,18 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts or removes serving nodes, until there are so many. New ones run on these CPUs. */
   public void resizeServing(int nodes, String cpus) {
-    runOn(cpus, "up", "--serving=" + nodes);
+    runOn(cpus, Commands.TIMEOUT, "up", "--serving=" + nodes);
   }
 
   /** Stops and starts one node after the other. */
   public void restartInTurn() {
-    run("restart");
+    try {
+      runOn(options.cpus(), Commands.TIMEOUT.multipliedBy(members.size()), "restart");
+    } catch (IllegalStateException e) {
+      // It may have replaced some processes. This thread may be interrupted.
+      CompletableFuture.runAsync(this::findProcesses, Thread.ofPlatform()::start).join();
+      throw e;
+    }
   }
 
   /** Runs all later commands, and the nodes that they start, from another build. */
@@ -141,17 +149,21 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void run(String verb, String... arguments) {
-    runOn(options.cpus(), verb, arguments);
+    runOn(options.cpus(), Commands.TIMEOUT, verb, arguments);
   }
 
-  private void runOn(String cpus, String verb, String... arguments) {
+  private void runOn(String cpus, Duration timeout, String verb, String... arguments) {
     reportDeaths();
     ProcessBuilder call = command(verb, arguments);
     if (!cpus.isEmpty()) {
       call.command().addAll(0, List.of("taskset", "-c", cpus));
     }
     call.environment().merge("TIDEMARK_JAVA_OPTS", options.javaOptions(), (a, b) -> a + " " + b);
-    output = Commands.run(call).checkedOutput();
+    output = Commands.run(call, timeout).checkedOutput();
+    findProcesses();
+  }
+
+  private void findProcesses() {
     // The command may have stopped nodes, by a rolling restart or by shrinking the cluster.
     members.stream()
         .flatMapToLong(node -> node.pid().stream())

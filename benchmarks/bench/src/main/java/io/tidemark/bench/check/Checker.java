@@ -84,7 +84,11 @@ public final class Checker {
       while (!upcoming.isEmpty() && upcoming.element().first() <= offsets.epoch()) {
         open.add(upcoming.remove());
       }
-      open.removeIf(bracket -> settle(bracket, model));
+      List<Bracket> differing =
+          open.parallelStream().filter(each -> !model.agrees(each.answer().query(), each.answer().rows())).toList();
+      verdict.answers += open.size() - differing.size();
+      open.clear();
+      differing.stream().filter(bracket -> !settle(bracket, model)).forEach(open::add);
       for (Audit audit : audits) {
         if (audit.epoch() == offsets.epoch() && audit.totals().getFirst() != model.unitsSold()) {
           verdict.addWrong(audit + " should have the total " + model.unitsSold());
@@ -134,12 +138,10 @@ public final class Checker {
     return brackets;
   }
 
-  /** Returns whether the answer's fate is known now. */
+  /** Returns whether the fate of an answer that differs at this epoch is known now. */
   private boolean settle(Bracket bracket, Model model) {
     Query query = bracket.answer().query();
-    if (model.agrees(query, bracket.answer().rows())) {
-      verdict.answers++;
-    } else if (model.reached().epoch() < bracket.last()) {
+    if (model.reached().epoch() < bracket.last()) {
       return false;
     } else if (knowsEveryState(bracket)) {
       verdict.addWrong(

@@ -154,6 +154,10 @@ final class PeakDay implements Scenario {
     report = new DayReport(run.agenda, schedule, sightings, latencies, run.states, run.staleness);
     // The checks are long, so the figures come now too.
     report.lines().forEach(System.out::println);
+    if (!run.agenda.failures().isEmpty() || !deaths.isEmpty()) {
+      // The checks need their gateway.
+      requireNonNull(cluster).restart();
+    }
     rules =
         new FraudRules(
             run.job.marketplace(), sightings.getLast().offsets().of(EventStream.ORDERS), run.rates);
