@@ -77,6 +77,7 @@ The [bugs](bugs.md) have a short page each.
 | [Who compacts](who-compacts.md) | Each replica compacts for itself, because sharing segments saved little and cost much traffic. |
 | [Reading fsync and rename](fsync.md) | A file counts only once its folder is synced, and a failed fsync is never repeated. |
 | [Backup and restore](backup.md) | A client pages through a pinned epoch, and a restore writes those pages straight into segments. |
+| [The peak day](peak-day.md) | It does not fit on 22 cores, and its benchmark reports whatever the engine does. |
 | [Continuous backup](continuous-backup.md) | Workers upload exports of their shards, and manifests that are only ever created hold all progress. |
 
 ## Operators of views

@@ -36,4 +36,18 @@ The price is that a cluster forgets its prefix after 256 generations without a m
 - Ten seeds of the simulation compared restored points with the shards' bytes at their epochs. The first run found that leaving the builds out raised the catalog's version.
 - Reading the code found that a new leader, whose served epoch can trail, could name a point before a shard's base. A chain now records where its base ends.
 - In the drill a node was killed, another paused, and the first restore killed. Three restored views, with 4.0 million rows, then equalled twins that were built from the first event.
-- A profile of 25 s had too few samples for shares. LZ4 came first, then copies of bytes in the export, and the SHA-256 with which requests are signed. None of it has been tuned.
+
+## At full load
+
+A tenth of the load had suggested 0.6 to 0.7 CPU seconds per million events. The full load took 0.17 to a folder and 0.30 to MinIO.
+Those are single windows of 20 s. Shards come to need their bases at about the same time, so a window that has such a wave costs more, and the two may not be comparable.
+
+A profile of the backup's threads, at 680,000 events a second to MinIO, had 1,456 samples:
+
+| Work | Share | What was done |
+| --- | --- | --- |
+| LZ4 | 30% | Nothing. |
+| The export | 30% | It read each delta twice, first to find the one before, and grew its buffers by doubling. It now keeps a chunk of the records that it has passed, and reserves room once. |
+| The S3 client | 30% | Nothing. A third of that is the SHA-256 with which requests are signed. |
+
+The export's change can save at most that 30%. Its gain has not been measured.

@@ -85,7 +85,9 @@ public final class Checker {
         open.add(upcoming.remove());
       }
       List<Bracket> differing =
-          open.parallelStream().filter(each -> !model.agrees(each.answer().query(), each.answer().rows())).toList();
+          open.parallelStream()
+              .filter(each -> !model.agrees(each.answer().query(), each.answer().rows()))
+              .toList();
       verdict.answers += open.size() - differing.size();
       open.clear();
       differing.stream().filter(bracket -> !settle(bracket, model)).forEach(open::add);
