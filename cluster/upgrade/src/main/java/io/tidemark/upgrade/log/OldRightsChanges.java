@@ -17,6 +17,9 @@ import java.util.stream.Stream;
 
 /** Applies GRANT and REVOKE to a catalog. */
 final class OldRightsChanges {
+  private static final Set<Integer> SYSTEM_IDS_OF_0_3 =
+      Set.of(1, 2, 3, 4, 5, 20, 21, 22, 23, 30, 40, 41, 42, 43, 50, 51, 60, 71);
+
   private OldRightsChanges() {}
 
   static Catalog apply(Catalog catalog, ChangeRights change, LogFormat rules) {
@@ -79,23 +82,25 @@ final class OldRightsChanges {
                 : Stream.of(named(catalog, name)));
   }
 
-  /** A logged grant on all system tables must not reach those that later releases have added. */
   private static Stream<Relation> inSchema(Catalog catalog, String schema) {
-    return (schema.equals("public") ? catalog.userRelations() : systemRelationsOf030())
+    return (schema.equals("public") ? catalog.userRelations() : SystemRelations.ALL)
         .stream()
+            .filter(OldRightsChanges::existedThen)
             .filter(
                 relation -> !relation.building() && ObjectKind.of(relation) != ObjectKind.INDEX);
   }
 
-  private static List<Relation> systemRelationsOf030() {
-    Set<Integer> ids = Set.of(1, 2, 3, 4, 5, 20, 21, 22, 23, 30, 40, 41, 42, 43, 50, 51, 60, 71);
-    return SystemRelations.ALL.stream().filter(table -> ids.contains(table.id().value())).toList();
+  /** A logged request must not reach the system tables that later releases have added. */
+  private static boolean existedThen(Relation relation) {
+    return !SystemRelations.ALL.contains(relation)
+        || SYSTEM_IDS_OF_0_3.contains(relation.id().value());
   }
 
   private static Relation named(Catalog catalog, String name) {
     Relation relation =
         catalog
             .find(name)
+            .filter(OldRightsChanges::existedThen)
             .orElseThrow(() ->
                 new SqlException(
                     SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name)));

@@ -11,15 +11,19 @@ import static io.tidemark.plan.Statement.ObjectKind.MATERIALIZED_VIEW;
 import static io.tidemark.plan.Statement.ObjectKind.TABLE;
 import static io.tidemark.types.SqlState.OBJECT_IN_USE;
 import static io.tidemark.types.SqlState.SERIALIZATION_FAILURE;
+import static io.tidemark.types.SqlState.UNDEFINED_TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.LoggedDdl;
+import io.tidemark.plan.Grants;
 import io.tidemark.plan.Statement;
+import io.tidemark.plan.SystemRelations;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.types.RelationId;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,33 @@ class EarlierLogsTest {
 
       assertThat(log.catalog().version()).isEqualTo(before + (needsGrants == null ? 1 : 2));
     }
+  }
+
+  @Test
+  void aGrantOnAllSystemTablesReachesOnlyThoseOfItsRelease() {
+    log.submit(grant(Statement.ChangeRights.Scope.SCHEMAS, "tidemark"));
+
+    assertThat(SystemRelations.ALL)
+        .filteredOn(table -> log.catalog().grants().mention(table.id()))
+        .extracting(table -> table.name().replace("tidemark.", ""))
+        .containsExactlyInAnyOrder(
+            """
+            rejections rejected_events source_offsets nodes sources progress decisions storage pins
+            builds relations dependencies users view_offsets source_gaps sessions failures skipped_rows
+            """
+                .split("\\s"));
+  }
+
+  @Test
+  void aGrantThatNamesALaterSystemTableIsStillRefused() {
+    log.define(table("t"));
+    long before = log.catalog().version();
+
+    RequestId request =
+        log.submit(grant(Statement.ChangeRights.Scope.RELATIONS, "t", "tidemark.sinks"));
+
+    assertThat(log.catalog().version()).isEqualTo(before);
+    assertThat(log.failureOf(request)).isEqualTo(UNDEFINED_TABLE);
   }
 
   @Test
@@ -133,6 +164,10 @@ class EarlierLogsTest {
                     step.ddl(), step.firstId(), step.idCount(), step.gaps(), new TreeMap<>()))
             .toList(),
         transaction.writes());
+  }
+
+  private static Statement.Ddl grant(Statement.ChangeRights.Scope scope, String... names) {
+    return new Statement.ChangeRights(true, scope, List.of(names), List.of(Grants.PUBLIC));
   }
 
   private static Statement.Ddl user(Statement.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {
