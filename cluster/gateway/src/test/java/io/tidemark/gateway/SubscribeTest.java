@@ -252,6 +252,21 @@ class SubscribeTest extends GatewayFixture {
     assertThat(client.untilReady().reversed().get(1)).contains("0A000");
   }
 
+  @Test
+  void aConstantTakesTheTypeThatAReplacedViewGivesIt() throws Exception {
+    Catalog base = new Catalog(1, 1003, List.of(FakeCluster.NUMBERS));
+    String view = "CREATE VIEW due AS SELECT label, %s '2026-01-03' AS x FROM numbers WHERE n = 5";
+    cluster.catalog = with(base, view.formatted("date"));
+    client
+        .message('Q', "COPY (SUBSCRIBE (SELECT label FROM due WHERE x < '2026-01-03 12:00')) TO STDOUT")
+        .send();
+    nextEpoch(client);
+
+    cluster.catalog = with(base.asVersion(10), view.formatted("timestamp"));
+    cluster.epoch.incrementAndGet();
+    assertThat(untilCommit(client)).singleElement().asString().contains("insert", "number 5");
+  }
+
   private static Catalog with(Catalog catalog, String definition) {
     Statement bound =
         ParsedStatement.parseAll(definition).getFirst().bind(catalog, List.of()).statement();

@@ -60,8 +60,15 @@ public record Subscribing(
     }
     List<SqlType> types = planning.plan().parameterTypes();
     List<@Nullable String> values = new ArrayList<>();
-    for (int i = 0; i < types.size(); i++) {
-      values.add(TextFormat.format(types.get(i), parameters[i], 0));
+    List<String> lifted = planning.text().constants();
+    if (lifted != null) {
+      // A string constant takes the type of its place, which a replaced view may change.
+      types = planning.text().statements().resultNow().getFirst().declaredTypes();
+      values.addAll(lifted);
+    } else {
+      for (int i = 0; i < types.size(); i++) {
+        values.add(TextFormat.format(types.get(i), parameters[i], 0));
+      }
     }
     Settings settings = session.variables().current();
     SubscriptionRequest request =

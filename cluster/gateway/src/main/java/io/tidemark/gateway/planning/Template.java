@@ -54,6 +54,10 @@ public final class Template {
     localPlan = planLocally();
   }
 
+  public List<SqlType> declaredTypes() {
+    return declaredTypes;
+  }
+
   /** Returns the plan if the statement needs no catalog. */
   public @Nullable CompletableFuture<Plan> localPlan() {
     return localPlan;

@@ -20,6 +20,7 @@ import io.tidemark.query.QueryContext;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Snapshot;
+import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -46,6 +47,7 @@ record Followed(Planned planned, Vector[] parameters) {
    */
   record Planned(
       Statement.Query bound,
+      List<SqlType> parameterTypes,
       PreparedQuery query,
       List<Expr.Call> readings,
       List<RelationId> indexes,
@@ -67,16 +69,14 @@ record Followed(Planned planned, Vector[] parameters) {
 
     private static Planned plan(
         String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
-      Statement.Query bound =
-          (Statement.Query)
-              ParsedStatement.parseAll(sql)
-                  .getFirst()
-                  .bind(catalog, parameterTypes, zone)
-                  .statement();
+      BoundStatement typed =
+          ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes, zone);
+      Statement.Query bound = (Statement.Query) typed.statement();
       SessionCall.Extractor calls = new SessionCall.Extractor(catalog, parameterTypes.size());
       PreparedQuery query = PreparedQuery.prepare(calls.extractReadingsFrom(bound), catalog);
       return new Planned(
           bound,
+          typed.parameterTypes(),
           query,
           calls.found().stream().map(SessionCall::written).toList(),
           query.reads().stream()

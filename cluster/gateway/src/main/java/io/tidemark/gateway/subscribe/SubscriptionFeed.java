@@ -10,7 +10,6 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +40,6 @@ final class SubscriptionFeed {
 
   private final Subscriptions all;
   private final SubscriptionRequest request;
-  private final Vector[] parameters;
 
   /** Each with the last round that began before it came, whose epoch may be too old for it. */
   private final Map<Joiner, Long> joiners = new LinkedHashMap<>();
@@ -63,10 +61,6 @@ final class SubscriptionFeed {
   SubscriptionFeed(Subscriptions all, SubscriptionRequest request) {
     this.all = all;
     this.request = request;
-    parameters = new Vector[request.parameters().size()];
-    Arrays.setAll(
-        parameters,
-        i -> TextFormat.parse(request.parameterTypes().get(i), request.parameters().get(i)));
   }
 
   void add(Joiner joiner, long lastRound) {
@@ -176,12 +170,17 @@ final class SubscriptionFeed {
     }
     return from != null && from.query().planned().suits(planned)
         ? from.query()
-        : new Followed(planned, withReadings(planned, epoch));
+        : new Followed(planned, parametersOf(planned, epoch));
   }
 
   /** The session was read when it subscribed, so a replaced view cannot ask it for more. */
-  private Vector[] withReadings(Followed.Planned planned, Snapshot epoch) {
-    List<Vector> values = new ArrayList<>(List.of(parameters));
+  private Vector[] parametersOf(Followed.Planned planned, Snapshot epoch) {
+    List<Vector> values = new ArrayList<>();
+    for (int i = 0; i < request.parameters().size(); i++) {
+      values.add(
+          TextFormat.parse(
+              planned.parameterTypes().get(i), request.parameters().get(i), request.zone()));
+    }
     for (Expr.Call call : planned.readings()) {
       if (!request.readings().containsKey(call)) {
         throw new SqlException(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * What a subscriber asks for. Those whose requests are equal share a feed.
  *
  * @param sql a query
+ * @param parameterTypes with UNKNOWN for those that each catalog decides anew
  * @param parameters its parameters' values, as text
  * @param readings what the query reads of its session, such as {@code current_user}, as text
  */
