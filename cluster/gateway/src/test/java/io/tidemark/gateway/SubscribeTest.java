@@ -258,7 +258,8 @@ class SubscribeTest extends GatewayFixture {
     String view = "CREATE VIEW due AS SELECT label, %s '2026-01-03' AS x FROM numbers WHERE n = 5";
     cluster.catalog = with(base, view.formatted("date"));
     client
-        .message('Q', "COPY (SUBSCRIBE (SELECT label FROM due WHERE x < '2026-01-03 12:00')) TO STDOUT")
+        .message(
+            'Q', "COPY (SUBSCRIBE (SELECT label FROM due WHERE x < '2026-01-03 12:00')) TO STDOUT")
         .send();
     nextEpoch(client);
 

@@ -23,14 +23,15 @@ const OVERVIEW = `
          busy_percent, hot_shards, detail
     FROM tidemark.nodes LEFT JOIN tidemark.progress ON node = name ORDER BY state = 'up', name;
   SELECT name, state, lag_events, error FROM tidemark.sources;
-  SELECT name, state, sent_epoch, backlog_bytes, error FROM tidemark.sinks;
-  SELECT name, state, age, oldest_time, newest_time, error FROM tidemark.backups;
   SELECT name, round(100 * progress) AS percent, events_left, time_left FROM tidemark.builds;
   SELECT epoch, holder FROM tidemark.pins;
-  SELECT name, state, suspended, rejected_events, failing_rows, skipped_rows
+  SELECT name, kind, state, suspended, rejected_events, failing_rows, skipped_rows
     FROM tidemark.relations LEFT JOIN tidemark.failures USING (name)
     WHERE state <> 'live' OR rejected_events > 0 OR failing_rows > 0 OR skipped_rows > 0;
   COMMIT`;
+const OUTPUTS = `
+  SELECT name, state, sent_epoch, backlog_bytes, error FROM tidemark.sinks;
+  SELECT name, state, age, oldest_time, newest_time, error FROM tidemark.backups`;
 const LAST_DAY = `
   SELECT extract(epoch FROM now());
   SELECT floor(extract(epoch FROM started_at) / ${PERIOD_SECONDS}) * ${PERIOD_SECONDS} AS time,
@@ -66,6 +67,13 @@ function poll(mine, sql) {
   return run('overview', sql, mine, AbortSignal.any([mine.ended.signal, AbortSignal.timeout(TIMEOUT_MILLIS)]));
 }
 
+/** Leaves sinks and backups out for a user without the right, which release 0.3.0 could not grant. */
+async function pollOverview(mine) {
+  const whole = await poll(mine, `${OVERVIEW};${OUTPUTS}`);
+  const shown = whole.sqlstate === '42501' ? await poll(mine, OVERVIEW) : whole;
+  return shown.error ? {...shown, results: null} : {...whole, results: shown.results};
+}
+
 function element(tag, text = '', className = '') {
   return Object.assign(document.createElement(tag), {textContent: text, className});
 }
@@ -81,10 +89,11 @@ function table({columns, rows}, nullText) {
 }
 
 function showTable(id, result) {
-  byId(id).replaceChildren(result.rows.length ? table(result, '') : element('p', 'None', 'note'));
+  byId(id).replaceChildren(!result ? element('p', 'Unknown', 'error')
+    : result.rows.length ? table(result, '') : element('p', 'None', 'note'));
 }
 
-function objects({columns, rows}) {
+function objects({columns, rows} = {rows: []}) {
   return rows.map(row => Object.fromEntries(row.map((value, i) => [columns[i], value])));
 }
 
@@ -128,7 +137,8 @@ function troublesOf(nodes, sources, sinks, backups, relations, failures) {
     ...sinks.filter(({error}) => error !== null).map(({name, state, error}) => `Sink ${name} is ${state}: ${error}`),
     ...backups.filter(({error}) => error !== null).map(({name, state, error}) => `Backup ${name} is ${state}: ${error}`),
     ...failures.filter(({suspended}) => suspended !== null).map(({name, suspended}) => `${name} is suspended: ${suspended}`),
-    ...failures.filter(({state}) => state === 'behind').map(({name}) => `${name} is behind, and cannot be read until it has caught up`),
+    ...failures.filter(({state}) => state === 'behind').map(({name, kind}) =>
+      kind === 'table' || kind === 'index' ? `${name} is behind` : `${name} is behind, and cannot be read until it has caught up`),
     ...failures.filter(fails)
       .map(({name, failing_rows}) => failing_rows > 0 ? `${name} fails for ${failing_rows} of its rows` : `${name} is failing; a query on it says why`),
     ...failures.filter(({skipped_rows}) => skipped_rows > 0).map(({name, skipped_rows}) => `${name} skips ${skipped_rows} of its rows`),
@@ -137,7 +147,7 @@ function troublesOf(nodes, sources, sinks, backups, relations, failures) {
   ];
 }
 
-function showOverview([now, relations, dependencies, holders, nodes, sources, sinks, backups, builds, pins, failures]) {
+function showOverview([now, relations, dependencies, holders, nodes, sources, builds, pins, failures, sinks, backups]) {
   const views = objects(relations).filter(({kind}) => kind === 'materialized view');
   const figures = {
     epoch: objects(now)[0].epoch,
@@ -160,7 +170,7 @@ function showLastDay({results, error}) {
   byId('dayTrouble').textContent = error ?? '';
   if (error) {
     byId('day').replaceChildren();
-    byId('incidents').replaceChildren(element('p', 'Unknown', 'error'));
+    showTable('incidents', null);
     return;
   }
   const [now, periods, incidents] = results;
@@ -243,7 +253,7 @@ async function logIn(user, password) {
   session?.ended.abort();
   const mine = session = {user, password, ended: new AbortController(), samples: [], troubles: []};
   while (session === mine) {
-    const {results, node, sqlstate, error} = await poll(mine, OVERVIEW);
+    const {results, node, sqlstate, error} = await pollOverview(mine);
     if (session !== mine) {
       return;
     }
@@ -257,7 +267,7 @@ async function logIn(user, password) {
     mine.error = error;
     // A user who may not read the system tables still gets the query box.
     if (!error || sqlstate === '42501') {
-      if (!error) {
+      if (results) {
         showOverview(results.filter(result => result.columns));
       }
       byId('who').textContent = `${user} on ${node}`;

@@ -122,6 +122,21 @@ class ConsoleTest {
   }
 
   @Test
+  void aUserWithoutGrantsOnSinksAndBackupsKeepsTheOverview() throws Exception {
+    administer(
+        "CREATE USER watcher PASSWORD 'old grants'",
+        "GRANT SELECT ON ALL TABLES IN SCHEMA tidemark TO watcher",
+        "REVOKE SELECT ON tidemark.sinks, tidemark.backups FROM watcher");
+
+    open("watcher", "old grants");
+
+    page.awaitText("sources", "running");
+    page.awaitText("sinks", "Unknown");
+    page.awaitText("backups", "Unknown");
+    page.awaitText("trouble", "permission denied");
+  }
+
+  @Test
   void undoBringsNothingBackAfterALogout() throws Exception {
     open("reader", "pässword");
     page.awaitText("who", "reader");
