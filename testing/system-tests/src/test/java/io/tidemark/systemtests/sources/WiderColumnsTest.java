@@ -168,6 +168,20 @@ class WiderColumnsTest {
   }
 
   @Test
+  void aRefusedWideningIsNotInTheWayOfTheNext() throws Exception {
+    createSource(false);
+    define("v", "SELECT min(to_hex(-k)) FROM $");
+    send(1, 1, 1, "1.00", "a");
+    rig.kafka.expire(topic, end);
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(refusal(WIDEN)).isEqualTo("55000");
+    }
+    rig.run("ALTER SOURCE s ALTER q TYPE bigint");
+    assertThat(rig.query("TABLE v")).isEqualTo("ffffffff");
+  }
+
+  @Test
   void anEventThatWasTooLargeStaysRejectedAndASinkRepeatsNothing() throws Exception {
     createSource(false);
     String query = "SELECT k, sum(q)::bigint FROM $ GROUP BY k";

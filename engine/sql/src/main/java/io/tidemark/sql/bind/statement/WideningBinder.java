@@ -72,8 +72,12 @@ final class WideningBinder {
   }
 
   private static Statement.Ddl withReaders(
-      Relation.Source old, Relation.Source wide, Catalog catalog) {
-    List<Relation> readers = catalog.withDependents(old.id()).stream().skip(1).toList();
+      Relation.Source old, Relation.Source wide, Catalog seen) {
+    // A build may have been refused since this catalog's epoch, so only the commit minds builds.
+    List<Relation> dependents = seen.withDependents(old.id()).stream().skip(1).toList();
+    Catalog catalog =
+        seen.removing(dependents.stream().filter(Relation::building).map(Relation::id).toList());
+    List<Relation> readers = dependents.stream().filter(each -> !each.building()).toList();
     List<RelationId> ids = readers.stream().map(Relation::id).toList();
     Statement.Ddl widen = new Statement.WidenColumns(wide, old.columns(), ids);
     if (readers.isEmpty()) {
