@@ -69,7 +69,10 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
       return false;
     }
     try {
-      return matches(Typing.signatureOf(name, arguments).parameters()) >= exact;
+      List<SqlType> builtIn = Typing.signatureOf(name, arguments).parameters();
+      return matches(builtIn) == exact
+          ? preferences(builtIn) >= preferences(function.types())
+          : matches(builtIn) > exact;
     } catch (SqlException _) {
       // No built-in function takes these arguments.
       return false;
