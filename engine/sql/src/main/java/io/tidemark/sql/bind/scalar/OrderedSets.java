@@ -52,7 +52,9 @@ final class OrderedSets {
     }
     Typing typing = binding.typing();
     Expr value = order.getFirst().value();
-    if (isApproximate
+    if (name.equals("percentile_cont") && value.type().kind() == SqlType.Kind.TIME) {
+      value = typing.implicit(value, SqlType.INTERVAL);
+    } else if (isApproximate
         || (name.equals("percentile_cont") && !value.type().equals(SqlType.INTERVAL))) {
       value = convertible(value, SqlType.DOUBLE) ? typing.implicit(value, SqlType.DOUBLE) : null;
     }
