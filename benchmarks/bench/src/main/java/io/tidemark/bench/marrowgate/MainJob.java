@@ -69,7 +69,7 @@ public final class MainJob {
               "%s; a random read of 1 GiB took %.0f ns before and %.0f ns after",
               Machine.cpu(), readNanosBefore, Machine.randomReadNanos());
       new Report(load, where, machine, testbed.startUp(), outcome)
-          .lines()
+          .lines(scenario)
           .forEach(System.out::println);
       return outcome.verdict().wrong() == 0 && outcome.verdict().unchecked().isEmpty();
     }

@@ -86,7 +86,7 @@ final class Report {
   }
 
   /** Returns the details, and then a summary of under 2,000 characters. */
-  List<String> lines() {
+  List<String> lines(Scenario scenario) {
     List<String> lines = new ArrayList<>();
     for (Query.Kind kind : Query.Kind.values()) {
       if (options.dashboardsPerSecond() > 0 || !kind.isDashboard()) {
@@ -119,7 +119,7 @@ final class Report {
     outcome.backup().ifPresent(text -> lines.add(row("backup", text)));
     outcome.drill().ifPresent(drill -> lines.add(row("restore", describeDrill(drill))));
     lines.add(row("checked", outcome.verdict().coverage()));
-    lines.add(row("result", describeResult()));
+    lines.add(row("result", describeResult(scenario)));
     return lines;
   }
 
@@ -264,7 +264,7 @@ final class Report {
         outcome.failures().size());
   }
 
-  private String describeResult() {
+  private String describeResult(Scenario scenario) {
     if (outcome.verdict().wrong() > 0) {
       return outcome.verdict().wrong() + " WRONG ANSWERS";
     } else if (!outcome.verdict().unchecked().isEmpty()) {
@@ -274,6 +274,7 @@ final class Report {
     if (freshness.getValueAtPercentile(99) > FRESHNESS_TARGET_MILLIS) {
       missed.add("freshness p99 within 2 s");
     }
+    scenario.viewsStalerThan(Duration.ofMillis(FRESHNESS_TARGET_MILLIS)).forEach(view -> missed.add(view + " p99 within 2 s"));
     if (latencies.getValueAtPercentile(99) > LATENCY_TARGET_MICROS) {
       missed.add("latency p99 within 10 ms");
     }

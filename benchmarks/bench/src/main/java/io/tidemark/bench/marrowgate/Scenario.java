@@ -91,6 +91,11 @@ public interface Scenario {
    */
   default void secondPassed(int second, Schedule schedule, List<Sighting> sightings) {}
 
+  /** Returns those of the scenario's own views that have missed a freshness at p99. */
+  default List<String> viewsStalerThan(Duration target) {
+    return List.of();
+  }
+
   /** Returns whether the load should end before its time is up. */
   default boolean isOver() {
     return false;

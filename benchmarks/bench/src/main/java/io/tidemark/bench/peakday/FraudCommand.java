@@ -109,6 +109,11 @@ public final class FraudCommand implements Callable<Integer>, Scenario {
     return Scenario.super.loadEnded();
   }
 
+  @Override
+  public List<String> viewsStalerThan(Duration target) {
+    return requireNonNull(staleness).stalerThan(target, FraudRules.VIEWS);
+  }
+
   private String sizes() {
     return "Live rows in MB: " + figure(SIZES);
   }
