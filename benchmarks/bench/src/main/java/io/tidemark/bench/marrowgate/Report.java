@@ -274,7 +274,9 @@ final class Report {
     if (freshness.getValueAtPercentile(99) > FRESHNESS_TARGET_MILLIS) {
       missed.add("freshness p99 within 2 s");
     }
-    scenario.viewsStalerThan(Duration.ofMillis(FRESHNESS_TARGET_MILLIS)).forEach(view -> missed.add(view + " p99 within 2 s"));
+    scenario
+        .viewsStalerThan(Duration.ofMillis(FRESHNESS_TARGET_MILLIS))
+        .forEach(view -> missed.add(view + " p99 within 2 s"));
     if (latencies.getValueAtPercentile(99) > LATENCY_TARGET_MICROS) {
       missed.add("latency p99 within 10 ms");
     }

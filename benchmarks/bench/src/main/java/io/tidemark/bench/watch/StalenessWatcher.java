@@ -54,12 +54,15 @@ public final class StalenessWatcher implements AutoCloseable {
 
   /** Returns those of some relations that miss a freshness at p99. */
   public synchronized List<String> stalerThan(Duration target, List<String> relations) {
-    return relations.stream().filter(name -> !isFresh(liveMillisOf(name), samples, target)).toList();
+    return relations.stream()
+        .filter(name -> !isFresh(liveMillisOf(name), samples, target))
+        .toList();
   }
 
   /** A sample in which a relation was not live counts as stale. */
   static boolean isFresh(Histogram liveMillis, long samples, Duration target) {
-    return samples > 0 && 100 * liveMillis.getCountBetweenValues(0, target.toMillis()) >= 99 * samples;
+    return samples > 0
+        && 100 * liveMillis.getCountBetweenValues(0, target.toMillis()) >= 99 * samples;
   }
 
   @Override
