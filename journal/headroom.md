@@ -24,10 +24,12 @@ store still works. The log may be no longer than the space that is spare, as lon
 table stayed in a log that was under its least allowance.
 
 **Cost.** The data folder is larger: by 186 MiB beside 277 MiB in the second reproduction, whose tables share a shard. On Linux the file is made by
-`fallocate`, so nothing is written. Elsewhere, and on ZFS, it is filled with noise. The main job was not measured.
+`fallocate`, so nothing is written. Elsewhere, and on ZFS, it is filled with noise.
+In one short run of the main job, at 60,000 events a second on nodes of 2 GiB, it grew from 40 to 65 MiB in six calls, beside 145 MiB of shards. The reserve's share of that
+is 32 MiB, and none of its blocks was written. Its time, and its size at the full load, were not measured.
 
 **Left.** A program that takes each byte as it is freed gets the headroom too, a step at a time. Only a quota or a file system of the node's own prevents that.
 A file from an earlier release that the disk cannot hold twice has no room to hold.
 
 **Test.** `FullDiskTest`. The other program in `BoundsTest.smallUpdatesLeaveAFullDiskEnoughOfItsReserveForADrop` now keeps filling until the reserve is opened,
-since filling once no longer gets there.
+since filling once no longer gets there. That case has a test of its own.
