@@ -86,7 +86,7 @@ add_full_options() {
   options+=(-XX:CompileCommand=inline,io.tidemark.dataflow.accumulator.Packed{Sum,Extreme}::tryAdd)
   options+=('-XX:CompileCommand=inline,io.tidemark.storage.format.Bytewise::*')
   # More passes over loops do not pay, nor do guesses about them that the next view proves wrong.
-  options+=(-XX:LoopOptsCount=8 -XX:-UseProfiledLoopPredicate -XX:TypeProfileLevel=0)
+  options+=(-XX:LoopOptsCount=8 -XX:-UseProfiledLoopPredicate)
   # The C library would keep the tens of megabytes that the compiler needed for a moment.
   options+=(-XX:TrimNativeHeapInterval=5000)
   # G1 would stop queries for 5 to 50 ms about once a second. ZGC needs room to keep ahead.
@@ -119,6 +119,8 @@ use_class_cache() {
   # ZGC cannot use a cache that was made for compressed pointers.
   local name=classes
   [[ ${options[*]} != *UseZGC* ]] || name=classes-zgc
+  # Profiles of types do not pay, and a JVM rejects a cache that was made with another level.
+  options+=(-XX:TypeProfileLevel=0)
   local server=("$TIDEMARK_BUILD"/cluster/server/target/tidemark-server-*.jar)
   local jars=${server[0]}:${CLASSPATH#*:} cache=$TIDEMARK_BUILD/cluster/server/target/$name.aot
   if is_newer_than_jars "$cache" "$jars"; then
