@@ -2,7 +2,10 @@ package io.tidemark.systemtests.clients;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +19,17 @@ final class SteadySubscriber implements AutoCloseable {
 
   private record Pin(long epoch, List<String> rows) {}
 
+  /** Five streams that keep so many stay within the cluster's limit on pinned epochs. */
+  private static final int KEPT_PINS = 20;
+
   private final Connection connection;
+  private final Connection releaser;
+  private final Queue<Long> pinned = new ArrayDeque<>();
   private volatile Pin newest = new Pin(-1, List.of());
   private volatile @Nullable Throwable failure;
 
-  SteadySubscriber(Connection connection, String sql) throws SQLException {
+  SteadySubscriber(Connection connection, Connection releaser, String sql) throws SQLException {
+    this.releaser = releaser;
     this.connection = connection;
     Subscriber subscriber = new Subscriber(connection, sql);
     Thread.ofPlatform().daemon().start(() -> read(subscriber));
@@ -31,9 +40,23 @@ final class SteadySubscriber implements AutoCloseable {
       while (true) {
         List<String> rows = subscriber.until("pin", 0);
         newest = new Pin(subscriber.epoch, rows);
+        pinned.add(subscriber.epoch);
+        if (pinned.size() > KEPT_PINS) {
+          release(pinned.remove());
+        }
       }
     } catch (SQLException | RuntimeException | AssertionError e) {
       failure = e;
+    }
+  }
+
+  private void release(long epoch) throws SQLException {
+    try (Statement statement = releaser.createStatement()) {
+      statement.execute("SELECT release_epoch(" + epoch + ")");
+    } catch (SQLException e) {
+      if (!List.of("57P03", "53000", "40003").contains(e.getSQLState())) {
+        throw e;
+      }
     }
   }
 
@@ -54,5 +77,6 @@ final class SteadySubscriber implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     connection.abort(Runnable::run);
+    releaser.abort(Runnable::run);
   }
 }
