@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,10 @@ final class Console {
 
   private static final int MAX_RESULT_BYTES = 4 << 20;
   private static final int MAX_CALLS = 8;
+
+  /** Longer than a gateway waits to learn whether a cancelled write had no effect. */
+  private static final Duration BETWEEN_CANCELS = Duration.ofSeconds(6);
+
   private static final Pattern BASIC = Pattern.compile("Basic ([A-Za-z0-9+/]{2,2000}={0,2})");
 
   /** A kind of call. Each has its own places, so long statements never keep the overview out. */
@@ -96,9 +101,15 @@ final class Console {
         HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(answer));
   }
 
-  private static void cancel(BaseConnection connection) {
+  /** Repeats until the run has ended, since a cancel that comes before its statement is lost. */
+  static void cancel(BaseConnection connection) {
     try {
-      connection.cancelQuery();
+      while (!connection.isClosed()) {
+        connection.cancelQuery();
+        Thread.sleep(BETWEEN_CANCELS);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } catch (SQLException _) {
       // The statement has ended by itself.
     }

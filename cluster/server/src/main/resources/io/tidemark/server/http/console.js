@@ -71,7 +71,8 @@ function poll(mine, sql) {
 async function pollOverview(mine) {
   const whole = await poll(mine, `${OVERVIEW};${OUTPUTS}`);
   const shown = whole.sqlstate === '42501' ? await poll(mine, OVERVIEW) : whole;
-  return shown.error ? {...shown, results: null} : {...whole, results: shown.results};
+  const loggedIn = 'results' in whole;
+  return shown.error ? {...whole, ...shown, loggedIn, results: null} : {...whole, loggedIn, results: shown.results};
 }
 
 function element(tag, text = '', className = '') {
@@ -253,7 +254,7 @@ async function logIn(user, password) {
   session?.ended.abort();
   const mine = session = {user, password, ended: new AbortController(), samples: [], troubles: []};
   while (session === mine) {
-    const {results, node, sqlstate, error} = await pollOverview(mine);
+    const {loggedIn, results, node, sqlstate, error} = await pollOverview(mine);
     if (session !== mine) {
       return;
     }
@@ -261,12 +262,12 @@ async function logIn(user, password) {
       return logOut(password ? error : '');
     }
     // Whoever typed the password may be gone by the time that a later try succeeds.
-    if (password && !mine.accepted && error && sqlstate !== '42501') {
+    if (password && !mine.accepted && !loggedIn) {
       return logOut(error);
     }
     mine.error = error;
-    // A user who may not read the system tables still gets the query box.
-    if (!error || sqlstate === '42501') {
+    // A user whose overview is refused, for want of rights or in an overload, still gets the query box.
+    if (loggedIn) {
       if (results) {
         showOverview(results.filter(result => result.columns));
       }

@@ -57,7 +57,10 @@ class SubscriptionsTest {
     try (Connection judge = cluster.connect(0)) {
       for (String query : queries) {
         subscribers.add(
-            new SteadySubscriber(cluster.connect(0), cluster.connect(0), "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
+            new SteadySubscriber(
+                cluster.connect(0),
+                cluster.connect(0),
+                "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
       }
       for (int victim = 1; victim <= 2; victim++) {
         cluster.kill(victim);

@@ -137,6 +137,25 @@ class ConsoleTest {
   }
 
   @Test
+  void aFirstOverviewThatFailsDoesNotUndoTheLogin() throws Exception {
+    page.browser().get(url(0, "/"));
+    page.awaitText("login", "Password");
+    page.browser()
+        .executeScript(
+            """
+            const usual = window.fetch;
+            window.fetch = (path, request) => {
+              window.fetch = usual;
+              return usual(path, {...request, body: 'SELECT 1 / 0'});
+            };
+            """);
+
+    page.logIn("reader", "pässword");
+
+    page.awaitText("nodes", "node3");
+  }
+
+  @Test
   void undoBringsNothingBackAfterALogout() throws Exception {
     open("reader", "pässword");
     page.awaitText("who", "reader");
