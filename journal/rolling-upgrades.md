@@ -39,4 +39,5 @@ A node that a service manager restarts gets no such warm-up.
 - [At the full load](../docs/performance.md#a-rolling-upgrade) no gap passed 609 ms, but gateways refused 3,301 queries in the first three restarts, and none in the other six. We have not found out why.
 - The fault checker did not pass on the mixed cluster, in one run on four busy CPUs. In 24 faults and 500,072 requests no answer was wrong and no write lost.
   It broke the limits on freshness and recovery, as a cluster of one build did on those CPUs.
-  One open transaction also got `72000`, on a node that was replaced while it was cut off. The likely cause is that the leader forgets a removed gateway's lease at once.
+  One open transaction also got `72000`, on a node that was replaced while it was cut off. The leader ended a removed gateway's lease as soon as it was silent,
+  although the node served its sessions for some seconds once it was back. Such a lease now ends early only after the node has said that it stops (`HeldEpochsTest`).

@@ -259,7 +259,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       checkedNanos = clock.nanos();
       notifier.check();
       membershipManager.check(finishing());
-      gateways.forget(membershipManager.departures()::isGone);
+      gateways.forget(membershipManager.departures()::isGoneAndStopped);
       considerRivals();
       supervise();
       expirePins();

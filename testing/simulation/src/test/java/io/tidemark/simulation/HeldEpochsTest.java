@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.router.Snapshot;
@@ -11,6 +12,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,43 @@ class HeldEpochsTest {
     long committed = await(other.latest()).epoch();
     simulation.runFor(Duration.ofSeconds(1));
     assertThat(reader.cluster().newest().epoch()).isGreaterThanOrEqualTo(committed);
+  }
+
+  @Test
+  void aNodeThatIsRemovedWhileItIsCutOffKeepsItsTransactionsEpoch() {
+    write(1);
+    Snapshot read = await(reader.latest());
+    try (Snapshot.Hold _ = read.hold()) {
+      simulation.network().isolate(List.of(gateway.id()));
+      removeGateway();
+      write(60);
+
+      simulation.network().heal();
+      // The read comes before the news of the removal.
+      simulation
+          .network()
+          .dropIf(sent -> sent.to().equals(gateway.id()) && sent.channel() == Channel.MEMBERSHIP);
+      write(40);
+      assertThat(await(reader.query("SELECT count(*) FROM t", read))).containsExactly("1");
+    }
+  }
+
+  @Test
+  void aRemovedNodeThatHasStoppedHoldsNoEpoch() {
+    removeGateway();
+    simulation.await("the stop", Duration.ofSeconds(10), () -> !gateway.isRunning());
+    simulation.network().isolate(List.of(gateway.id()));
+    simulation.runFor(Duration.ofSeconds(15));
+
+    Snapshot latest = await(other.latest());
+    assertThat(await(other.query("SELECT * FROM tidemark.pins", latest))).isEmpty();
+  }
+
+  private void removeGateway() {
+    CompletableFuture<?> removal =
+        other.cluster().administer(NodeVerb.REMOVE_NODES.name(), List.of(gateway.id()));
+    simulation.await("the removal", Duration.ofSeconds(60), removal::isDone);
+    assertThat(removal).isCompleted();
   }
 
   private void write(int times) {

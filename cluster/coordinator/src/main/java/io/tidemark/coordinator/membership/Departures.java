@@ -50,6 +50,14 @@ public final class Departures implements LeavingNodes {
         && !register.voters().contains(node);
   }
 
+  /**
+   * Returns whether such a node is also known to have stopped. One that is only silent may be cut
+   * off, with transactions that are still open.
+   */
+  public boolean isGoneAndStopped(NodeId node) {
+    return isGone(node) && register.hasStopped(node);
+  }
+
   /** Takes the former members whose last epochs have yet to commit. */
   public void answer(Set<NodeId> finishing) {
     List<NodeId> stopping = register.stopping();

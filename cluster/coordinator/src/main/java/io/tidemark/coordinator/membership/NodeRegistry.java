@@ -232,6 +232,12 @@ public final class NodeRegistry {
     return stopping.contains(node) && within(nodes.get(node), PRESENT_NANOS) != null;
   }
 
+  /** Returns whether a node's last word, a while ago, was that it is stopping. */
+  boolean hasStopped(NodeId node) {
+    Heard<Presence> last = nodes.get(node);
+    return last != null && last.message.stopping() && !isPresent(last);
+  }
+
   List<NodeId> stopping() {
     stopping.removeIf(node -> !isStopping(node));
     return List.copyOf(stopping);
