@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -253,12 +254,13 @@ final class NodeCommand implements Callable<Integer> {
       HugeHeap.start();
     }
     WarmUp.cleanUp(config);
-    boolean warmedUp = Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
+    BooleanSupplier warming =
+        () -> Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
     if (standby != null) {
-      Standby.parse(standby).awaitTurn();
-      // It still has to run the cluster's own pipelines before it leads a shard.
-      warmedUp = false;
+      Standby.parse(standby).awaitTurn(warming::getAsBoolean);
     }
+    // A standby still has to run the cluster's own pipelines before it leads a shard.
+    boolean warmedUp = standby == null && warming.getAsBoolean();
     return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve), warmedUp);
   }
 

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Lets a node's next process start and warm up while the present one still serves. The command that
@@ -30,23 +31,37 @@ public record Standby(long commandPid, Path pidFile) {
     return pidFile.resolveSibling(pidFile.getFileName() + ".ready-" + commandPid);
   }
 
-  /** Waits in the new process until the node is its own, or throws if the command ends first. */
-  public void awaitTurn() throws IOException, InterruptedException {
-    String own = Long.toString(ProcessHandle.current().pid());
+  /**
+   * Warms the new process up, and waits until the node is its own. It throws as soon as the command
+   * has ended without that, since the next command's process warms up in the same folder.
+   */
+  public void awaitTurn(Runnable warmUp) throws IOException, InterruptedException {
+    CompletableFuture<Void> warm =
+        CompletableFuture.runAsync(warmUp, Thread.ofPlatform().name("warm-up")::start);
+    await(warm::isDone);
+    warm.join();
     Files.createFile(readyFile());
     try {
-      while (true) {
-        boolean isAbandoned = ProcessHandle.of(commandPid).isEmpty();
-        if (Files.readString(pidFile).equals(own + "\n")) {
-          return;
-        }
-        if (isAbandoned) {
-          throw new CommandFailure("the restart has ended, so this process does not take over");
-        }
-        Thread.sleep(POLL);
-      }
+      await(() -> Files.readString(pidFile).equals(ProcessHandle.current().pid() + "\n"));
     } finally {
       Files.deleteIfExists(readyFile());
+    }
+  }
+
+  private interface Condition {
+    boolean holds() throws IOException;
+  }
+
+  private void await(Condition condition) throws IOException, InterruptedException {
+    while (true) {
+      boolean isAbandoned = ProcessHandle.of(commandPid).isEmpty();
+      if (condition.holds()) {
+        return;
+      }
+      if (isAbandoned) {
+        throw new CommandFailure("the restart has ended, so this process does not take over");
+      }
+      Thread.sleep(POLL);
     }
   }
 }
