@@ -22,6 +22,10 @@ ICU's rules are converted to `java.time`'s once for each zone, so the code that 
   they have the noted version. We first missed this, and an existing test of the upgrade showed the needless mark.
 - Releases 0.1.0 and 0.2.0 noted nothing, which was safe while the JDK stayed. Now the upgrade itself changes the rules, so it marks their
   operators where the JDK's rules differ from ours.
+- We first left views that only add rows unmarked, since they take nothing back. But one that counted by Vancouver's days then had two events of
+  the same instant in different days. The upgrade now marks those of any release.
+- Dublin, Tehran and Bogota each differed in one change, in 1925, 1979 and 1992, and all their views failed for it. Those three changes keep their old days.
 
-**Limits.** A view fails even if none of its rows lies in the period that has changed, which for Dublin is in the 1920s. One with zones from a column
+**Limits.** A zone that is named within a text is not noticed (V51). Marking every cast of text to `timestamptz` would fail most views over JSON.
+A view fails even if none of its rows lies in the period that has changed. One with zones from a column
 fails at any new version. A release with new rules needs a full stop.

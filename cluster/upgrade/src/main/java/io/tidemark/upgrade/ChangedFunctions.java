@@ -65,9 +65,15 @@ final class ChangedFunctions {
 
   /** Returns what an operator's inputs and its join compute once more when a row is retracted. */
   static List<Expr> recomputed(OperatorNode node, Catalog catalog, ViewGraphs graphs) {
+    return computed(node, catalog, graphs, /* retractable= */ true);
+  }
+
+  /** Returns what they compute of the rows that can be retracted, or else of the others. */
+  static List<Expr> computed(
+      OperatorNode node, Catalog catalog, ViewGraphs graphs, boolean retractable) {
     List<Expr> computed = new ArrayList<>();
     for (Edge edge : node.edges()) {
-      if (edge.atOrigin().retractable()) {
+      if (edge.atOrigin().retractable() == retractable) {
         edge.pipeline().expressions().forEach(computed::add);
         // Another view's last formulas are computed on the way, and a failure in any held the row
         // back.
@@ -77,7 +83,7 @@ final class ChangedFunctions {
         }
       }
     }
-    if (node instanceof OperatorNode.Joining joining && joining.retracts().contains(true)) {
+    if (node instanceof OperatorNode.Joining joining && joining.retracts().contains(true) == retractable) {
       Optional.ofNullable(joining.join().condition()).ifPresent(computed::add);
     }
     return computed;

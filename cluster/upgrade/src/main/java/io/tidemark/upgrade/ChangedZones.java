@@ -2,25 +2,33 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.ZoneUses;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.Relation;
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Finds the operators that would retract a row in other time zone rules than 0.1.0 or 0.2.0 added
- * it. Those releases used the JDK's rules and did not note them, so this JDK has to stand for
- * theirs. Operators that have run under 0.3.0 also go by their own notes.
+ * Finds the operators whose rows an earlier release computed with other time zone rules. Those
+ * releases used the JDK's rules, so this JDK has to stand for theirs.
  */
 final class ChangedZones {
   private ChangedZones() {}
 
-  /** Judges an operator by what its inputs and its join compute for a retraction. */
-  static Optional<Defect> at(OperatorNode node, int operator, List<Expr> recomputed) {
-    List<Expr> all = new ArrayList<>(recomputed);
+  /** Judges an operator, except for the retractable rows whose rules release 0.3.0 has noted. */
+  static Optional<Defect> at(
+      OperatorNode node, int operator, Relation.View view, Catalog catalog, ViewGraphs graphs) {
+    List<Expr> all =
+        new ArrayList<>(ChangedFunctions.computed(node, catalog, graphs, /* retractable= */ false));
+    if (view.isOfEarlierRelease()) {
+      all.addAll(ChangedFunctions.recomputed(node, catalog, graphs));
+    }
     if (node instanceof OperatorNode.Expiring expiring
-        && node.edges().stream().anyMatch(edge -> edge.atOrigin().retractable())) {
+        && (view.isOfEarlierRelease()
+            || node.edges().stream().noneMatch(edge -> edge.atOrigin().retractable()))) {
       expiring.rule().conditions().forEach(condition -> all.add(condition.clock()));
     }
     return ZoneUses.in(all).stream()
@@ -28,9 +36,6 @@ final class ChangedZones {
         .findFirst()
         .map(zone ->
             new Defect(
-                "an earlier release computed rows with other rules of %s, so they cannot be taken back"
-                    .formatted(zone),
-                operator,
-                null));
+                "an earlier release computed rows with other rules of " + zone, operator, null));
   }
 }

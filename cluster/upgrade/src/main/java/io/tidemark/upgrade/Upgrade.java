@@ -142,12 +142,9 @@ public final class Upgrade implements Migration {
       SplitTies.at(node, operator, view, graph, catalog).ifPresent(defects::add);
       MisreadDurations.at(node, operator, catalog, provenance).forEach(defects::add);
     }
-    if (view.isOfEarlierRelease()) {
-      for (int operator = 1; operator <= graph.operators().size(); operator++) {
-        OperatorNode node = graph.operators().get(operator - 1).node();
-        ChangedZones.at(node, operator, ChangedFunctions.recomputed(node, catalog, graphs))
-            .ifPresent(defects::add);
-      }
+    for (int operator = 1; operator <= graph.operators().size(); operator++) {
+      OperatorNode node = graph.operators().get(operator - 1).node();
+      ChangedZones.at(node, operator, view, catalog, graphs).ifPresent(defects::add);
     }
     return List.copyOf(defects);
   }

@@ -92,14 +92,28 @@ class DefectsTest {
         .under(2)
         .run(VIEW + "changed" + days.formatted(argument))
         .run(VIEW + "same" + days.formatted("'Europe/Amsterdam'"))
-        .run(VIEW + "adds AS SELECT max(to_timestamp(x) AT TIME ZONE 'America/Vancouver') FROM e")
+        .run(VIEW + "adds AS SELECT max(to_timestamp(x) AT TIME ZONE %s) FROM (SELECT x, x::text s FROM e) e".formatted(argument))
         .under(3)
         .run(VIEW + "noted" + days.formatted(argument));
     assertThat(cluster.spoiled())
         .isEqualTo(
             ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone))
                 ? List.of()
-                : List.of("changed"));
+                : List.of("changed", "adds"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"America/Vancouver", "Europe/Berlin", ZoneUses.ANY_ZONE})
+  void aViewThatOnlyAddsIsMarkedIfItsZoneHasChangedSinceTheThirdRelease(String zone) {
+    String days = " AS SELECT (to_timestamp(x) AT TIME ZONE %s)::date, count(*) FROM e GROUP BY 1";
+    String argument = zone.equals(ZoneUses.ANY_ZONE) ? "(x::text)" : "'" + zone + "'";
+    cluster
+        .under(3)
+        .run(VIEW + "days" + days.formatted(argument))
+        .run(VIEW + "shifted" + days.formatted("(x * interval '1 hour')"));
+    assertThat(cluster.spoiled())
+        .isEqualTo(
+            ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone)) ? List.of() : List.of("days"));
   }
 
   @Test

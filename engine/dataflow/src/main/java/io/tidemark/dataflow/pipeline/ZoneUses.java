@@ -3,6 +3,7 @@ package io.tidemark.dataflow.pipeline;
 import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.text.JdkZones;
 import io.tidemark.types.text.Zone;
 import java.util.List;
@@ -37,7 +38,7 @@ public final class ZoneUses {
     try {
       return checksum.apply(Zone.ofArgument(zone));
     } catch (SqlException _) {
-      // It is an interval, or its rows fail.
+      // Its rows fail.
       return "";
     }
   }
@@ -50,7 +51,7 @@ public final class ZoneUses {
       return Stream.empty();
     }
     Expr zone = function.equals("timezone") ? arguments.getFirst() : arguments.getLast();
-    return valuesOf(zone);
+    return zone.type().equals(SqlType.INTERVAL) ? Stream.empty() : valuesOf(zone);
   }
 
   private static Stream<String> valuesOf(Expr zone) {

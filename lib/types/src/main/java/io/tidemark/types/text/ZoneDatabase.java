@@ -49,6 +49,16 @@ final class ZoneDatabase {
               "MST", ZoneOffset.ofHours(-7).getRules(),
               "HST", ZoneOffset.ofHours(-10).getRules()));
 
+  /**
+   * Three changes of long ago keep the days that release 2026a gave them. Their corrections would
+   * fail every stored view in those zones. The keys have ICU's canonical name and its instant.
+   */
+  private static final Map<String, Instant> UNCORRECTED =
+      Map.of(
+          "Europe/Dublin 1925-09-20T02:00:00Z", Instant.parse("1925-10-04T02:00:00Z"),
+          "Asia/Tehran 1979-05-25T20:30:00Z", Instant.parse("1979-05-26T20:30:00Z"),
+          "America/Bogota 1992-05-02T05:00:00Z", Instant.parse("1992-05-03T05:00:00Z"));
+
   private ZoneDatabase() {}
 
   static String version() {
@@ -67,14 +77,16 @@ final class ZoneDatabase {
   }
 
   private static ZoneRules convert(BasicTimeZone zone) {
+    String name = TimeZone.getCanonicalID(zone.getID());
     List<ZoneOffsetTransition> listed = new ArrayList<>();
     TimeZoneTransition change = zone.getNextTransition(Long.MIN_VALUE, false);
     while (change != null && change.getTime() < YEARLY_FROM_MILLIS) {
       ZoneOffset before = offset(change.getFrom());
       ZoneOffset after = offset(change.getTo());
       if (!before.equals(after)) {
-        LocalDateTime at = LocalDateTime.ofInstant(Instant.ofEpochMilli(change.getTime()), before);
-        listed.add(ZoneOffsetTransition.of(at, before, after));
+        Instant given = Instant.ofEpochMilli(change.getTime());
+        Instant at = UNCORRECTED.getOrDefault(name + " " + given, given);
+        listed.add(ZoneOffsetTransition.of(LocalDateTime.ofInstant(at, before), before, after));
       }
       change = zone.getNextTransition(change.getTime(), false);
     }

@@ -8,6 +8,7 @@ import com.ibm.icu.util.TimeZone;
 import com.ibm.icu.util.TimeZoneTransition;
 import io.tidemark.types.SqlException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,9 +26,10 @@ class ZoneDatabaseTest {
   }
 
   @Test
-  void everyZoneHasIcusOffsetsOnBothSidesOfEveryChange() {
+  void everyZoneHasIcusOffsetsOnBothSidesOfEveryChangeButThree() {
     List<String> names = ZoneDatabase.names().filter(name -> !name.matches("[EMH]ST")).toList();
     assertThat(names).hasSizeGreaterThan(590);
+    List<String> differences = new ArrayList<>();
     for (String name : names) {
       BasicTimeZone icu = (BasicTimeZone) TimeZone.getTimeZone(name);
       Zone zone = Zone.named(name);
@@ -37,12 +39,19 @@ class ZoneDatabaseTest {
           change != null && change.getTime() < endMillis;
           change = icu.getNextTransition(change.getTime(), false)) {
         for (long at : new long[] {change.getTime() - 1000, change.getTime()}) {
-          assertThat(1000 * zone.offsetAt(1000 * at))
-              .as("%s at %d", name, at)
-              .isEqualTo(icu.getOffset(at));
+          if (1000 * zone.offsetAt(1000 * at) != icu.getOffset(at)) {
+            differences.add(name + " " + Instant.ofEpochMilli(at));
+          }
         }
       }
     }
+    assertThat(differences)
+        .containsExactlyInAnyOrder(
+            "Europe/Dublin 1925-09-20T02:00:00Z",
+            "Eire 1925-09-20T02:00:00Z",
+            "Asia/Tehran 1979-05-25T20:30:00Z",
+            "Iran 1979-05-25T20:30:00Z",
+            "America/Bogota 1992-05-02T05:00:00Z");
   }
 
   @ParameterizedTest
@@ -51,6 +60,11 @@ class ZoneDatabaseTest {
     "America/New_York,501a050fd48e149e",
     "Asia/Gaza,41ff62f616e4e4e8",
     "Australia/Lord_Howe,4d63015d9a417a88",
+    "America/Bogota,ff4f237d01fdbbb0",
+    "Asia/Tehran,13980046136c7a48",
+    "Eire,e7514b45e8d1dc4c",
+    "Europe/Dublin,e7514b45e8d1dc4c",
+    "Iran,13980046136c7a48",
     "EST,ffffffffffffb9b0",
     "Europe/Amsterdam,f02a13748ab4582a",
     "Europe/Berlin,a4fe73ad471cae60",
