@@ -83,7 +83,8 @@ final class ChangedFunctions {
         }
       }
     }
-    if (node instanceof OperatorNode.Joining joining && joining.retracts().contains(true) == retractable) {
+    if (node instanceof OperatorNode.Joining joining
+        && joining.retracts().contains(true) == retractable) {
       Optional.ofNullable(joining.join().condition()).ifPresent(computed::add);
     }
     return computed;

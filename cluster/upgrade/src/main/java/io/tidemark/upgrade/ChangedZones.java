@@ -1,12 +1,12 @@
 package io.tidemark.upgrade;
 
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.ZoneUses;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
-import io.tidemark.dataflow.compiler.ViewGraphs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -92,7 +92,10 @@ class DefectsTest {
         .under(2)
         .run(VIEW + "changed" + days.formatted(argument))
         .run(VIEW + "same" + days.formatted("'Europe/Amsterdam'"))
-        .run(VIEW + "adds AS SELECT max(to_timestamp(x) AT TIME ZONE %s) FROM (SELECT x, x::text s FROM e) e".formatted(argument))
+        .run(
+            VIEW
+                + "adds AS SELECT max(to_timestamp(x) AT TIME ZONE %s) FROM (SELECT x, x::text s FROM e) e"
+                    .formatted(argument))
         .under(3)
         .run(VIEW + "noted" + days.formatted(argument));
     assertThat(cluster.spoiled())
