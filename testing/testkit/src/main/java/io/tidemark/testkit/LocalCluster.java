@@ -126,8 +126,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Stops and starts one node after the other. */
   public void restartInTurn() {
+    restartInTurn(Commands.TIMEOUT);
+  }
+
+  /** Does the same, with another time limit for all nodes together. */
+  public void restartInTurn(Duration timeout) {
     try {
-      runOn(options.cpus(), Commands.TIMEOUT.multipliedBy(members.size()), "restart");
+      runOn(options.cpus(), timeout, "restart");
     } catch (IllegalStateException e) {
       // It may have replaced some processes. This thread may be interrupted.
       CompletableFuture.runAsync(this::findProcesses, Thread.ofPlatform()::start).join();

@@ -64,7 +64,8 @@ final class Day {
       case SPIKE -> spike.send(job.gateways());
       case KILL -> inflict(Fault.KILL, killed);
       case PAUSE -> inflict(Fault.PAUSE, paused);
-      case ROLLING_RESTART -> cluster.restartInTurn();
+      case ROLLING_RESTART ->
+          cluster.restartInTurn(Duration.ofMinutes(5L * cluster.members().size()));
     }
   }
 

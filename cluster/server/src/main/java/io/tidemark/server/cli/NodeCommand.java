@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -254,14 +253,16 @@ final class NodeCommand implements Callable<Integer> {
       HugeHeap.start();
     }
     WarmUp.cleanUp(config);
-    BooleanSupplier warming =
-        () -> Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
     if (standby != null) {
-      Standby.parse(standby).awaitTurn(warming::getAsBoolean);
+      Standby.parse(standby).awaitTurn(() -> warmUpIfWanted(config));
     }
     // A standby still has to run the cluster's own pipelines before it leads a shard.
-    boolean warmedUp = standby == null && warming.getAsBoolean();
+    boolean warmedUp = standby == null && warmUpIfWanted(config);
     return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve), warmedUp);
+  }
+
+  private boolean warmUpIfWanted(NodeConfig config) {
+    return Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
   }
 
   private void fill(NodeConfig config, RestoreSource source) throws IOException {
