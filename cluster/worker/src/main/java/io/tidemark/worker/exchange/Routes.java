@@ -27,11 +27,12 @@ public final class Routes {
   static final int MOST_HOPS = 6;
 
   /** What a whole group may send in the first round of a stage. */
-  private static final long RELAYED_BYTES = 8 << 20;
+  static final long RELAYED_BYTES = 8 << 20;
 
   private final Assignment assignment;
   private final NodeId self;
   private final int position;
+  private final long relayedBytes;
 
   /** By position among the members, as all sets of members here. Empty without groups. */
   private final RelayGroup[] groups;
@@ -54,7 +55,12 @@ public final class Routes {
   private record StageRoute(boolean works, StageReach reach, int groupSenders, List<Hop> hops) {}
 
   public Routes(Assignment assignment, NodeId self, List<StageReach> reaches) {
+    this(assignment, self, reaches, RELAYED_BYTES);
+  }
+
+  Routes(Assignment assignment, NodeId self, List<StageReach> reaches, long relayedBytes) {
     this.assignment = assignment;
+    this.relayedBytes = relayedBytes;
     this.self = self;
     Map<NodeId, Integer> positions = positionsOf(assignment.memberNodes());
     position = requireNonNull(positions.get(self));
@@ -132,7 +138,7 @@ public final class Routes {
       return Long.MAX_VALUE;
     }
     int senders = stage == 0 ? inOwnGroup(readers).size() : route.groupSenders;
-    return RELAYED_BYTES / Math.max(1, senders);
+    return relayedBytes / Math.max(1, senders);
   }
 
   /** Returns whether a shard's leader waits for this member's output of a stage. */

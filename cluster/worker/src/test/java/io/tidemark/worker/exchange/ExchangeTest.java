@@ -124,7 +124,8 @@ class ExchangeTest {
   }
 
   private static final class Members {
-    private static final int MOST_LARGE_PARCELS = 2;
+    /** Relays copy it, so the first round is made smaller wherever it occurs. */
+    private static final byte[] LARGE = new byte[2048];
 
     final List<NodeId> nodes;
     final List<NodeId> complete = new ArrayList<>();
@@ -139,7 +140,6 @@ class ExchangeTest {
     private final Map<Integer, Integer> bytesByShard = new HashMap<>();
     private final List<Runnable> due = new ArrayList<>();
     private final double large;
-    private int largeParcels;
     private int lost = -1;
 
     Members(int seed) {
@@ -154,7 +154,7 @@ class ExchangeTest {
           seats >= 30 || random.nextBoolean(),
           3 * random.nextDouble() - 0.5,
           3 * random.nextDouble() - 0.5,
-          random.nextDouble() - 0.25);
+          Math.pow(random.nextDouble(), 4));
     }
 
     /**
@@ -188,12 +188,13 @@ class ExchangeTest {
               nodes.stream().map(node -> new ShardPlacement(node, List.of(), List.of())).toList(),
               WorkerGroups.DIRECT.next(seated, grouped ? 1 : Integer.MAX_VALUE));
       reach = new StageReach(someShards(working), someShards(fed));
+      long relayedBytes = large > 0 ? LARGE.length - 1 : Routes.RELAYED_BYTES;
       for (NodeId node : nodes) {
         exchanges.put(
             node,
             new Exchange(
                 new Wire(node),
-                new Routes(Assignment.of(placement), node, List.of(reach)),
+                new Routes(Assignment.of(placement), node, List.of(reach), relayedBytes),
                 new Stamp(1, 1),
                 readers));
       }
@@ -252,17 +253,8 @@ class ExchangeTest {
       return random
           .ints(reach.working().get(nodes.indexOf(sender)) ? random.nextInt(4) : 0, 0, fed.length)
           .map(i -> fed[i])
-          .mapToObj(shard -> parcel(shard, new byte[isLarge() ? overShare() : 1]))
+          .mapToObj(shard -> parcel(shard, random.nextDouble() < large ? LARGE : new byte[1]))
           .toList();
-    }
-
-    /** Relays copy them, and one is enough for an overflow. */
-    private boolean isLarge() {
-      return random.nextDouble() < large && largeParcels++ < MOST_LARGE_PARCELS;
-    }
-
-    private int overShare() {
-      return (int) ((12 << 20) / Math.sqrt(nodes.size()));
     }
 
     private Dataflow.Parcel parcel(int shard, byte[] rows) {
