@@ -51,6 +51,24 @@ simulation of 1,000. It now goes by the members' positions, and takes under 6% d
 Only sources that had advanced counted. A generation's first epochs are cut at the last proof of freshness, which lies far behind the readers in a
 backlog, so they read nothing. A source that such a horizon holds back now counts too. `max_staleness` goes by the proof itself, and was never fooled.
 
+## A window that never grew
+
+Twenty busy workers with groups took in 16,000 events a second of a backlog, a third of their budget. `SourceAlignment` lets an epoch read one window past the oldest
+unread event, and doubled that window only if two epochs in a row had each reached their horizon by the next plan. Through relays, the reports can take longer than an epoch.
+The window then stayed at 1 s, and moved once for each round of reports. If such a round takes over a second, no amount of CPU time keeps up.
+That fits the third of the load that 1,000 workers took in, but that run did not record its horizons.
+
+With groups, a cut is now judged when it is reached, or after three epochs. And readers that seem under 1.75 s behind get no horizon, since their reports alone can be that old.
+Clusters without groups plan as before. In a simulation, 16 workers got 20 events a second and a backlog of 60 s. A client looked, and waited a second before each further look.
+
+| Delay of messages to the coordinators | Before | Now |
+| --- | --- | --- |
+| None | Caught up at the 10th look | At the 6th |
+| 300 ms | Still 39 s behind at the 40th | Caught up at the 10th |
+| 600 ms | Still 48 s behind at the 40th | Caught up at the 11th |
+
+A least window of 3 s saved up to three more looks. We left it out, because sources are promised to stay within a second of each other.
+
 ## What failed, and wrong guesses
 
 - **We expected the leader's loop to be too slow.** In the simulation of 1,000 workers and 4,096 shards it takes 0.13 to 0.2 cores, and under 0.5 in a recovery.

@@ -12,6 +12,7 @@ import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,6 +26,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a backlog by record time. Sources that meet in a view may read only a window past the one
@@ -35,7 +37,7 @@ import java.util.stream.Collectors;
  */
 final class SourceAlignment {
   private static final long MIN_WINDOW_MILLIS = 1000;
-  private static final int EPOCHS_AHEAD = 2;
+  private static final int CUTS_AHEAD = 2;
 
   private final SourceBacklogs backlogs;
   private Map<Set<RelationId>, Cut> cuts = Map.of();
@@ -59,10 +61,19 @@ final class SourceAlignment {
             .collect(Collectors.toSet());
   }
 
-  /** One epoch's limit, and whether all readers had reached the one before it. */
-  private record Cut(long horizonMillis, long windowMillis, boolean afterReached) {
+  /**
+   * The limit by which the next window will be judged.
+   *
+   * @param afterReached whether all readers had reached the one before it
+   * @param epochs how many have been planned with its window
+   */
+  private record Cut(long horizonMillis, long windowMillis, boolean afterReached, int epochs) {
+    Cut again() {
+      return new Cut(horizonMillis, windowMillis, afterReached, epochs + 1);
+    }
+
     /**
-     * Follows what two epochs take in, and does so smoothly: a horizon that jumps leaves readers
+     * Follows what two cuts take in, and does so smoothly: a horizon that jumps leaves readers
      * idle and then swamps them. Only one that keeps binding doubles, or a sparse year would take
      * long.
      */
@@ -71,7 +82,7 @@ final class SourceAlignment {
         return 2 * windowMillis;
       }
       long covered = Math.clamp(oldestMillis - (horizonMillis - windowMillis), 0, windowMillis);
-      return Math.max(MIN_WINDOW_MILLIS, (3 * windowMillis + EPOCHS_AHEAD * covered) / 4);
+      return (3 * windowMillis + CUTS_AHEAD * covered) / 4;
     }
 
     boolean isReached(long oldestMillis) {
@@ -95,8 +106,9 @@ final class SourceAlignment {
       Catalog catalog,
       SortedMap<RelationId, Long> oldestUnreadMillis,
       Map<RelationId, SourceProgress> progress,
+      WorkerGroups grid,
       long nowMillis) {
-    Round round = new Round(catalog, oldestUnreadMillis, progress, nowMillis);
+    Round round = new Round(catalog, oldestUnreadMillis, progress, grid, nowMillis);
     groups(catalog).forEach(round::cut);
     cuts = round.nextCuts;
     released = round.nextReleased;
@@ -109,6 +121,13 @@ final class SourceAlignment {
     final SortedMap<RelationId, Long> oldest;
     final Map<RelationId, SourceProgress> progress;
     final long nowMillis;
+
+    /** How many epochs may be planned before the readers' reports show what a cut has done. */
+    final int epochsPerCut;
+
+    /** How old the oldest unread event may seem, by those reports, while the readers keep up. */
+    final long behindMillis;
+
     final Map<RelationId, Long> horizons = new HashMap<>();
     final SortedMap<RelationId, ViewError> unaligned = new TreeMap<>();
     final Map<Set<RelationId>, Cut> nextCuts = new HashMap<>();
@@ -118,7 +137,10 @@ final class SourceAlignment {
         Catalog catalog,
         SortedMap<RelationId, Long> oldest,
         Map<RelationId, SourceProgress> progress,
+        WorkerGroups grid,
         long nowMillis) {
+      epochsPerCut = grid.isDirect() ? 1 : Timings.EPOCHS_IN_FLIGHT;
+      behindMillis = grid.timings().behindMillis();
       this.catalog = catalog;
       this.oldest = oldest;
       this.progress = progress;
@@ -213,16 +235,23 @@ final class SourceAlignment {
       if (oldestMillis == Backlog.UNKNOWN) {
         return Long.MIN_VALUE;
       }
-      Cut last = cuts.get(group);
-      long window = last == null ? MIN_WINDOW_MILLIS : last.nextWindow(oldestMillis);
-      if (oldestMillis >= nowMillis - window) {
+      Cut cut = next(cuts.get(group), oldestMillis);
+      long window = cut.windowMillis;
+      if (oldestMillis >= nowMillis - Math.max(window, behindMillis)) {
         // Nobody is behind. A limit would only hold back producers whose clocks run fast.
         return SourceReader.UNLIMITED;
       }
-      nextCuts.put(
-          group,
-          new Cut(oldestMillis + window, window, last != null && last.isReached(oldestMillis)));
+      nextCuts.put(group, cut);
       return oldestMillis + window;
+    }
+
+    private Cut next(@Nullable Cut last, long oldestMillis) {
+      boolean isReached = last != null && last.isReached(oldestMillis);
+      if (last != null && !isReached && last.epochs < epochsPerCut) {
+        return last.again();
+      }
+      long window = Math.max(MIN_WINDOW_MILLIS, last == null ? 0 : last.nextWindow(oldestMillis));
+      return new Cut(oldestMillis + window, window, isReached, 1);
     }
   }
 
