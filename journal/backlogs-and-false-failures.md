@@ -69,6 +69,19 @@ Clusters without groups plan as before. In a simulation, 16 workers got 20 event
 
 A least window of 3 s saved up to three more looks. We left it out, because sources are promised to stay within a second of each other.
 
+## 200 nodes
+
+These changes gain nothing measurable in the steady state of [200 nodes](many-nodes-on-few-cores.md#200-nodes) on 32 quiet cores. We ran 29d6f2a0 and today's code in turn, for 12 s after 30 s of warm-up.
+The host disturbed the first pair, which our time limit ended before its check. In the other two, every answer was right, in one generation.
+
+| | 29d6f2a0 | Now | Goal |
+| --- | --- | --- | --- |
+| Cores | 15.5, 15.0 | **15.5, 14.6** | 8 |
+| Freshness p99, ms | 1,194, 761 | 837, 700 | 1,000 |
+| Query p99, ms | 46, 36 | **42, 39** | 20 |
+| Fresh after, s | 17, 15 | 19, 7 | |
+| Most sockets of a worker, sampled | 209, 128 | 145, 153 | |
+
 ## What failed, and wrong guesses
 
 - **We expected the leader's loop to be too slow.** In the simulation of 1,000 workers and 4,096 shards it takes 0.13 to 0.2 cores, and under 0.5 in a recovery.

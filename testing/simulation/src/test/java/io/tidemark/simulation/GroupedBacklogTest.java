@@ -26,7 +26,9 @@ class GroupedBacklogTest {
     payments
         .simulation
         .network()
-        .delay(message -> Duration.ofMillis(hopMillis + (message.channel() == Channel.COORDINATOR ? reportMillis : 0)));
+        .delay(message ->
+            Duration.ofMillis(
+                hopMillis + (message.channel() == Channel.COORDINATOR ? reportMillis : 0)));
     define("ALTER SOURCE wires RESUME");
     sendFor(20);
 
@@ -43,7 +45,9 @@ class GroupedBacklogTest {
 
   private void sendFor(int seconds) {
     for (int i = 0; i < seconds * EVENTS_PER_SECOND; i++, sent++) {
-      bank.logs.get("wires").append(sent % 2, payments.node(0).platform().clock().wallMillis(), 1, 2, 3L);
+      bank.logs
+          .get("wires")
+          .append(sent % 2, payments.node(0).platform().clock().wallMillis(), 1, 2, 3L);
       payments.simulation.runFor(Duration.ofSeconds(1).dividedBy(EVENTS_PER_SECOND));
     }
   }

@@ -73,9 +73,8 @@ final class SourceAlignment {
     }
 
     /**
-     * Follows what two cuts take in, and does so smoothly: a horizon that jumps leaves readers
-     * idle and then swamps them. Only one that keeps binding doubles, or a sparse year would take
-     * long.
+     * Follows what two cuts take in, and does so smoothly: a horizon that jumps leaves readers idle
+     * and then swamps them. Only one that keeps binding doubles, or a sparse year would take long.
      */
     long nextWindow(long oldestMillis) {
       if (afterReached && isReached(oldestMillis)) {
