@@ -97,6 +97,16 @@ Then move leads and relays off a starved machine as a whole, find what delays th
 - In that try the senders were refused too. The benchmark's own client uses TLS only if `PGSSLROOTCERT` is set, which a rehearsal on loopback does not show.
 - An earlier set of machines was held for six minutes and measured nothing, because our build had not been copied to it.
 
+## A second run
+
+**Question.** Peers are now bounded, five causes of false failures are gone, and the sources' window grows although reports come late. Do 1,000 workers now
+take in 2.5 million events a second, and do they still roll back without a fault?
+
+**Why one machine cannot tell.** There, 200 nodes keep up with a fifth of the load in one generation, both before and after these changes. More do not fit its 32 cores.
+
+**The smallest cluster that can.** The same 100 machines of 2 cores for the workers, three of 4 cores for the coordinators, and one for the benchmark, for about ten minutes.
+It sends only 100 queries a second, so no machines for senders are needed.
+
 ## The runs before this one
 
 These were the manual's figures until now. They had the same layout on other machines, with all the queries throughout, so they do not show how much of the loss is the code's.
