@@ -2,6 +2,7 @@ package io.tidemark.coordinator.state;
 
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.ifNotExists;
+import static io.tidemark.coordinator.state.LoggedDdl.plainView;
 import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.replace;
 import static io.tidemark.coordinator.state.LoggedDdl.source;
@@ -118,6 +119,23 @@ class ConcurrentDdlTest {
     assertThat(log.failureOf(reader)).isEqualTo(SERIALIZATION_FAILURE);
     assertThat(log.failureOf(apart)).isNull();
     assertThat(log.published()).containsExactly("a", "b", "d");
+  }
+
+  @Test
+  void threeTransactionsThatFitOnlyInPairsDoNotStopTheLog() {
+    log.define(table("a"), table("b"), plainView("c"));
+    RequestId first =
+        log.submit(log.transaction(true, rename("b", "x"), rename("c", "b"), rename("x", "c")));
+    RequestId second =
+        log.submit(log.transaction(true, rename("a", "x"), rename("b", "a"), rename("x", "b")));
+    RequestId third = log.submit(log.transaction(true, drop(TABLE, "a"), table("a")));
+    log.commitEpoch();
+
+    assertThat(log.failureOf(first)).isNull();
+    assertThat(log.failureOf(second)).isEqualTo(SERIALIZATION_FAILURE);
+    assertThat(log.failureOf(third)).isNull();
+    assertThat(log.catalog().builds()).isEmpty();
+    assertThat(log.published()).containsExactlyInAnyOrder("a", "b", "c");
   }
 
   /** To try these in pairs would take hours. */
