@@ -4,6 +4,8 @@
 readonly MIB=$((1024 * 1024))
 readonly SMALL_WORKER_MIB=512
 readonly ZGC_MIB=4096
+# A JVM rejects a class cache that was made with other values of these. Profiles of types do not pay.
+readonly CACHED_OPTIONS=(-XX:+UseCompactObjectHeaders -XX:TypeProfileLevel=0)
 
 # Prints the value of --memory in MiB, or nothing. The node itself reports a size that is invalid.
 memory_mib() {
@@ -54,7 +56,7 @@ add_node_options() {
     # The JVM seldom gets them for ZGC's heap, and would warn of that. The node asks by itself.
     [[ ${options[*]} != *UseZGC* ]] || options+=(-Dtidemark.hugeHeap=true)
   fi
-  options+=(-XX:+UseCompactObjectHeaders)
+  options+=("${CACHED_OPTIONS[@]}")
   # Without the shared statistics file, a busy disk cannot stall a collection.
   options+=(-XX:+PerfDisableSharedMem -XX:+ExitOnOutOfMemoryError)
   # Netty would record a stack trace for a sample of all buffers.
@@ -103,7 +105,7 @@ add_prepare_options() {
   local memory collector=G1
   memory=$(memory_mib "$@")
   ((${memory:-0} < ZGC_MIB)) || collector=Z
-  options+=("-XX:+Use${collector}GC" -XX:+UseCompactObjectHeaders -XX:TieredStopAtLevel=1 -Xmx1g)
+  options+=("-XX:+Use${collector}GC" "${CACHED_OPTIONS[@]}" -XX:TieredStopAtLevel=1 -Xmx1g)
 }
 
 is_newer_than_jars() {
@@ -119,8 +121,6 @@ use_class_cache() {
   # ZGC cannot use a cache that was made for compressed pointers.
   local name=classes
   [[ ${options[*]} != *UseZGC* ]] || name=classes-zgc
-  # Profiles of types do not pay, and a JVM rejects a cache that was made with another level.
-  options+=(-XX:TypeProfileLevel=0)
   local server=("$TIDEMARK_BUILD"/cluster/server/target/tidemark-server-*.jar)
   local jars=${server[0]}:${CLASSPATH#*:} cache=$TIDEMARK_BUILD/cluster/server/target/$name.aot
   if is_newer_than_jars "$cache" "$jars"; then

@@ -43,6 +43,14 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void anOperatorsJvmOptionsOverrideTheLaunchers() {
+    ProcessBuilder call = Commands.tidemark("node", "--memory=1g", "--help");
+    call.environment().put("TIDEMARK_JAVA_OPTS", "-XX:TypeProfileLevel=111 -XX:+PrintFlagsFinal");
+
+    assertThat(Commands.run(call).checkedOutput()).containsPattern("TypeProfileLevel += 111 ");
+  }
+
+  @Test
   void aNodeWhoseFolderWasWipedCatchesUp() {
     try (LocalCluster cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL)) {
       PostgresTools.psql(
