@@ -138,6 +138,12 @@ public record Catalog(
     return indexed().priorityOf(id) == priority;
   }
 
+  /** Returns whether a published critical view lies over a source. */
+  public boolean hasCriticalReader(RelationId source) {
+    return inputs().readersOf(source).stream()
+        .anyMatch(view -> hasPriority(view, ViewPriority.CRITICAL));
+  }
+
   /** Returns whether a relation is never left behind. That holds for all but materialized views. */
   public boolean isCritical(RelationId id) {
     return priorityOf(id).orElse(ViewPriority.CRITICAL) == ViewPriority.CRITICAL;

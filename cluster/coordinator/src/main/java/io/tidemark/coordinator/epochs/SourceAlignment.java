@@ -172,12 +172,16 @@ final class SourceAlignment {
 
     /**
      * Returns whether a source does not share another's backlog: it has been read far past the
-     * horizon, or was keeping up until the horizon held its few events back.
+     * horizon, or was keeping up until the horizon held back its few or critical events.
      */
     private boolean hasNoPartIn(RelationId source, RelationId last, long horizon) {
       long readMillis = Math.min(oldestOf(source), completeMillis(source));
       return readMillis > horizon + (released.contains(source) ? 0 : MIN_WINDOW_MILLIS)
-          || (backlogs.lasts(last) && backlogs.isBystander(source, last));
+          || (backlogs.lasts(last) && (backlogs.isBystander(source, last) || outranks(source, last)));
+    }
+
+    private boolean outranks(RelationId source, RelationId other) {
+      return backlogs.hasKeptUp(source) && catalog.hasCriticalReader(source) && !catalog.hasCriticalReader(other);
     }
 
     /** Returns the sources of the views that need none of those held, and have events to gain. */

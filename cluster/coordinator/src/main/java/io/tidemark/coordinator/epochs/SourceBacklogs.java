@@ -6,7 +6,6 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.SharedInputs;
-import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
@@ -107,6 +106,11 @@ final class SourceBacklogs {
         + (samples == null ? 0 : samples.getLast().events);
   }
 
+  /** Returns whether a source has kept up at some time since the last outage or pause. */
+  boolean hasKeptUp(RelationId source) {
+    return settled.contains(source);
+  }
+
   /** Returns whether a source keeps up, or would have but for another's far heavier load. */
   boolean isBystander(RelationId source, RelationId other) {
     return settled.contains(source) && CostlyViews.FAR_MORE * events(source) <= events(other);
@@ -122,8 +126,7 @@ final class SourceBacklogs {
         advances.keySet().stream().max(Comparator.comparingLong(this::events)).orElse(null);
     if (worst == null
         || events(worst) < PlacementLimits.TRIVIAL_EVENTS
-        || inputs.readersOf(worst).stream()
-            .anyMatch(view -> catalog.hasPriority(view, ViewPriority.CRITICAL))) {
+        || catalog.hasCriticalReader(worst)) {
       return Set.of();
     }
     Predicate<RelationId> hasNoPart =

@@ -55,6 +55,9 @@ final class SourcePump {
   /** Whether a step is in the lane's queue. */
   private final AtomicBoolean awake = new AtomicBoolean();
 
+  private final CriticalShare eventShare = new CriticalShare();
+  private final CriticalShare byteShare = new CriticalShare();
+
   private @Nullable WorkerEpoch open;
   private long maxEpochBytes;
   private long flushedBytes;
@@ -111,6 +114,8 @@ final class SourcePump {
       epochLength = length;
       eventsBefore = events;
       events = 0;
+      eventShare.turn();
+      byteShare.turn();
       reservedEvents = 0;
       reservedBytes = 0;
       flushedBytes = 0;
@@ -205,8 +210,8 @@ final class SourcePump {
     try {
       long usedBytes = flushedBytes + dataflow.pendingBytes();
       busyEvents =
-          Math.min(BUSY_EVENTS, workerSources.smallestBatch(dataflow, roomAfter(usedBytes)));
-      read = read(workerSources, epoch, dataflow, usedBytes);
+          Math.min(BUSY_EVENTS, workerSources.smallestBatch(dataflow, roomOfOthers(usedBytes)));
+      read = read(workerSources, epoch, dataflow, usedBytes, busyEvents);
     } finally {
       polling = lane.workerSources().leave(read);
     }
@@ -239,17 +244,24 @@ final class SourcePump {
     context.scope().runLater(lane.loop(), pause, this::onTimer);
   }
 
-  private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes) {
+  private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes, int busyEvents) {
+    int budget = epoch.plan.eventBudget();
+    int left = budget - events;
+    int leftForOthers = (int) Math.min(left, eventShare.leftForOthers(budget));
+    boolean outOfRoom = bytes > maxEpochBytes || byteShare.leftForOthers(maxEpochBytes) < 0;
     int live = 0;
-    if (bytes <= maxEpochBytes && events < epoch.plan.eventBudget()) {
-      live = workerSources.poll(dataflow, epoch.plan.eventBudget() - events, roomAfter(bytes));
-      events += live;
-    } else if (epoch.plan.eventBudget() > 0 && reservedBytes <= wholeRoom() / 4) {
-      live = workerSources.pollReserved(dataflow, reservedEvents, wholeRoom() / 4);
-      reservedEvents += live;
-      reservedBytes += live == 0 ? 0 : flushedBytes + dataflow.pendingBytes() - bytes;
+    if (bytes <= maxEpochBytes && left > 0) {
+      live = pollLive(true, workerSources, dataflow, left, roomAfter(bytes));
     }
-    if (bytes > maxEpochBytes) {
+    if (!outOfRoom && leftForOthers > 0) {
+      // After a full batch more critical events may wait, and the lane may not have time for both.
+      if (live < Math.max(1, busyEvents) || eventShare.owesOthers()) {
+        live += pollLive(false, workerSources, dataflow, leftForOthers, roomOfOthers(bytes));
+      }
+    } else if (budget > 0 && reservedBytes <= wholeRoom() / 4) {
+      live += pollReserved(workerSources, dataflow);
+    }
+    if (outOfRoom) {
       epoch.outOfRoom = true;
     }
     if (live > 0 && epoch.resting) {
@@ -263,9 +275,34 @@ final class SourcePump {
             : 0);
   }
 
-  /** The last polls of an epoch may pass its room by a little, or they would get ever smaller. */
+  private int pollLive(boolean isCritical, WorkerSources workerSources, Dataflow dataflow, int budget, long room) {
+    long bytesBefore = dataflow.pendingBytes();
+    int read = workerSources.poll(isCritical, dataflow, budget, room);
+    events += read;
+    eventShare.add(isCritical, read);
+    byteShare.add(isCritical, read == 0 ? 0 : dataflow.pendingBytes() - bytesBefore);
+    return read;
+  }
+
+  private int pollReserved(WorkerSources workerSources, Dataflow dataflow) {
+    long bytesBefore = dataflow.pendingBytes();
+    int read = workerSources.pollReserved(dataflow, reservedEvents, wholeRoom() / 4);
+    reservedEvents += read;
+    reservedBytes += read == 0 ? 0 : dataflow.pendingBytes() - bytesBefore;
+    return read;
+  }
+
   private long roomAfter(long usedBytes) {
-    return Math.max(maxEpochBytes - usedBytes, Math.max(maxEpochBytes / 4, LEAST_POLL_BYTES));
+    return roomOfPoll(maxEpochBytes, maxEpochBytes - usedBytes);
+  }
+
+  private long roomOfOthers(long usedBytes) {
+    return Math.min(roomAfter(usedBytes), roomOfPoll(byteShare.limitOfOthers(maxEpochBytes), byteShare.leftForOthers(maxEpochBytes)));
+  }
+
+  /** The last polls of an epoch may pass its room by a little, or they would get ever smaller. */
+  private static long roomOfPoll(long limitBytes, long leftBytes) {
+    return Math.max(leftBytes, Math.max(limitBytes / 4, LEAST_POLL_BYTES));
   }
 
   private void onTimer() {

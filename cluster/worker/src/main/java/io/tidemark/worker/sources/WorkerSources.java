@@ -14,12 +14,14 @@ import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,6 +40,7 @@ public final class WorkerSources {
   private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
   private final OpeningTime opening;
   private SourceReading[] all = {};
+  private Set<RelationId> critical = Set.of();
   private long generation = -1;
 
   /** Makes the sources for one thread, which polls it regularly. */
@@ -87,6 +90,24 @@ public final class WorkerSources {
       reading.open(feed, watermark, catalog, columns, partitions, rewinds, lanes);
     }
     all = sources.values().toArray(SourceReading[]::new);
+    critical = criticalOf(plan.feeds(), catalog);
+  }
+
+  /** Returns the sources of critical views, and those that a common horizon makes them wait for. */
+  private static Set<RelationId> criticalOf(List<EpochPlan.Feed> feeds, Catalog catalog) {
+    Set<RelationId> critical = new HashSet<>();
+    Set<Long> horizons = new HashSet<>();
+    for (EpochPlan.Feed feed : feeds) {
+      if (catalog.hasCriticalReader(feed.source())) {
+        critical.add(feed.source());
+        horizons.add(feed.horizonMillis());
+      }
+    }
+    horizons.remove(SourceReader.UNLIMITED);
+    feeds.stream()
+        .filter(feed -> horizons.contains(feed.horizonMillis()))
+        .forEach(feed -> critical.add(feed.source()));
+    return critical;
   }
 
   /**
@@ -96,8 +117,20 @@ public final class WorkerSources {
    * @param roomBytes how much the views may make of them, whatever they contain
    */
   public int poll(Dataflow dataflow, int budget, long roomBytes) {
+    return pollExcept(_ -> false, dataflow, budget, roomBytes);
+  }
+
+  /** Does the same for only the sources that critical views wait for, or for only the others. */
+  public int poll(boolean isCritical, Dataflow dataflow, int budget, long roomBytes) {
+    return critical.size() == (isCritical ? 0 : all.length)
+        ? 0
+        : pollExcept(source -> critical.contains(source.id()) != isCritical, dataflow, budget, roomBytes);
+  }
+
+  private int pollExcept(Predicate<SourceReading> skipped, Dataflow dataflow, int budget, long roomBytes) {
     List<SourceReading> awake = awake();
     long share = shareOf(roomBytes, awake);
+    awake.removeIf(skipped);
     int batch = Math.min(BATCH_EVENTS, budget);
     int events = 0;
     for (SourceReading source : awake) {
@@ -110,7 +143,7 @@ public final class WorkerSources {
     return events;
   }
 
-  /** Does the same for the sources whose reserve is more than the lane has used of all reserves. */
+  /** Polls the sources whose reserve is more than the lane has used of all reserves. */
   public int pollReserved(Dataflow dataflow, int usedEvents, long roomBytes) {
     int events = 0;
     List<SourceReading> awake = awake();
