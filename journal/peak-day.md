@@ -16,7 +16,7 @@
 The lanes took those 8.1 cores while the main job advanced at a third of its rate.
 
 - **`critical` does not rank sources (B42).** It keeps a view from being left behind by the other readers of its source. The fraud rules have a source of their own, and a lane
-  shares its budget among all sources alike. Letting critical views' sources go first would leave the others to Kafka's retention, and it was not built.
+  shares its budget among all sources alike. Letting critical views' sources go first would leave the others to Kafka's retention, and it was [built only after this run](critical-sources.md).
 - **A fourth node seems dear.** With three, every gateway has every shard. With four, a quarter of the reads cross the network. The dashboards' queries are in the same figure, and were not measured apart.
 - **The disks** held 13 GiB after 45 s, 28 GiB when the pin began after 135 s, and 55 GiB after 300 s. The backup took about 20 GiB more.
 - The replacement ended after 70 s. The COPY lost its gateway to the kill, and its second try got `53000` once the disk was nearly full. The rolling restart did not end within five minutes. No backfill of the hopeless view ended in time.

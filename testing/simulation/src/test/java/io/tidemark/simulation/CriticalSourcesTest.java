@@ -19,20 +19,24 @@ class CriticalSourcesTest {
   private final Map<String, EventLog> logs =
       Map.of("clicks", new EventLog(PARTITIONS), "sales", new EventLog(PARTITIONS));
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, SimulatedCluster.Shape.small(1).withCoordinators(1), logs);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Shape.small(1).withCoordinators(1), logs);
   private int sent;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theCriticalSourceGoesFirstAndTheOtherGoesOn(boolean sourcesMeet) {
     simulation.runFor(Duration.ofSeconds(3));
-    String source = "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
+    String source =
+        "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
     define(source.formatted("clicks"));
     define(source.formatted("sales"));
     define("CREATE MATERIALIZED VIEW clicked AS SELECT count(*) FROM clicks");
-    define("CREATE MATERIALIZED VIEW sold WITH (priority = 'critical') AS SELECT count(*) FROM sales");
+    define(
+        "CREATE MATERIALIZED VIEW sold WITH (priority = 'critical') AS SELECT count(*) FROM sales");
     if (sourcesMeet) {
-      define("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM (SELECT payer FROM clicks UNION ALL SELECT payer FROM sales) u");
+      define(
+          "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM (SELECT payer FROM clicks UNION ALL SELECT payer FROM sales) u");
     }
     load(2);
     simulation.nodes().forEach(node -> node.slowLoops("worker"::equals, Duration.ofMillis(100)));
@@ -67,7 +71,8 @@ class CriticalSourcesTest {
   }
 
   private long count(String view) {
-    return Long.parseLong(await(session().query("TABLE " + view, await(session().latest()))).getFirst());
+    return Long.parseLong(
+        await(session().query("TABLE " + view, await(session().latest()))).getFirst());
   }
 
   private <T> T await(CompletableFuture<T> operation) {

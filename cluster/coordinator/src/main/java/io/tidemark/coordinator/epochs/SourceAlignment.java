@@ -177,11 +177,14 @@ final class SourceAlignment {
     private boolean hasNoPartIn(RelationId source, RelationId last, long horizon) {
       long readMillis = Math.min(oldestOf(source), completeMillis(source));
       return readMillis > horizon + (released.contains(source) ? 0 : MIN_WINDOW_MILLIS)
-          || (backlogs.lasts(last) && (backlogs.isBystander(source, last) || outranks(source, last)));
+          || (backlogs.lasts(last)
+              && (backlogs.isBystander(source, last) || outranks(source, last)));
     }
 
     private boolean outranks(RelationId source, RelationId other) {
-      return backlogs.hasKeptUp(source) && catalog.hasCriticalReader(source) && !catalog.hasCriticalReader(other);
+      return backlogs.hasKeptUp(source)
+          && catalog.hasCriticalReader(source)
+          && !catalog.hasCriticalReader(other);
     }
 
     /** Returns the sources of the views that need none of those held, and have events to gain. */

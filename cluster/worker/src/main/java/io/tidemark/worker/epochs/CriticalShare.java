@@ -13,7 +13,10 @@ final class CriticalShare {
   private long critical;
   private long others;
 
-  /** Begins an epoch, and keeps a quarter more than the last one used, so that the part can grow. It shrinks as slowly, since an epoch may have been cut short. */
+  /**
+   * Begins an epoch, and keeps a quarter more than the last one used, so that the part can grow. It
+   * shrinks as slowly, since an epoch may have been cut short.
+   */
   void turn() {
     kept = Math.max(critical * 5 / 4, kept * 3 / 4);
     critical = 0;

@@ -244,7 +244,12 @@ final class SourcePump {
     context.scope().runLater(lane.loop(), pause, this::onTimer);
   }
 
-  private int read(WorkerSources workerSources, WorkerEpoch epoch, Dataflow dataflow, long bytes, int busyEvents) {
+  private int read(
+      WorkerSources workerSources,
+      WorkerEpoch epoch,
+      Dataflow dataflow,
+      long bytes,
+      int busyEvents) {
     int budget = epoch.plan.eventBudget();
     int left = budget - events;
     int leftForOthers = (int) Math.min(left, eventShare.leftForOthers(budget));
@@ -275,7 +280,8 @@ final class SourcePump {
             : 0);
   }
 
-  private int pollLive(boolean isCritical, WorkerSources workerSources, Dataflow dataflow, int budget, long room) {
+  private int pollLive(
+      boolean isCritical, WorkerSources workerSources, Dataflow dataflow, int budget, long room) {
     long bytesBefore = dataflow.pendingBytes();
     int read = workerSources.poll(isCritical, dataflow, budget, room);
     events += read;
@@ -297,7 +303,9 @@ final class SourcePump {
   }
 
   private long roomOfOthers(long usedBytes) {
-    return Math.min(roomAfter(usedBytes), roomOfPoll(byteShare.limitOfOthers(maxEpochBytes), byteShare.leftForOthers(maxEpochBytes)));
+    return Math.min(
+        roomAfter(usedBytes),
+        roomOfPoll(byteShare.limitOfOthers(maxEpochBytes), byteShare.leftForOthers(maxEpochBytes)));
   }
 
   /** The last polls of an epoch may pass its room by a little, or they would get ever smaller. */

@@ -124,10 +124,12 @@ public final class WorkerSources {
   public int poll(boolean isCritical, Dataflow dataflow, int budget, long roomBytes) {
     return critical.size() == (isCritical ? 0 : all.length)
         ? 0
-        : pollExcept(source -> critical.contains(source.id()) != isCritical, dataflow, budget, roomBytes);
+        : pollExcept(
+            source -> critical.contains(source.id()) != isCritical, dataflow, budget, roomBytes);
   }
 
-  private int pollExcept(Predicate<SourceReading> skipped, Dataflow dataflow, int budget, long roomBytes) {
+  private int pollExcept(
+      Predicate<SourceReading> skipped, Dataflow dataflow, int budget, long roomBytes) {
     List<SourceReading> awake = awake();
     long share = shareOf(roomBytes, awake);
     awake.removeIf(skipped);
