@@ -47,6 +47,22 @@ The first covers the promises of 0.3.0. The second was written from the manual f
 | A query reads one epoch across all tables. | A view that is behind has no readable rows at that epoch. During a burst or a large write, nor has a critical one (B34). |
 | Results trail by 2 s at most. | A normal view may be behind for any length of time. B4, B36, H41 and H43 pass the limit for the others. |
 | Overload gives a retryable error. | A suspended view gives `55000`. |
-| A pinned query works for 10 minutes. | **Weaker than in 0.3.0:** a view that was behind when the pin was taken gives `55000` for as long as the pin lasts. Pins are limited to 128, and a restore loses them. |
+| A pinned query works for 10 minutes. | **Weaker than in 0.3.0:** a view that was behind when the pin was taken gives `55000` for as long as the pin lasts. A large write to its table is enough, with no fault. Pins are limited to 128, and a restore loses them. |
 
 Reprocessing is still atomic, with no new caveat. The ids are those of the [known issues](../docs/known-issues.md).
+
+## The runs on 332fac24
+
+**No answer was wrong, and no confirmed write was lost, except those after a restored epoch.** Both checker runs had `--sinks --changes --serving 1`.
+The machine was running other tests for much of the time, so the times say little.
+
+| Run | Seed | Cores | Faults | Requests | What was missed |
+| --- | --- | --- | --- | --- | --- |
+| History | 44051 | 8 | 12 | 107,275 | A view over a large write gave `55000` under pins 19 times. 67 requests got `57P03` without a failure, and those that we looked at were B34. |
+| History | 44011 | 4, overloaded | 1 | 14,407 | It was not fresh again in 163 s. Eight writes and DDL statements took over 90 s, and one partition trailed the others by 29 s. |
+| Timed | 44032 | 8 | 10 | 3,288 reading transactions | Nothing. After the loss of all disks, the restore lacked 1.8 s of writes. |
+| Checker, with `--grouped-from 4` | 44023 | 4 | 5 | 147,331 | Freshness. A wiped serving node took 35 s to return. |
+| Checker, with `--next-release` | 44044 | 4 | 10 | 237,782 | Freshness, also in planned changes, where two subscriptions ended with `57P03`. |
+
+Two earlier trials of the timed recorder, on overloaded cores, needed 87 s and over 90 s to be fresh after one fault, and were stopped. Its checks noticed all 18 forgeries of a record.
+No pin was read for its whole 10 minutes. Full disks, suspended views and compacted topics were not tried.
