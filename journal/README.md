@@ -60,7 +60,7 @@ The [bugs](bugs.md) have a short page each.
 | [Moving work off a slow worker](balancing.md) | Release 0.1.0 had four rules for that, which the one rule has replaced. |
 | [From 4 workers to 1,000](scaling.md) | From 96 workers on, rows and barriers travel through groups. |
 | [Many nodes on few cores](many-nodes-on-few-cores.md) | Long time slices and fewer polls take 200 nodes from 20 to 16 cores, not to 8. What would break at 1,000 workers. |
-| [A thousand workers](a-thousand-workers.md) | On 100 machines they take a third of the full load. Readers connect to every worker, and each epoch waits for the slowest. |
+| [A thousand workers](a-thousand-workers.md) | On 100 machines they first took a third of the events. With bounded peers and a window that grows they take all, but trail by 1 to 4 s. |
 | [Backlogs and false failures](backlogs-and-false-failures.md) | A second round through more relays bounds a worker's peers, and five causes of needless rollbacks are gone. Not yet run on 1,000. |
 | [Stages, hops and wake-ups](stages-and-wake-ups.md) | A stage involves only its senders and receivers, and is skipped when empty. The goals for CPU time were missed. |
 

@@ -12,6 +12,7 @@ coordinators, the gateways and the senders of queries.
 
 **Answer. They do not hold it,** even with almost no queries. They took in 0.79 million events a second and were never fresh. Every checked answer was right.
 The first limit that we met is none of the five: readers send past their relays, and connect to nearly every worker. The slowest of 1,000 comes next.
+After several fixes, [a second run](#a-second-run) took in all the events.
 
 ## The run
 
@@ -106,6 +107,27 @@ take in 2.5 million events a second, and do they still roll back without a fault
 
 **The smallest cluster that can.** The same 100 machines of 2 cores for the workers, three of 4 cores for the coordinators, and one for the benchmark, for about ten minutes.
 It sends only 100 queries a second, so no machines for senders are needed.
+
+**Answer. They take in all the events, and nothing rolls back without a fault. They are still not fresh.** [The manual](../docs/performance.md#1000-workers) has the figures.
+All 39 million rows, 17 audits and 18,000 answers were right. The cluster was held for about ten minutes.
+
+| | First run | Second run |
+| --- | --- | --- |
+| Million events a second, with 100 queries a second | 0.79 | 2.49, and 5.8 in the best 3 s |
+| New generations | 29, of which three came from the destroyed machine | None before a machine was destroyed, and three after |
+| Changes of the leader | 12 | None |
+| Sockets of a worker: median, most | 231, 1,403 | About 61, 193 |
+
+The two runs had other machines, and only the first printed a trace. So they do not show what each fix gains by itself, or how much the machines did.
+We think that the window mattered most. `SourceAlignment` let it grow only if the readers' reports came within an epoch, which through relays they often do not. That caps the intake whatever the CPUs do,
+and fits the half idle machines of the first run. We had blamed the connections for that.
+
+What is left:
+
+- **An epoch takes about a second,** so the lag cannot stay under 2 s. `EpochSizer` then cuts the budget as if the events were the cause. It fell to 7,000 to 10,000 events for each lane,
+  where epochs of a second need 13,000, and the lag rose with it. Most of that second is fixed cost, so the sizer should leave it out.
+- **Catching up can overrun a small heap.** Eleven seconds after the fault, a view needed over 34 MB of a heap of 126 MB in one epoch. That was the third rollback.
+- **Attempts to connect still time out,** 320 times in all, although no worker was left out with a rollback for it.
 
 ## The runs before this one
 
