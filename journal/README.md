@@ -31,6 +31,7 @@ The [bugs](bugs.md) have a short page each.
 | [Views that fall behind alone](falling-behind.md) | A view that would hold others back has its input stored, and takes it in the time that they leave. |
 | [Why views that are behind catch up slowly](catching-up.md) | Five limits leave cores idle. Equal shares of a longer epoch showed no gain on a busy machine, and were taken out. |
 | [Critical sources go first](critical-sources.md) | Each lane keeps room for what the sources of critical views lately needed. |
+| [How much time views get to catch up](catching-up.md) | Views that are behind get equal shares of the time that events leave. |
 | [Opening hundreds of sources](opening-sources.md) | Topics share threads and requests, and a busy voter causes no election. |
 | [Hundreds of views](many-views.md) | Views share their replays and filters, and each of many slices of a source lies in one band of shards. |
 | [One scheduler](scheduler.md) | An epoch has one deadline and each view one account, and work gives way by its priority. |

@@ -1,10 +1,13 @@
-# Why views that are behind catch up slowly
+# How much time views get to catch up
 
-**Problem.** At full size, the windows of the fraud rules [stayed behind](window-costs.md#behind-a-window-costs-more) while cores were idle. **That is not fixed.**
+**Problem.** At full size, the windows of the fraud rules [stayed behind](window-costs.md#behind-a-window-costs-more) while cores were idle.
 
-## What limits them
+**Today** each paced view may have the CPU time of the costliest, scaled so that an epoch's work takes three quarters of what its events are sized for. Workers stop at half of the deadline,
+and epochs stay open for up to the whole of it. **This was not measured at full size.**
 
-These come from reading the code.
+## What limited them
+
+These come from reading the earlier code.
 
 | Limit | Effect |
 | --- | --- |
@@ -14,21 +17,27 @@ These come from reading the code.
 | Workers stop such input 100 ms into an epoch. | The last shards get none of it. |
 | An epoch stays open for at most 200 ms. | A higher aim alone would make epochs queue up. |
 
-## What was tried
+## What it gained
 
-The commit "Give views that are behind equal shares of the time that events leave" has one rule. Each view may have the CPU time of the costliest, scaled so that an epoch's work takes three
-quarters of what its events are sized for. Workers stop at half of the deadline, and epochs stay open for up to the whole of it. The next commit takes it out.
+Three nodes had four CPUs of a busy machine. A formula needed about one CPU for its 9,000 events a second, and all else another. It got a backlog from a flood of 3 s.
+Then it got a second one, together with a view of five times its cost for a row, which stayed behind. The builds ran alternately. The changes were not measured one by one.
 
-Three nodes ran on four CPUs, which other jobs also used, to a degree that we did not record. A formula needed about 1.1 CPUs for its 9,000 events a second, and got a backlog from a flood of 5 s.
-Then a view with four times its cost for a row got one too. Each figure is one run. Further runs got under half of the CPUs, and gave no figures.
-
-| | Today | With the rule |
+| | Before | After |
 | --- | --- | --- |
-| Alone: the formula's rows a second | 19,200 | 15,300 |
-| Beside the other: its rows a second | 5,200 | 7,000 |
-| Then: its CPUs, and the other's | 0.78, 1.31 | 1.15, 1.24 |
-| The p99 age of a cheap view, in both cases | 0.28, 0.29 s | 0.50, 0.47 s |
+| Alone: seconds to catch up | 4, 6, 4, 7 | 2, 3, 4, 4 |
+| Beside the other: its rows a second | 12,600 and 8,750 | 14,400 and 14,000 |
+| Then: its CPUs, and the other's | 1.1 and 2.1 | 1.5 and 1.5 |
+| Idle CPUs in both cases | 0.1 to 0.3 | 0.2 to 0.3 |
+| The p99 age of a cheap view in both cases | 0.24 to 0.32 s | 0.45 to 0.66 s |
+| The same at the onset of the second flood | 0.44 and 1.35 s | 1.13 and 0.97 s |
 
-The shares became equal, but we saw no gain in all, and the cheap view paid 0.2 s. With neither build did the formula keep up beside the other view.
-The other work was light here, so these runs did not reach the second limit, which is the likely one at full size. In a model with eight lanes and 180 ms of other work, the rule gives a view 120 ms of each lane.
-Today's floor comes to 6 ms.
+So the shares are equal, and the other views pay about 0.2 s. An earlier pair, on CPUs that other jobs also used, showed a loss: 19,200 rows a second before, and 15,300 after.
+
+The other work was light, so no run had many idle cores or reached the second limit, which is the likely one at full size. The last two pairs added a formula over one group
+to make every epoch slow, which it did not. In the model of `PacedSharesTest`, with eight lanes and 180 ms of other work, a view gets 120 ms of each lane, where the floor comes to 6 ms.
+
+## What is left
+
+- Where other work takes over 300 ms of each epoch, or 190 ms while epochs are sized for bystanders, paced views still get only the floor.
+- Workers' deadline still cuts the last shards off, if a view's cost lies in its first stage.
+- A window in a burst still gets ever more rows, even while sources are catching up.

@@ -52,7 +52,7 @@ Each of those then rewrites the frames of later ones. One such burst left the ma
 9.4, 6.9 and 17.5 µs a row to 7.9, 6.4 and 13.0, and the worst staleness of a view beside them from 4.1 to 1.4 s. The price is that each shard decodes a chunk in each epoch.
 This was not measured at full size.
 
-The log also showed three things that we left as they are:
+The log also showed three more things, of which the first two have [since changed](catching-up.md):
 
 - A view's rows grow only while an epoch's work takes under 133 ms. A cluster that is slower than that for other reasons gives them little, even if cores are idle.
 - Views grow and shrink by the same factors, so one that starts with a fifth of another's rows keeps that ratio.

@@ -449,7 +449,7 @@ public final class EpochDriver {
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
     whyRollBack = planner.committed(epoch, next, timings());
     proposedNanos = clock.nanos();
-    cadence.committed(proposedNanos - epoch.closedNanos, timings());
+    cadence.committed(proposedNanos - epoch.closedNanos, timings(), pacing);
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
         || WatermarkPlanner.isAnyRising(next)
         || ViewError.withSuspensions(next.errors(), epoch.planned.catalog()).stream()

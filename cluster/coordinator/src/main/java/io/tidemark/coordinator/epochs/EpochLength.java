@@ -30,14 +30,14 @@ final class EpochLength {
   }
 
   /** Learns from an epoch that was committed this long after its barrier. */
-  void committed(long tookNanos, Timings timings) {
+  void committed(long tookNanos, Timings timings, EpochSizer pacing) {
     // Epochs that queue behind each other only add their fixed cost and their wait.
     // The last quarter of the time, in which replicas catch up, can overlap the next epoch's
     // stages.
     long wantedNanos = tookNanos * 3 / 4;
     // Where even an empty epoch costs much, workers get as long between commits as one takes.
     wantedNanos = Math.max(wantedNanos, Math.min(2 * tookNanos, timings.overhead().toNanos()));
-    stagesNanos = Math.min(timings.longestEpoch().toNanos(), (stagesNanos + wantedNanos) / 2);
+    stagesNanos = Math.min(pacing.longestNanos(timings), (stagesNanos + wantedNanos) / 2);
   }
 
   /** Returns the length of an epoch that somebody needs. */

@@ -180,10 +180,7 @@ public final class EpochSizer {
     // The wait behind an earlier epoch says nothing about this one's size.
     long workNanos = Math.min(nowNanos - closedNanos, nowNanos - sealedNanos.orElse(closedNanos));
     sealedNanos = OptionalLong.of(nowNanos);
-    long aimNanos =
-        bystandersNanos.isPresent()
-            ? overhead.toNanos() + PlacementLimits.BACKFILL_SEAL_NANOS
-            : targetNanos;
+    long aimNanos = eventsAimNanos(overhead);
     // With idle lanes an epoch waits for disks or the network, which smaller ones do not cure.
     if (bystandersNanos.isPresent() && lanesAreBusy) {
       eventsPerLane =
@@ -209,6 +206,29 @@ public final class EpochSizer {
     }
     wasSlow = workNanos > aimNanos;
     return workNanos;
+  }
+
+  private long eventsAimNanos(Duration overhead) {
+    return bystandersNanos.isPresent()
+        ? overhead.toNanos() + PlacementLimits.BACKFILL_SEAL_NANOS
+        : targetNanos;
+  }
+
+  /**
+   * Returns how long paced views may make an epoch's work, without its overhead. Up to that the
+   * budget of events still grows, so those views take only what events leave.
+   */
+  long pacedAimNanos(long tookNanos, Duration overhead) {
+    long aimNanos = (eventsAimNanos(overhead) - overhead.toNanos()) * 3 / 4;
+    return yields() ? Math.min(tookNanos / 2, aimNanos) : aimNanos;
+  }
+
+  /**
+   * Returns how long an epoch stays open at most. Epochs whose work takes longer queue up. Paced
+   * views lengthen that work on purpose, which must not make the others wait for several epochs.
+   */
+  long longestNanos(Timings timings) {
+    return Math.max(timings.longestEpoch().toNanos(), paced.views().isEmpty() ? 0 : targetNanos);
   }
 
   private void sizeBackfills(long tookNanos, EpochPlan plan, Duration overhead) {
@@ -240,8 +260,8 @@ public final class EpochSizer {
    * epochs counts. It goes by what the epoch has used, or each one in flight would repeat the same
    * step.
    */
-  private static long fit(int budget, int used, double mostGrowth, long tookNanos, long aimNanos) {
-    long fitting = used * aimNanos / Math.max(1, tookNanos);
+  static long fit(int budget, long used, double mostGrowth, long tookNanos, long aimNanos) {
+    long fitting = (long) ((double) used * aimNanos / Math.max(1, tookNanos));
     return fitting < used
         ? Math.min(budget, fitting)
         : Math.max(budget, Math.min(fitting, (long) (used * mostGrowth)));

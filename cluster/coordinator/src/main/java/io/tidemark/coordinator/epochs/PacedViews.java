@@ -17,7 +17,6 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
@@ -44,9 +43,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PacedViews {
   private static final Logger LOG = LoggerFactory.getLogger(PacedViews.class);
-
-  /** Epochs that take longer queue behind each other. */
-  private static final long AIM_NANOS = Timings.DIRECT.longestEpoch().toNanos();
 
   private static final int LEAST_ROWS = 16;
   private static final int MOST_ROWS = 4 * PlacementLimits.MOST_LANE_EVENTS;
@@ -186,34 +182,52 @@ final class PacedViews {
    * Learns from an epoch whose work took this long. Workers stop at the deadline, but only the
    * leader sees what the rows that they have let through cost later stages.
    *
-   * @param yields whether other views' sources are catching up, and need the time
+   * <p>Each view may have the same CPU time: what the costliest has had, scaled so that the epoch
+   * meets its aim. So the costliest gives way first, and one that needs less leaves the rest to
+   * others. See journal/catching-up.md.
    */
   void observe(
-      EpochPlanner.Planned planned,
+      Catalog catalog,
       List<EpochResult> results,
       CommittedEpoch epoch,
       long tookNanos,
-      boolean yields) {
+      long aimNanos) {
     Set<RelationId> bursting = in(RelationState.BURSTING, epoch);
-    bursting.removeAll(planned.catalog().suspended().keySet());
+    bursting.removeAll(catalog.suspended().keySet());
+    Map<RelationId, ViewCost> costs = new HashMap<>();
+    paces.keySet().forEach(view -> costs.put(view, weighedCost(view, catalog, results)));
+    // A cost that fewer rows would not lower is no measure for the others.
+    long mostNanos =
+        costs.entrySet().stream()
+            .filter(
+                cost -> cost.getValue().rows() > LEAST_ROWS && !bursting.contains(cost.getKey()))
+            .mapToLong(cost -> cost.getValue().nanos())
+            .max()
+            .orElse(0);
     paces.forEach((view, pace) -> {
-      List<ViewCost> costs =
-          results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
-      long rows = costs.stream().mapToLong(ViewCost::rows).max().orElse(0);
-      long nanos = costs.stream().mapToLong(ViewCost::nanos).max().orElse(0);
-      pace.takenRows = rows > 0 ? rows : pace.takenRows;
-      long aimNanos = yields ? Math.min(tookNanos / 2, AIM_NANOS) : AIM_NANOS;
-      boolean rewrites = pace.sharesBursts && bursting.contains(view);
-      // An epoch that is slow for other reasons must not keep the view from ever catching up.
-      boolean matters = !rewrites && rows > 0 && nanos * paces.size() > tookNanos / 4;
-      if (matters && tookNanos > aimNanos) {
-        pace.limit(Math.min(pace.rows, rows * aimNanos / tookNanos));
-      } else if ((rewrites || !bursting.contains(view))
-          && !(matters && tookNanos * 3 / 2 > aimNanos)) {
-        // Only rows that were taken show that there is room. A quiet spell would lift all limits.
-        pace.limit(Math.max(pace.rows, rows * 3 / 2));
+      ViewCost cost = requireNonNull(costs.get(view));
+      if (cost.rows() == 0) {
+        return;
       }
+      pace.takenRows = cost.rows();
+      double share = (double) Math.max(mostNanos, cost.nanos()) * aimNanos / Math.max(1, tookNanos);
+      // An epoch that is slow for other reasons must not keep the view from ever catching up.
+      long shareNanos = Math.max((long) share, tookNanos / 4 / paces.size());
+      if (bursting.contains(view)) {
+        shareNanos = pace.sharesBursts ? Long.MAX_VALUE : Math.min(shareNanos, cost.nanos());
+      }
+      pace.limit(EpochSizer.fit(pace.rows, cost.rows(), 1.5, cost.nanos(), shareNanos));
     });
+  }
+
+  /** Returns the most that a view has cost a worker. A background view's time counts twice. */
+  private static ViewCost weighedCost(RelationId view, Catalog catalog, List<EpochResult> results) {
+    List<ViewCost> costs =
+        results.stream().map(result -> result.costs().getOrDefault(view, ViewCost.NONE)).toList();
+    int weight = catalog.hasPriority(view, ViewPriority.BACKGROUND) ? 2 : 1;
+    return new ViewCost(
+        weight * costs.stream().mapToLong(ViewCost::nanos).reduce(1, Math::max),
+        costs.stream().mapToLong(ViewCost::rows).max().orElse(0));
   }
 
   /** Returns whether a view's stored input has grown in the last lap in which it took any. */

@@ -9,9 +9,9 @@ public enum Priority {
   /** Backfills, and the rest of a large write. They get the first half of the epoch. */
   BACKGROUND(2),
   /** The input of a paced view. It may never end, so it must leave the other views fresh. */
-  PACED(4),
-  /** The same for a view whose option says that it may wait longest. */
-  PACED_LAST(8);
+  PACED(2),
+  /** The same for a view whose option says that it may wait longest, and for sweeps of state. */
+  PACED_LAST(4);
 
   private final int parts;
 

@@ -73,7 +73,7 @@ final class StateSweep {
       return;
     }
     long rows = PAGE_ROWS + PACE * counter.rows;
-    while (progress.isScanning() && (rows > 0 || scheduler.hasTime(Priority.PACED))) {
+    while (progress.isScanning() && (rows > 0 || scheduler.hasTime(Priority.PACED_LAST))) {
       rows -= scanPage(progress, watermark, state);
     }
     note.values.clear();
