@@ -1,5 +1,6 @@
 package io.tidemark.server.local;
 
+import io.tidemark.types.SqlState;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.server.CommandFailure;
@@ -198,9 +199,33 @@ public final class RollingChanges {
     return answer.matches("\\d+") ? Integer.parseInt(answer) : 0;
   }
 
-  /** Refuses to stop a node that this release could not start again. */
   private void checkClusterVersion() {
-    int version = number("SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'");
+    checkClusterVersion(() -> connect(timeout));
+  }
+
+  /** Opens a connection to the running cluster. */
+  interface Connector {
+    Connection connect() throws SQLException;
+  }
+
+  /**
+   * Refuses to stop a node that this release may be unable to start again. Only a release from
+   * before cluster versions lacks the row, or its table.
+   */
+  static void checkClusterVersion(Connector cluster) {
+    int version = 0;
+    try (Connection connection = cluster.connect();
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery(
+                "SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'")) {
+      version = rows.next() ? rows.getInt(1) : 0;
+    } catch (SQLException e) {
+      if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
+        throw new CommandFailure(
+            "no node was stopped, since the cluster version cannot be read: " + LocalSql.obstacle(e));
+      }
+    }
     if (version > ClusterVersion.NEWEST) {
       throw new CommandFailure(
           "no node was stopped, since " + ClusterVersion.tooNew(version).getMessage());
