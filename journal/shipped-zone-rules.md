@@ -25,7 +25,10 @@ ICU's rules are converted to `java.time`'s once for each zone, so the code that 
 - We first left views that only add rows unmarked, since they take nothing back. But one that counted by Vancouver's days then had two events of
   the same instant in different days. The upgrade now marks those of any release.
 - Dublin, Tehran and Bogota each differed in one change, in 1925, 1979 and 1992, and all their views failed for it. Those three changes keep their old days.
+- A text can name its zone, and a view that cast one showed a count of -1. Marking every cast of text to `timestamptz` would fail most views over
+  JSON. So the parser notes a time that may have shifted, and the lane doubts the operator at work, if an earlier release filled it. Those operators
+  join the list for costly rows, which spares a new stored format. The JSON decoder casts for views too, so it leaves such texts to them.
 
-**Limits.** A zone that is named within a text is not noticed (V51). Marking every cast of text to `timestamptz` would fail most views over JSON.
+**Limits.** A view keeps the old times of such texts until one comes or goes (V51). Finding them sooner takes a scan of its inputs, which we did not build.
 A view fails even if none of its rows lies in the period that has changed. One with zones from a column
 fails at any new version. A release with new rules needs a full stop.

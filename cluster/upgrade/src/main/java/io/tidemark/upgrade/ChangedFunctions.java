@@ -28,7 +28,7 @@ final class ChangedFunctions {
   private static final Set<Kind> ONCE_FINITE =
       Set.of(Kind.NUMERIC, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
   private static final Set<Kind> FLOATS = Set.of(Kind.REAL, Kind.DOUBLE);
-  private static final Set<Kind> TEXTS = Set.of(Kind.TEXT, Kind.VARCHAR);
+  static final Set<Kind> TEXTS = Set.of(Kind.TEXT, Kind.VARCHAR);
 
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)nan|inf");
 
@@ -152,7 +152,7 @@ final class ChangedFunctions {
     return !(call.arguments().get(argument) instanceof Expr.Literal);
   }
 
-  private static Kind kindOf(Expr expr) {
+  static Kind kindOf(Expr expr) {
     return Objects.requireNonNullElse(expr.type().element(), expr.type()).kind();
   }
 }

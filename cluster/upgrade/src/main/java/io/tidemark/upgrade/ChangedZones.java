@@ -2,14 +2,18 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.ZoneUses;
+import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Finds the operators whose rows an earlier release computed with other time zone rules. Those
@@ -17,6 +21,22 @@ import java.util.Optional;
  */
 final class ChangedZones {
   private ChangedZones() {}
+
+  /** Returns whether an operator's rows depend on texts that may name their own zone. */
+  static boolean mayReadZoneNames(OperatorNode node, Catalog catalog, ViewGraphs graphs) {
+    return Stream.of(false, true)
+        .map(retractable -> ChangedFunctions.computed(node, catalog, graphs, retractable))
+        .flatMap(computed -> ExprTrees.nodes(computed).stream())
+        .anyMatch(ChangedZones::castsTextToInstant);
+  }
+
+  private static boolean castsTextToInstant(Expr expr) {
+    return ChangedFunctions.kindOf(expr) == SqlType.Kind.TIMESTAMPTZ
+        && (expr instanceof Expr.Cast
+            || (expr instanceof Expr.Call call
+                && call.function().equals(Zoning.castName(call.type()))))
+        && ChangedFunctions.TEXTS.contains(ChangedFunctions.kindOf(expr.children().getFirst()));
+  }
 
   /** Judges an operator, except for the retractable rows whose rules release 0.3.0 has noted. */
   static Optional<Defect> at(

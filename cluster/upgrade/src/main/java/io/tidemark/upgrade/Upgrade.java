@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -102,7 +103,7 @@ public final class Upgrade implements Migration {
                 withUnknownStarts(asCritical(view), catalog)
                     .withOldOperators(
                         old.computeIfAbsent(
-                            view.id(), _ -> provenance.ofFirstRelease(view, stored.physical(view))))
+                            view.id(), _ -> watchedIn(view, compiled, stored, provenance)))
                     .withDefects(
                         judged.computeIfAbsent(
                             view.id(), _ -> defectsOf(view, compiled, stored, provenance)));
@@ -129,6 +130,20 @@ public final class Upgrade implements Migration {
         .filter(id -> catalog.get(id) instanceof Relation.Source)
         .forEach(source -> starts.putIfAbsent(source, List.of()));
     return view.startingAt(starts);
+  }
+
+  /** Returns the operators, counted from 1, of which only later rows can show a defect. */
+  private static List<Integer> watchedIn(
+      Relation.View view, Catalog catalog, ViewGraphs graphs, Provenance provenance) {
+    PhysicalGraph graph = graphs.physical(view);
+    List<Integer> ofFirstRelease = provenance.ofFirstRelease(view, graph);
+    return IntStream.rangeClosed(1, graph.operators().size())
+        .filter(operator ->
+            ofFirstRelease.contains(operator)
+                || ChangedZones.mayReadZoneNames(
+                    graph.operators().get(operator - 1).node(), catalog, graphs))
+        .boxed()
+        .toList();
   }
 
   private static List<Defect> defectsOf(

@@ -6,7 +6,9 @@ import java.util.List;
 
 /**
  * Watches the operators that release 0.1.0 may have filled. It had no limits on a row's cost, so it
- * may have added a row whose retraction now fails, and would never be taken out.
+ * may have added a row whose retraction now fails, and would never be taken out. Operators in which
+ * releases up to 0.3.0 have cast texts to instants are watched in the same way, for {@link
+ * ViewError#shiftedTime}.
  */
 public final class CostlyRetractions {
   private CostlyRetractions() {}

@@ -1,11 +1,11 @@
 package io.tidemark.server.local;
 
-import io.tidemark.types.SqlState;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
@@ -223,7 +223,8 @@ public final class RollingChanges {
     } catch (SQLException e) {
       if (!SqlState.UNDEFINED_TABLE.code().equals(e.getSQLState())) {
         throw new CommandFailure(
-            "no node was stopped, since the cluster version cannot be read: " + LocalSql.obstacle(e));
+            "no node was stopped, since the cluster version cannot be read: "
+                + LocalSql.obstacle(e));
       }
     }
     if (version > ClusterVersion.NEWEST) {

@@ -14,6 +14,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
@@ -72,6 +73,27 @@ class PathsTest {
       }
     }
     assertThat(filled).as("events whose documents were not built").isPositive();
+  }
+
+  @Test
+  void aTimeInAZoneWhoseRulesHaveChangedIsLeftToTheViews() {
+    assertThat(pathsFilledIn("Europe/Berlin")).isPositive();
+    assertThat(pathsFilledIn("America/Vancouver")).isZero();
+  }
+
+  private int pathsFilledIn(String zone) {
+    byte[] event = "{\"doc\":{\"ts\":\"2027-01-05 12:00 %s\"}}".formatted(zone).getBytes(UTF_8);
+    JsonDecoder paths = decoderOfPaths();
+    filled = 0;
+    for (int run = 0; run < RUNS; run++) {
+      Events events = new Events();
+      while (!events.isFull()) {
+        events.add(0, event.length);
+      }
+      paths.addAll(events.in(Arrays.copyOf(event, 1024)), (_, why) -> assertThat(why).isNull());
+      assertThat(valuesOf(paths)).isNotEmpty();
+    }
+    return filled;
   }
 
   private static JsonDecoder decoderOfPaths() {

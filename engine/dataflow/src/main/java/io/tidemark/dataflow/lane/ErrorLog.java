@@ -115,6 +115,13 @@ final class ErrorLog {
     }
   }
 
+  /** Notes a doubt once. It only counts if {@link CostlyRetractions} watches the operator. */
+  void addDoubt(ViewError doubt) {
+    errors.put(
+        new Cause(doubt.view(), doubt.state(), doubt.message(), operator(), false),
+        doubt.at(doubt.view(), operator(), false));
+  }
+
   /** Takes a row that the view cannot be right without, unless it skips such rows. */
   void add(RelationId view, SqlException error, Supplier<String> row, long weight) {
     if (skips(view)) {
@@ -144,8 +151,7 @@ final class ErrorLog {
   private void count(
       RelationId view, SqlException error, Supplier<String> row, long weight, boolean confined) {
     if (CostlyRetractions.include(error, weight)) {
-      ViewError doubt = ViewError.costlyRetraction(view).at(view, operator(), false);
-      errors.put(new Cause(view, doubt.state(), doubt.message(), operator(), false), doubt);
+      addDoubt(ViewError.costlyRetraction(view));
     }
     // What follows a colon quotes the value, which would make a cause of each bad row.
     String whole = EventNotes.textOf(error.getMessage()).split(": ", 2)[0];

@@ -8,6 +8,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Timestamps;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -179,8 +180,13 @@ final class DateTimeText {
   private static long offsetSeconds(Matcher parts, LocalDate date, long micros, Zone assumed) {
     if (parts.group("sign") == null) {
       String name = parts.group("zone");
-      Zone zone = name == null ? assumed : name.contains("/") ? Zone.named(name) : Zone.UTC;
-      return zone.offsetOf(date.atStartOfDay().plusNanos(micros * 1000));
+      LocalDateTime local = date.atStartOfDay().plusNanos(micros * 1000);
+      if (name == null || !name.contains("/")) {
+        return name == null ? assumed.offsetOf(local) : 0;
+      }
+      Zone zone = Zone.named(name);
+      ShiftedTimes.note(zone, local);
+      return zone.offsetOf(local);
     }
     int hours = number(parts, "zoneHour");
     int minutes = number(parts, "zoneMinute");
