@@ -12,7 +12,7 @@ The [bugs](bugs.md) have a short page each.
   any later page that changed it.
 - Figures belong to the commit and the machine named beside them, so compare them only within a table. [Performance](../docs/performance.md)
   has the current ones. A machine's *load* is its load average, and most machines here were virtual ones with 32 AMD EPYC cores.
-- Release 0.1.0 is commit d2c1bdf, 0.2.0 is 14958fd2, and 0.3.0 is e16c34f8. Every change in [0.2.0](changes-in-0.2.0.md) and [0.3.0](changes-in-0.3.0.md) is listed.
+- Release 0.1.0 is commit d2c1bdf, 0.2.0 is 14958fd2, and 0.3.0 is e16c34f8. Every change in [0.2.0](changes-in-0.2.0.md), [0.3.0](changes-in-0.3.0.md) and [0.4.0](changes-in-0.4.0.md) is listed.
 - The [glossary](../docs/glossary.md) explains the terms, and [Marrowgate](../examples/marrowgate/README.md) the workloads: the main job,
   the full and the standard load, the audit and the back office.
 - On the pages about the store and the operators, *the leader* is a shard's leader and *a follower* is one of its two other replicas. A
