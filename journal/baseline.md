@@ -3,8 +3,8 @@
 **Problem.** The goal is 2.5 million events and 50,000 queries a second on 8 cores. Machines differ too much for a single figure to show
 progress, so each step needs a fixed commit to run against, in turn and on the same machine.
 
-**Today.** Changes are compared with release 0.1.0, and [Performance](../docs/performance.md) has the method and the current figures. Until
-that release they were compared with the tag `baseline`, commit 10dff1a. It is the first on which the benchmark ran the main job from Kafka,
+**Today.** Changes are compared with release 0.3.0 and the baseline, and [Performance](../docs/performance.md) has the method and the current figures.
+The baseline is commit 10dff1a. It is the first on which the benchmark ran the main job from Kafka,
 on three processes, with every answer right.
 
 The runs on this page show three things. The baseline took 5 to 6.6 CPU seconds per million events at the full load, and did not keep up on
@@ -143,7 +143,7 @@ Both answered every query in the measured seconds, and all answers were right. T
 0.5. The parts had promised more: 0.54 to 0.63 for the write path, and 0.87 for a query. What shorter epochs, two more stages and the new reader
 give back was [profiled later](main-job-cpu.md).
 
-[Performance](../docs/performance.md) has the runs after that profile's changes, which took 0.81 of the release's CPU time.
+[The runs after that profile's changes](#superseded-series) took 0.81 of the release's CPU time.
 
 ### A series on a disturbed host
 
@@ -161,3 +161,38 @@ Commit acf44c61 and the release ran in turn with the manual's command. The host 
 The ratio of the medians is 0.60, and we were about to publish it. A second series on a quiet host gave 0.81. This build's cost hardly moves between series, while the release's
 ranges from 3.3 to 5.2 on quiet hosts. The freshness p99 rose from series to series: 310 to 349 ms here, 407 to 430 at f8721752, and 549 to 694 at 53718105. Each had another
 machine and the commits were not run in turn, so a regression from the fixes between them is neither shown nor ruled out.
+
+## Superseded series
+
+These stood in the manual until [newer runs](../docs/performance.md#against-earlier-releases) replaced them. They used the same command, and the slow machine is an EPYC of family 25.
+Figures in bold missed their goal.
+
+On the slow machine, the build 58c0ce24 ran in turn with release 0.3.0. All runs held the full load, and refused nothing.
+
+| Three runs each | 58c0ce24 | Release 0.3.0 |
+| --- | --- | --- |
+| CPU seconds per million events | 2.28, 2.45, 2.14 | 2.73, 2.89, 2.86 |
+| Ratio of the medians (goal: 0.6) | **0.80** | |
+| Cores busy | 5.7, 6.1, 5.3 | 6.8, 7.2, 7.2 |
+| Fresh after, s | 6, 10, 0 | **25, 15, 14** |
+| Freshness p99, ms | **249, 276, 243** | **556, 637, 542** |
+| Queries' p99, ms | **6.3, 7.4, 6.0** | **7.1, 7.4, 7.3** |
+| Queries' p99.9, ms | **10.1, 14.3**, 9.9 | **11.3, 14.7, 15.1** |
+| Slowest audit, s | 1.1, 1.6, 0.9 | 1.6, **2.4, 2.5** |
+| Disk at the end, GiB | 5.3, 5.3, 5.3 | 4.9, 4.8, 4.9 |
+| Written to disk, MB/s | 250, 249, 251 | 231, 229, 229 |
+
+On the same kind of machine, a build from before release 0.3.0 ran in turn with release 0.1.0, and on another occasion with the baseline, the first build that ran the job. Those got `--node-build` and
+`--no-retry --privileged`, because they answer almost no queries of clients that retry. Neither ever caught up with its cold start.
+
+| Three runs each | That build | Release 0.1.0 | That build | Baseline |
+| --- | --- | --- | --- | --- |
+| CPU seconds per million events | 2.63, 2.77, 2.73 | 5.24, 3.28, 3.39 | 2.70, 2.64, 2.59 | 6.69, 4.29, 4.28 |
+| Ratio of the medians (goal: 0.5 of the release) | **0.81** | | 0.62 | |
+| Million events a second | 2.50, 2.50, 2.50 | 1.51, 2.42, 2.34 | 2.50, 2.49, 2.50 | 1.18, 1.86, 1.86 |
+| Thousand queries a second | 50, 50, 50 | 50, 50, 50 | 50, 50, 50 | 1, 10, 24 |
+| Fresh after, s | 9, **13, 17** | never | **17**, 8, 5 | never |
+| Freshness p99, ms | **549, 694, 556** | over 22,000 | **430, 429, 407** | over 26,000 |
+| Queries' p99, ms | **6.5, 6.3, 6.7** | 91, 65, 52 | **6.5, 6.3, 6.1** | missed |
+| Queries' p99.9, ms | **12, 11, 21** | 140, 88, 75 | 10, **14**, 9 | missed |
+| Slowest audit, s | 1.8, 1.6, **2.1** | 12.6, 15.2, 14.8 | **2.02**, 1.8, 1.7 | 6.8, 7.2, 7.3 |
