@@ -35,7 +35,7 @@ class ClosingTest {
   private static final String COUNTS =
       "SELECT window_start AS w, k, sum(n) AS s FROM TUMBLE(a, ts, '1 minute') GROUP BY 1, 2";
 
-  private final Engine engine =
+  private Engine engine =
       new Engine(3, 1)
           .create(
               source("a")
@@ -121,6 +121,26 @@ class ClosingTest {
         .hasSizeBetween(waits ? all.size() / 2 : all.size(), all.size() - (waits ? 1 : 0));
     advance(START.plusSeconds(second + 1000));
     assertThat(engine.read("v")).isEqualTo(all);
+  }
+
+  static Stream<Object[]> keysWhoseEqualValuesDiffer() {
+    return Stream.of("numeric", "real", "float8", "interval", "jsonb")
+        .flatMap(type ->
+            Stream.of(
+                    COUNTS,
+                    "SELECT DISTINCT k, ts FROM a",
+                    "SELECT ARRAY[k], date_trunc('minute', ts), count(DISTINCT n) FROM a GROUP BY 1, 2",
+                    "SELECT k, rank() OVER (PARTITION BY w ORDER BY s) FROM (" + COUNTS + ") c",
+                    "SELECT a.k, b.ts FROM a LEFT JOIN b ON" + NEAR,
+                    "SELECT k, lag(n) OVER (PARTITION BY k ORDER BY ts, n) FROM a")
+                .map(query -> new Object[] {type, query}));
+  }
+
+  @ParameterizedTest
+  @MethodSource("keysWhoseEqualValuesDiffer")
+  void rowsCloseWhateverTheTypeOfTheirKey(String type, String query) {
+    engine = new Engine(3, 1).create((source("a") + source("b")).replace("k int", "k " + type));
+    aRowAppearsInItsFinalFormAlsoThroughBursts(query);
   }
 
   @ParameterizedTest

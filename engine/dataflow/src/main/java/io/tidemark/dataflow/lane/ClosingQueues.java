@@ -36,7 +36,7 @@ final class ClosingQueues {
   private final TurnBudget budget;
   private final Lag lag;
   private final Deadlines deadlines;
-  private final CountedRows rows;
+  private final RowDecoder rows;
   private final CountedRows entries = new CountedRows(List.of(), List.of());
   private final Records lastTaken = new Records();
   private final Records waiting = new Records();
@@ -44,12 +44,16 @@ final class ClosingQueues {
   private final Records page = new Records();
   private final BytesVector taken = new BytesVector();
 
-  /** Makes the queues of rows in some format. */
+  /** Reads the rows that wait, which may be no more than keys. */
+  interface RowDecoder {
+    Vector[] columnsOf(BytesVector rows, BytesVector counts);
+  }
+
   ClosingQueues(
       RelationId view,
       TableId table,
       Finality finality,
-      CountedRows rows,
+      RowDecoder rows,
       TurnBudget budget,
       Lag lag) {
     this.view = view;
@@ -124,7 +128,7 @@ final class ClosingQueues {
     waiting.clear();
     closed.clear();
     Vector[] columns =
-        firstQueue < lastTaken.size() ? rows.decode(changes, counts).columns() : new Vector[0];
+        firstQueue < lastTaken.size() ? rows.columnsOf(changes, counts) : new Vector[0];
     for (int row = 0; row < changes.size; row++) {
       int queue = firstQueue;
       while (queue < lastTaken.size()

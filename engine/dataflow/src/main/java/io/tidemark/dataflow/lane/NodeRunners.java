@@ -313,7 +313,7 @@ record NodeRunners(
             view,
             node.table(),
             node.finality(),
-            rows,
+            (changes, counts) -> rows.decode(changes, counts).columns(),
             new TurnBudget(scheduler, view),
             lagOf(node.table()));
     return (turn, inputs, activeRoutes) ->

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Finality;
@@ -9,13 +8,13 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.scratch.Lag;
-import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlType;
-import java.util.List;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.KeyCodec;
 import java.util.stream.IntStream;
 
 /**
@@ -33,10 +32,13 @@ final class OpenGroups {
       RelationId view, OperatorNode.Grouping node, Finality keys, TurnBudget budget, Lag lag) {
     this.budget = budget;
     table = node.table();
-    List<SqlType> types = node.spec().keyTypes();
-    CountedRows format =
-        new CountedRows(
-            types, SortKey.ascending(IntStream.range(0, types.size()).boxed().toList()));
+    KeyCodec codec = KeyCodec.of(node.spec().keyTypes());
+    ClosingQueues.RowDecoder format =
+        (groups, _) -> {
+          Vector[] columns = Batch.vectorsOf(codec.types());
+          codec.decode(groups, columns);
+          return columns;
+        };
     queues = new ClosingQueues(view, ViewGraph.openKeysTable(table), keys, format, budget, lag);
   }
 

@@ -109,13 +109,18 @@ public record IdentifyingColumns(Function<RelationId, Traits> ofRelation) {
   /** Returns the best such columns of a plan, or none. */
   public List<Integer> of(Rel plan) {
     List<SqlType> types = plan.types();
-    return keysOf(plan).stream()
+    return completeKeysOf(plan).stream()
         .map(Key::columns)
         .filter(columns -> !columns.isEmpty())
         // A failed row is stored under its key, and does not know one that has lost its form.
         .filter(columns -> columns.stream().map(types::get).allMatch(KeyCodec::isLossless))
         .findFirst()
         .orElse(List.of());
+  }
+
+  /** A full join's key is in no one column, until a {@code coalesce} puts it there. */
+  private List<Key> completeKeysOf(Rel rel) {
+    return keysOf(rel).stream().filter(Key::isComplete).toList();
   }
 
   /** Returns the keys that a plan's rows have, the best first. */
@@ -196,7 +201,7 @@ public record IdentifyingColumns(Function<RelationId, Traits> ofRelation) {
   private List<Key> ofUnion(Rel.Union union) {
     SortedSet<Integer> columns = new TreeSet<>();
     for (Rel branch : union.inputs()) {
-      List<Key> keys = keysOf(branch);
+      List<Key> keys = completeKeysOf(branch);
       if (!keys.isEmpty()) {
         columns.addAll(keys.getFirst().columns());
       } else if (!Rels.scanned(branch).isEmpty()) {
