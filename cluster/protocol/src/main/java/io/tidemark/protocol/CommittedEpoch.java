@@ -4,6 +4,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
+import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewOptions;
@@ -79,11 +80,29 @@ public record CommittedEpoch(
         : progress.watermark();
   }
 
+  /** Returns all that fails reads at this epoch. Whatever asks what can be read goes by this. */
+  public List<ViewError> readErrors(Catalog catalog) {
+    return ViewError.withSuspensions(
+        Stream.concat(errors.stream(), unclosedRows(catalog)).toList(), catalog);
+  }
+
+  /**
+   * Returns the states of the rows that are stored for this very epoch, which sinks go by. A locked
+   * table whose prior version they are has no part of its large write yet, and so is live.
+   */
+  public RelationStates storedStates(Catalog catalog) {
+    return new RelationStates(
+        catalog,
+        readErrors(catalog).stream()
+            .filter(error -> error.prior() == null || error.prior().epoch() != epoch())
+            .toList());
+  }
+
   /**
    * Returns an error for each view that may lack rows which its source's watermark has closed. Its
    * own stands still during a burst, and takes a few epochs to follow.
    */
-  public Stream<ViewError> unclosedRows(Catalog catalog) {
+  private Stream<ViewError> unclosedRows(Catalog catalog) {
     return sources.keySet().stream()
         .map(this::watermarkOf)
         .flatMap(source ->

@@ -98,6 +98,7 @@ public sealed interface ToCoordinator {
    * How far a worker has sent one slice of a sink.
    *
    * @param sink the id of its first version
+   * @param owedBytes at least so much of the backlog is certain to be sent, and not taken back
    * @param stops whether the error would only come again
    * @param resumes those that the sink had when it was last tried
    */
@@ -106,6 +107,7 @@ public sealed interface ToCoordinator {
       int slice,
       long sentEpoch,
       long backlogBytes,
+      long owedBytes,
       @Nullable String error,
       boolean stops,
       long resumes)

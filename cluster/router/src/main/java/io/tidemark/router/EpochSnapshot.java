@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A committed epoch, read through a gateway's connection to the cluster. */
@@ -54,15 +53,7 @@ final class EpochSnapshot implements Snapshot {
   private volatile long heardMillis;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
-    this(
-        client,
-        heard,
-        shardCount,
-        ViewError.withSuspensions(
-            Stream.concat(
-                    heard.epoch().errors().stream(), heard.epoch().unclosedRows(heard.catalog()))
-                .toList(),
-            heard.catalog()));
+    this(client, heard, shardCount, heard.epoch().readErrors(heard.catalog()));
   }
 
   private EpochSnapshot(

@@ -126,6 +126,11 @@ final class Session {
   }
 
   CompletableFuture<Long> write(String sql, long parameter) {
+    return upload(sql, parameter).thenCompose(cluster::write).thenApply(Transaction::rowCount);
+  }
+
+  /** Does all of a write but its commit, and returns the request for that. */
+  CompletableFuture<byte[]> upload(String sql, long parameter) {
     LongVector value = new LongVector();
     value.add(parameter);
     return latest()
@@ -136,9 +141,7 @@ final class Session {
                 context(snapshot, value),
                 loop,
                 _ -> {},
-                new Upload(cluster::write)))
-        .thenCompose(cluster::write)
-        .thenApply(Transaction::rowCount);
+                new Upload(cluster::write)));
   }
 
   /** Returns the rows, sorted, each as its values joined by spaces. */

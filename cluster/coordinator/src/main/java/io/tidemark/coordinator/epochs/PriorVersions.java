@@ -22,9 +22,7 @@ final class PriorVersions {
 
     PriorVersion versionOf(RelationId table) {
       List<RelationId> unreadable =
-          ViewError.withSuspensions(commit.errors(), catalog).stream()
-              .map(ViewError::view)
-              .toList();
+          commit.readErrors(catalog).stream().map(ViewError::view).toList();
       return new PriorVersion(
           commit.epoch(),
           catalog.indexesOf(table).stream()

@@ -4,7 +4,6 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
-import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
@@ -38,9 +37,7 @@ final class SinkBuilds {
         }
       } else if (!sink.hasSnapshot()) {
         // What it leaves out must be a whole state of its input.
-        RelationState state =
-            new RelationStates(catalog, ViewError.withSuspensions(epoch.errors(), catalog))
-                .of(view.id());
+        RelationState state = epoch.storedStates(catalog).of(view.id());
         if (state != RelationState.LIVE) {
           if (!state.isBehind()) {
             fail.accept(

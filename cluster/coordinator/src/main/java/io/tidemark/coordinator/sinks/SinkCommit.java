@@ -19,10 +19,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before what the last one said
  * @param isWhole whether the epoch is served, and the sink's input can be read at it
+ * @param readsEpochBefore whether queries read the input as it was one epoch earlier, which need
+ *     not have been served itself
  * @param isPublished whether this version of the sink is published in this very epoch
  */
 record SinkCommit(
-    long epoch, Relation.View view, SinkProgress before, boolean isWhole, boolean isPublished) {
+    long epoch,
+    Relation.View view,
+    SinkProgress before,
+    boolean isWhole,
+    boolean readsEpochBefore,
+    boolean isPublished) {
   /**
    * Returns the progress.
    *
@@ -55,6 +62,9 @@ record SinkCommit(
     List<Span> spans = new ArrayList<>(before.spans());
     // The outboxes have run in this epoch, and have heard of these by now.
     spans.removeIf(span -> isWhole && !span.open() && Timings.isKnownIn(span.last(), epoch));
+    if (readsEpochBefore) {
+      spans.replaceAll(span -> new Span(span.first(), span.last(), false, span.builds()));
+    }
     if (!spans.isEmpty() && spans.getLast().open()) {
       Span open = spans.removeLast();
       spans.add(

@@ -6,13 +6,13 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.SinkProgress.Stop;
-import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.ClusterReport.SinkReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
@@ -135,8 +135,8 @@ public final class SinkSupervisor {
       return epoch;
     }
     SortedMap<RelationId, SinkProgress> before = carriedOver(last.sinks(), catalog);
-    RelationStates states =
-        new RelationStates(catalog, ViewError.withSuspensions(epoch.errors(), catalog));
+    RelationStates states = epoch.storedStates(catalog);
+    Map<RelationId, Long> priorEpochs = PriorVersion.epochsIn(epoch.errors());
     boolean isServed = !awaitsDdl && !history.wouldWithhold(epoch);
     List<SinkProgress> after = new ArrayList<>();
     before.forEach((id, progress) -> {
@@ -147,12 +147,17 @@ public final class SinkSupervisor {
       if (stop != null && stop.epoch() == epoch.epoch()) {
         LOG.error("Sink {} has stopped: {}", view.name(), stop.reason());
       }
+      boolean readsEpochBefore =
+          view.reads().stream()
+                  .allMatch(input -> priorEpochs.getOrDefault(input, -1L) == last.epoch())
+              && last.storedStates(history.catalogOf(last)).of(id) == RelationState.LIVE;
       after.add(
           new SinkCommit(
                   epoch.epoch(),
                   view,
                   progress,
                   isServed && states.of(id) == RelationState.LIVE,
+                  readsEpochBefore,
                   isPublished)
               .progress(sentEpoch(progress), stop, random));
     });
@@ -216,7 +221,8 @@ public final class SinkSupervisor {
     Sink sink = Sink.of(view);
     if (catalog.hasMissedRows(view.id())) {
       return "it has missed changes: " + catalog.suspended().get(view.id());
-    } else if (backlogBytes(progress) > sink.maxBacklogBytes()) {
+    } else if (statusesOf(progress).mapToLong(SliceStatus::owedBytes).sum()
+        > sink.maxBacklogBytes()) {
       return "its backlog has passed max_backlog, which is %d bytes"
           .formatted(sink.maxBacklogBytes());
     }
@@ -243,9 +249,7 @@ public final class SinkSupervisor {
 
   private SinkReport report(SinkProgress progress, Catalog catalog, CommittedEpoch latest) {
     Sink sink = Sink.of((Relation.View) catalog.get(progress.version()));
-    RelationState input =
-        new RelationStates(catalog, ViewError.withSuspensions(latest.errors(), catalog))
-            .of(progress.version());
+    RelationState input = latest.storedStates(catalog).of(progress.version());
     String error = errorOf(progress).orElse(null);
     String word = error == null ? "running" : "unreachable";
     Stop stop = progress.stop();

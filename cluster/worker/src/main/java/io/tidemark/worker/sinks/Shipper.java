@@ -22,10 +22,9 @@ import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,8 +56,7 @@ final class Shipper {
   private boolean isBusy;
   private @Nullable SinkPosition position;
 
-  /** How much of each epoch has been sent, and is still in the outbox. */
-  private final NavigableMap<Long, Long> sentBytes = new TreeMap<>();
+  private final SliceBacklog backlog = new SliceBacklog();
 
   private long transactionBytes = MAX_TRANSACTION_BYTES;
   private @Nullable SinkFailure failure;
@@ -120,7 +118,7 @@ final class Shipper {
       LOG.error("Slice {} of {} cannot be read", slice, now.sink, e);
       // A replica may be closed or replaced under its reader.
       fail(now, new SinkFailure(SinkFailure.Kind.PASSING, "its changes cannot be read: " + e));
-      report(now, now.progress.sentEpoch(), 0);
+      report(now, now.progress.sentEpoch(), 0, 0);
     }
   }
 
@@ -139,17 +137,18 @@ final class Shipper {
                 position != null && position.epoch() > progress.sentEpoch()
                     ? position.copies()
                     : 0);
-    OutboxReader outbox =
-        new OutboxReader(
-            now.sink,
-            progress.origin(),
-            state,
-            start.key(),
-            OutboxReader.finalEpoch(now.ship.served().epoch(), progress, header));
-    sentBytes.headMap(OutboxFormat.epochOf(header.deletedKey()), true).clear();
-    long unsentBytes =
-        header.bytes() - sentBytes.values().stream().mapToLong(Long::longValue).sum();
-    report(now, outbox.finishedEpoch(), Math.max(0, unsentBytes));
+    long finalEpoch = OutboxReader.finalEpoch(now.ship.served().epoch(), progress, header);
+    Function<byte[], OutboxReader> readers =
+        after -> new OutboxReader(now.sink, progress.origin(), state, after, finalEpoch);
+    OutboxReader outbox = readers.apply(start.key());
+    long storedBytes = backlog.storedBytes(header);
+    long owedBytes = storedBytes;
+    if (finalEpoch < now.ship.served().epoch()) {
+      // Counting reads the changes once more, so only a slice that is over its share does it.
+      long shareBytes = now.sink.maxBacklogBytes() / now.sink.slices(now.ship.shardCount());
+      owedBytes = storedBytes > shareBytes ? backlog.finalBytes(start.key(), readers) : 0;
+    }
+    report(now, outbox.finishedEpoch(), storedBytes, owedBytes);
     if (isBusy) {
       return;
     }
@@ -240,7 +239,7 @@ final class Shipper {
         _ -> {
           position = end;
           failure = null;
-          transaction.addStoredBytesTo(sentBytes);
+          backlog.sent(transaction);
           transactionBytes = Math.min(MAX_TRANSACTION_BYTES, 4 * transactionBytes);
         });
   }
@@ -281,7 +280,7 @@ final class Shipper {
     isBusy = false;
   }
 
-  private void report(Order now, long sentEpoch, long backlogBytes) {
+  private void report(Order now, long sentEpoch, long backlogBytes, long owedBytes) {
     platform
         .network()
         .send(
@@ -292,6 +291,7 @@ final class Shipper {
                 slice,
                 sentEpoch,
                 backlogBytes,
+                owedBytes,
                 failure == null ? null : failure.getMessage(),
                 failure != null && failure.kind() == SinkFailure.Kind.LASTING,
                 resumes));

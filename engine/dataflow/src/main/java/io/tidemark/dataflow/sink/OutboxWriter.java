@@ -136,10 +136,12 @@ public final class OutboxWriter {
     long summed = header.summedEpoch();
     addedBytes = 0;
     for (SinkProgress.Span span : progress.spans()) {
-      if (span.last() > Math.max(summed, progress.sentEpoch())) {
+      // The next commit may yet end an open span at its last epoch, which must then be news.
+      long last = span.open() ? span.last() - 1 : span.last();
+      if (last >= span.first() && last > Math.max(summed, progress.sentEpoch())) {
         // An open span without changes writes nothing, so that the cluster can rest.
-        if (addUpChunks(table, span, summed, state) || !span.open()) {
-          summed = span.last();
+        if (addUpChunks(table, span.first(), last, summed, state) || !span.open()) {
+          summed = last;
         }
         if (!span.open()) {
           OutboxFormat.writeMarker(origin, span, state);
@@ -159,12 +161,12 @@ public final class OutboxWriter {
 
   /** Turns a span's chunks after an epoch into sums, and returns whether there were any. */
   private boolean addUpChunks(
-      TableId table, SinkProgress.Span span, long summed, ShardWriter state) {
+      TableId table, long first, long last, long summed, ShardWriter state) {
     KeyRange chunks =
         new KeyRange(
-            OutboxFormat.prefix(Math.max(span.first(), summed + 1), OutboxFormat.CHUNK),
-            OutboxFormat.endOf(span.last()));
-    byte[] prefix = OutboxFormat.prefix(span.first(), OutboxFormat.SUM);
+            OutboxFormat.prefix(Math.max(first, summed + 1), OutboxFormat.CHUNK),
+            OutboxFormat.endOf(last));
+    byte[] prefix = OutboxFormat.prefix(first, OutboxFormat.SUM);
     Records rows = new Records();
     byte[] after = null;
     while (takePage(table, chunks, after, state)) {
