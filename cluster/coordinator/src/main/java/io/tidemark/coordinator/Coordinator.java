@@ -20,7 +20,6 @@ import io.tidemark.coordinator.state.Migration;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
-import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
@@ -391,7 +390,7 @@ public final class Coordinator {
     if (register == null || !log().isCaughtUp()) {
       return;
     }
-    if (obstacle().isEmpty() && state.format() == StateFormat.MIGRATED) {
+    if (obstacle().isEmpty() && state.isUpgraded()) {
       int voters = register().voters().size();
       announcer.announce(
           log().era().number(), state, epoch -> historyCheck.isWitnessed(epoch, state, voters));

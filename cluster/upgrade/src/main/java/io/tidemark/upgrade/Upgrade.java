@@ -22,13 +22,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Migrates the coordinators' state of releases 0.1.0 to 0.3.0, from a folder or a backup. Each view
+ * Migrates the coordinators' state of releases 0.1.0 to 0.4.0, from a folder or a backup. Each view
  * gets its graph, and each relation the defects that those releases may have left in it.
  */
 public final class Upgrade implements Migration {
@@ -73,6 +74,17 @@ public final class Upgrade implements Migration {
   public Optional<CommitLogRecord.FinishMigration> finish(ClusterState state) {
     return RejectedUpserts.uncounted(state.history().newestCatalog(), state.history().latest())
         .map(CommitLogRecord.FinishMigration::new);
+  }
+
+  @Override
+  public CommitLogRecord.MarkDefects judge(ClusterState state) {
+    SortedMap<RelationId, List<Defect>> defects = new TreeMap<>();
+    for (Catalog catalog : state.history().catalogs().reversed()) {
+      LaterDefects judge = new LaterDefects(catalog, state.history().latest());
+      catalog.relations().forEach(each -> defects.computeIfAbsent(each.id(), _ -> judge.of(each)));
+    }
+    defects.values().removeIf(List::isEmpty);
+    return new CommitLogRecord.MarkDefects(defects);
   }
 
   private static StateFormat reached(Catalog catalog, CommittedEpoch epoch, Provenance provenance) {

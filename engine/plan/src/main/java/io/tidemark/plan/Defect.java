@@ -4,7 +4,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Collection;
-import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,12 +39,11 @@ public record Defect(String cause, int operator, @Nullable String column, boolea
     }
   }
 
-  /** Returns the same version of a catalog, in which some relations have one more defect. */
-  public static Catalog addAll(Map<RelationId, Defect> defects, Catalog catalog) {
+  /** Returns the same version of a catalog, in which some relations have more defects. */
+  public static Catalog addAll(Function<RelationId, Stream<Defect>> defects, Catalog catalog) {
     return catalog.rewriting(relation ->
         relation.withDefects(
-            Stream.concat(
-                    relation.defects().stream(), Stream.ofNullable(defects.get(relation.id())))
+            Stream.concat(relation.defects().stream(), defects.apply(relation.id()))
                 .distinct()
                 .toList()));
   }

@@ -7,12 +7,13 @@ package io.tidemark.types;
  */
 public final class ClusterVersion {
   /**
-   * A cluster below this is raised to it when this release first leads it. Up to 0.3.0 it was 0.
+   * A cluster below this is raised to it when this release first leads it. Up to 0.3.0 it was 0,
+   * and 0.4.0 had 1.
    */
-  public static final int OLDEST = 1;
+  public static final int OLDEST = 2;
 
   /** That of a new cluster, and of any other after {@code ALTER CLUSTER FINALIZE UPGRADE}. */
-  public static final int NEWEST = 1;
+  public static final int NEWEST = 2;
 
   private ClusterVersion() {}
 

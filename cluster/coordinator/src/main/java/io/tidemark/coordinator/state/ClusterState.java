@@ -20,6 +20,7 @@ import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.codec.Stored;
+import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -239,12 +241,12 @@ public final class ClusterState {
       }
       case CommitLogRecord.FinishMigration(var defects) -> {
         if (format == StateFormat.RUNNABLE) {
-          history.replaceWith(
-              history.rewritten(
-                  UnaryOperator.identity(), catalog -> Defect.addAll(defects, catalog)));
+          mark(id -> Stream.ofNullable(defects.get(id)));
           format = StateFormat.MIGRATED;
         }
       }
+      case CommitLogRecord.MarkDefects(var defects) ->
+          mark(id -> defects.getOrDefault(id, List.of()).stream());
       case CommitLogRecord.Restore(RestorePoint origin) -> {
         if (placement().version() == 0) {
           history.startFrom(origin);
@@ -328,6 +330,17 @@ public final class ClusterState {
     for (CatalogChange.Answer answer : change.answers()) {
       replies.add(receipts.settle(answer.gateway(), answer.id(), answer.outcome()));
     }
+  }
+
+  private void mark(Function<RelationId, Stream<Defect>> defects) {
+    history.replaceWith(
+        history.rewritten(UnaryOperator.identity(), catalog -> Defect.addAll(defects, catalog)));
+  }
+
+  /** Returns whether all that earlier releases have left has been judged, and so may be served. */
+  public boolean isUpgraded() {
+    return format == StateFormat.MIGRATED
+        && history.newestCatalog().clusterVersion() >= ClusterVersion.OLDEST;
   }
 
   private void place(CommitLogRecord.Place place) {

@@ -88,6 +88,9 @@ public sealed interface CommitLogRecord {
   /** Adds the defects that only an epoch could find to all catalogs, and lets them be served. */
   record FinishMigration(SortedMap<RelationId, Defect> defects) implements CommitLogRecord {}
 
+  /** Adds the defects that are found as the cluster version is raised to all catalogs. */
+  record MarkDefects(SortedMap<RelationId, List<Defect>> defects) implements CommitLogRecord {}
+
   /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
   record Restore(RestorePoint origin) implements CommitLogRecord {}
 

@@ -24,6 +24,9 @@ public interface Migration {
   /** Returns the record that follows either, and takes dangling references out of the catalog. */
   CommitLogRecord.Changed repair(ClusterState state);
 
+  /** Returns the record for a state that epochs can run on, and that this release has never led. */
+  CommitLogRecord.MarkDefects judge(ClusterState state);
+
   /** Returns the last record for a state that is {@link StateFormat#RUNNABLE}, once it is due. */
   Optional<CommitLogRecord.FinishMigration> finish(ClusterState state);
 }

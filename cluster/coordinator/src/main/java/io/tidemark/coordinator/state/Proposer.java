@@ -40,6 +40,9 @@ public final class Proposer {
       append(migration.repair(proposed));
     }
     append(new CommitLogRecord.Adopt(LogFormat.CHANGES));
+    if (proposed.history().newestCatalog().clusterVersion() < ClusterVersion.OLDEST) {
+      append(migration.judge(proposed));
+    }
     boolean isNewCluster = proposed.placement().version() == 0;
     appendResult(keeper ->
         keeper.raiseClusterVersion(isNewCluster ? ClusterVersion.NEWEST : ClusterVersion.OLDEST));

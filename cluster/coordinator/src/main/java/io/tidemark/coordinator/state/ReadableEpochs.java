@@ -158,6 +158,11 @@ public final class ReadableEpochs {
     return requireNonNull(epochs.ceilingEntry(floor)).getValue();
   }
 
+  /** Returns the catalogs that are kept, the oldest first. */
+  public List<Catalog> catalogs() {
+    return List.copyOf(catalogs.values());
+  }
+
   /** Returns the catalog that the next epoch to open gets. */
   public Catalog newestCatalog() {
     return catalogs.lastEntry().getValue();

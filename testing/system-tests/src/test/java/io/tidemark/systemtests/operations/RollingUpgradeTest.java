@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.Launcher;
 import io.tidemark.testkit.LocalCluster;
+import io.tidemark.types.ClusterVersion;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -48,7 +49,7 @@ class RollingUpgradeTest {
       ask(cluster, FINALIZE);
       assertThat(
               ask(cluster, "SELECT value FROM tidemark.decisions WHERE name = 'cluster_version'"))
-          .isEqualTo("2");
+          .isEqualTo(Integer.toString(ClusterVersion.NEWEST + 1));
       write(cluster);
 
       List<LocalCluster.Member> running = cluster.status();
