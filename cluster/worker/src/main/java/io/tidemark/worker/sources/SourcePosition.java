@@ -87,14 +87,19 @@ final class SourcePosition implements AutoCloseable {
     }
   }
 
-  /** Goes on from the same positions with other columns, or options such as a new password. */
+  /**
+   * Goes on from the same positions with other columns, or options such as a new password. A reader
+   * that has failed tries again after any change, since a RESUME can follow the stop so closely that
+   * no epoch lies between them.
+   */
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of all options.
   synchronized void connectAs(Relation.Source current) {
     if (current == source) {
       return;
     }
     if (!current.options().equals(source.options())
-        || !current.columns().equals(source.columns())) {
+        || !current.columns().equals(source.columns())
+        || (failure() != null && !current.equals(source))) {
       close();
     }
     source = current;

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.plan.SourceGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.Connectors;
@@ -108,6 +109,20 @@ class WorkerSourcesTest {
     runEpoch(2, _ -> HISTORY);
 
     assertThat(delivered.values()).containsExactly(HISTORY, HISTORY);
+  }
+
+  @Test
+  void aFailureIsNotReportedAgainAfterAResumeThatNoEpochLayBefore() {
+    runEpoch(1, _ -> 0);
+    readers.getLast().failure = Optional.of("a gap");
+    runEpoch(1, _ -> 0);
+    assertThat(sources.readings().getFirst().failure()).isNotNull();
+
+    SourceGaps waived = new SourceGaps(List.of(), 1, List.of(new SourceGaps.Gap(0, HISTORY, 200)));
+    catalog = catalog.updating(catalog.sources().getFirst().skipping(waived));
+    runEpoch(1, _ -> 0);
+
+    assertThat(sources.readings().getFirst().failure()).isNull();
   }
 
   @Test
@@ -220,6 +235,7 @@ class WorkerSourcesTest {
 
   private final class Reader implements SourceReader {
     private Runnable listener = () -> {};
+    private Optional<String> failure = Optional.empty();
     private long position;
     private long limit = UNLIMITED;
 
@@ -261,7 +277,7 @@ class WorkerSourcesTest {
 
     @Override
     public Optional<String> failure() {
-      return Optional.empty();
+      return failure;
     }
 
     @Override
