@@ -14,22 +14,25 @@ import org.jspecify.annotations.Nullable;
  * @param mayBeUnread whether older rows hold that only if their {@link RecordNote} shows that their
  *     record had no value for the column. This goes for upsert sources since release 0.4.0.
  * @param aliases the other names under which such a record may have had that value
+ * @param leavesKeysAlone whether it was added to a source without changing the text of any key.
+ *     This goes for all that were added since release 0.5.0.
  */
 public record ColumnDefault(
     int column,
     Expr value,
     Expr.@Nullable Literal earlier,
     boolean mayBeUnread,
-    List<String> aliases) {
+    List<String> aliases,
+    boolean leavesKeysAlone) {
   /** Stands for the time zone of the session that writes the row. */
   public static final Expr ZONE = new Expr.Call("(zone)", List.of(), SqlType.TEXT);
 
   public ColumnDefault(int column, Expr value, Expr.@Nullable Literal earlier) {
-    this(column, value, earlier, false, List.of());
+    this(column, value, earlier, false, List.of(), false);
   }
 
   public ColumnDefault withAliases(List<String> names) {
-    return new ColumnDefault(column, value, earlier, mayBeUnread, names);
+    return new ColumnDefault(column, value, earlier, mayBeUnread, names, leavesKeysAlone);
   }
 
   /** Returns a source's default, which is a constant, in a type that holds its own. */
@@ -39,7 +42,8 @@ public record ColumnDefault(
         value.withType(type),
         earlier == null ? null : new Expr.Literal(earlier.text(), type),
         mayBeUnread,
-        aliases);
+        aliases,
+        leavesKeysAlone);
   }
 
   /** Returns the default of one column, for a session in the given zone. */

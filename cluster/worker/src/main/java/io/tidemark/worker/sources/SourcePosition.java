@@ -89,8 +89,8 @@ final class SourcePosition implements AutoCloseable {
 
   /**
    * Goes on from the same positions with other columns, or options such as a new password. A reader
-   * that has failed tries again after any change, since a RESUME can follow the stop so closely that
-   * no epoch lies between them.
+   * that has failed tries again after any change, since a RESUME can follow the stop so closely
+   * that no epoch lies between them.
    */
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of all options.
   synchronized void connectAs(Relation.Source current) {

@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.SourceGaps;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.Connectors;
@@ -14,6 +13,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.Batch;

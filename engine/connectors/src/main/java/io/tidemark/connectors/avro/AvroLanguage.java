@@ -1,54 +1,61 @@
 package io.tidemark.connectors.avro;
 
+import io.tidemark.connectors.registry.ColumnAliases;
+import io.tidemark.connectors.registry.FieldHistory;
+import io.tidemark.connectors.registry.LateRenames;
 import io.tidemark.connectors.registry.SchemaLanguage;
-import io.tidemark.connectors.registry.SchemaRegistry;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 
-/** Reads Avro's schemas, and gives their fields the names that they were given later. */
-public record AvroLanguage(SchemaRegistry registry, ColumnAliases aliases, boolean debezium)
-    implements SchemaLanguage<Schema> {
+/** Reads Avro's schemas, and gives their fields the names that they have in other versions. */
+public record AvroLanguage(ColumnAliases aliases, LateRenames renames, boolean debezium)
+    implements SchemaLanguage<AvroSchema> {
   @Override
   public String name() {
     return "Avro";
   }
 
   @Override
-  public Supplier<Schema> parserOf(List<String> texts, String subject, boolean ofKey) {
-    Map<String, String> newNames = RenamedFields.newNames(registry, subject);
-    return () -> {
-      Schema.Parser parser =
-          new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-      Schema schema =
-          texts.stream().map(NamedTypes::withPlainReferences).map(parser::parse).toList().getLast();
-      addAliases(schema, newNames);
-      if (!ofKey) {
-        addColumnNames(schema);
+  public Subject<AvroSchema> subject(Versions versions, boolean ofKey) {
+    AliasChains chains = new AliasChains(versions, debezium && !ofKey);
+    ColumnAliases declared = ofKey ? ColumnAliases.NONE : aliases;
+    return new Subject<>() {
+      @Override
+      public AvroSchema parse(List<String> texts) {
+        Schema schema = schemaOf(texts);
+        List<FieldHistory> all = new ArrayList<>();
+        for (Schema row : chains.rowsOf(schema)) {
+          for (FieldHistory field : chains.fieldsOf(row, texts)) {
+            Stream.concat(field.otherNames(), declared.columnsOf(field.name()))
+                .forEach(row.getField(field.name())::addAlias);
+            all.add(field);
+          }
+        }
+        return new AvroSchema(schema, renames.reasonToStop(all));
       }
-      return schema;
+
+      @Override
+      public Stream<String> namesBeside(AvroSchema schema) {
+        return chains.namesBeside(schema.root());
+      }
+
+      @Override
+      public Stream<FieldHistory> fields(boolean ofParts) {
+        return chains.allFields();
+      }
     };
   }
 
-  /** Gives each field that a later schema has renamed its new name as an alias. */
-  private static void addAliases(Schema schema, Map<String, String> newNames) {
-    if (schema.getType() == Schema.Type.RECORD) {
-      for (Schema.Field field : schema.getFields()) {
-        String newName = newNames.get(field.name());
-        if (newName != null) {
-          FieldNames.addLaterName(field, newName);
-        }
-      }
-    }
-  }
-
-  private void addColumnNames(Schema value) {
-    for (ColumnAliases.Alias alias : aliases.declared()) {
-      FieldNames.fieldsOfRow(value, debezium)
-          .filter(field -> field.name().equals(alias.field()))
-          .forEach(field -> FieldNames.addLaterName(field, alias.column()));
-    }
+  static Schema schemaOf(List<String> texts) {
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+    return texts.stream()
+        .map(NamedTypes::withPlainReferences)
+        .map(parser::parse)
+        .toList()
+        .getLast();
   }
 }

@@ -16,6 +16,7 @@ import io.tidemark.connectors.avro.RecordFields.Field;
 import io.tidemark.connectors.avro.RecordFields.Role;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.FloatText;
 import io.tidemark.connectors.registry.JsonTexts;
 import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.Column;
@@ -222,7 +223,7 @@ public final class AvroToJson extends JsonTexts {
       }
       case INT -> writeInteger(logicalType(schema), readInt(in), column);
       case LONG -> writeInteger(logicalType(schema), readLong(in), column);
-      case FLOAT -> json.writeNumber(in.getFloat());
+      case FLOAT -> FloatText.write(in.getFloat(), column, json);
       case DOUBLE -> writeDouble(logicalType(schema), in.getDouble(), column);
       case STRING -> {
         int start = skip(readLong(in), in);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.decoding.FloatText;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.types.Column;
@@ -167,7 +168,8 @@ final class RecordFields {
 
   private @Nullable Column columnOf(String name, Role role) {
     FieldMatcher.Found found = role == Role.NESTED ? null : matcher.find(name);
-    return found == null ? null : columns.get(found.column());
+    Column column = found == null ? null : columns.get(found.column());
+    return column == null || (role == Role.KEY && !rules.spellsKeys(column)) ? null : column;
   }
 
   private Field feeding(
@@ -178,6 +180,12 @@ final class RecordFields {
     if (column != null) {
       boolean isArray = branches.stream().anyMatch(each -> each.getType() == Schema.Type.ARRAY);
       kind = kindOf(rules.spellingFor(column, feeds(role, column), isArray));
+      if (role == Role.KEY || rules.keyColumns().contains(column.name())) {
+        kind =
+            branches.stream().anyMatch(each -> each.getType() == Schema.Type.FLOAT)
+                ? FloatText.kindInKey(kind)
+                : kind;
+      }
       if (role == Role.ROW && field.schema().isNullable() && rules.distrustsDefaultOf(column)) {
         ambiguous = connectsDefault(field, branches);
       }

@@ -1,10 +1,13 @@
 package io.tidemark.connectors.decoding;
 
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
-import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What a source's options say about its events that the events do not say themselves.
@@ -18,6 +21,8 @@ import java.util.Set;
  * @param onDefault what to do at a default that Kafka Connect may have put for a NULL
  * @param onNullArray what to do at a null that Debezium may have put for an array
  * @param keyColumns the names of the columns that come from a record's key
+ * @param apartFromKeys the names of the added columns that have no part in the text of a key
+ * @param schemasTellRows whether a record's schema, and not its JSON, shows if it is an envelope
  */
 public record DecodingRules(
     TimestampUnits timestampUnits,
@@ -26,31 +31,54 @@ public record DecodingRules(
     boolean rejectsAmbiguous,
     OnDoubt onDefault,
     OnDoubt onNullArray,
-    Set<String> keyColumns) {
+    Set<String> keyColumns,
+    Set<String> apartFromKeys,
+    boolean schemasTellRows) {
   public static final DecodingRules DEFAULT = new DecodingRules(TimestampUnits.NONE);
 
   /** Makes the rules of a new source that has no other option. */
   public DecodingRules(TimestampUnits timestampUnits) {
-    this(timestampUnits, BinaryText.UNKNOWN, false, true, OnDoubt.STOP, OnDoubt.ACCEPT, Set.of());
+    this(
+        timestampUnits,
+        BinaryText.UNKNOWN,
+        false,
+        true,
+        OnDoubt.STOP,
+        OnDoubt.ACCEPT,
+        Set.of(),
+        Set.of(),
+        false);
   }
 
   public static DecodingRules of(
       SourceOptions options,
-      List<Column> columns,
+      Relation.Source source,
       Set<String> keyColumns,
-      boolean upserts,
       boolean debezium,
       int keyVersion) {
     boolean rejectsAmbiguous = keyVersion >= 4;
     OnDoubt byDefault = rejectsAmbiguous ? OnDoubt.STOP : OnDoubt.ACCEPT;
     return new DecodingRules(
-        TimestampUnits.of(options, columns),
+        TimestampUnits.of(options, source.columns()),
         BinaryText.of(options),
         debezium,
         rejectsAmbiguous,
         OnDoubt.of("on_default_value", options, byDefault),
-        upserts ? OnDoubt.of("on_null_array", options, byDefault) : OnDoubt.ACCEPT,
-        keyColumns);
+        Upserts.feed(source) ? OnDoubt.of("on_null_array", options, byDefault) : OnDoubt.ACCEPT,
+        keyColumns,
+        source.defaults().stream()
+            .filter(ColumnDefault::leavesKeysAlone)
+            .map(each -> source.columns().get(each.column()).name())
+            .collect(Collectors.toSet()),
+        options.text("format").equals("protobuf"));
+  }
+
+  /**
+   * Returns whether a field of a key is spelled for this column. A key's whole text may be stored,
+   * so ADD COLUMN must not change it.
+   */
+  public boolean spellsKeys(Column column) {
+    return !apartFromKeys.contains(column.name());
   }
 
   /** Returns whether a column is part of a key that must be read as an earlier release did. */

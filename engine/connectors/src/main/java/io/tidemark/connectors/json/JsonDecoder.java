@@ -184,17 +184,25 @@ public final class JsonDecoder {
       return NULL_EVENT;
     }
     String problem =
-        !wasCounted && Wrappers.inDoubt(texts.signs)
-            ? wrappers.problem(JsonValue.ofEvent(bytes, from, end), texts.signs)
-            : null;
-    if (problem == null && !wasCounted) {
-      problem = heldRow(bytes, from, end);
-    }
+        wasCounted || values.rules().schemasTellRows() ? null : whyScannedIsNoRow(bytes, from, end);
     if (problem == null && !primaryKey.isEmpty()) {
       takeOutPlaceholders();
       noteOtherFields(bytes, from, end);
     }
     return problem != null ? problem : addScanned();
+  }
+
+  /** Returns why an object would be rejected as an envelope or a stranger, or else null. */
+  public @Nullable String whyNoRow(byte[] bytes, int from, int end) {
+    return scan(bytes, from, end) == null ? whyScannedIsNoRow(bytes, from, end) : null;
+  }
+
+  private @Nullable String whyScannedIsNoRow(byte[] bytes, int from, int end) {
+    String problem =
+        Wrappers.inDoubt(texts.signs)
+            ? wrappers.problem(JsonValue.ofEvent(bytes, from, end), texts.signs)
+            : null;
+    return problem != null ? problem : heldRow(bytes, from, end);
   }
 
   /** Returns why the event that was scanned last is only an envelope, or else null. */
@@ -321,7 +329,9 @@ public final class JsonDecoder {
     for (int event = rows - firstRow; event < events.size; event++) {
       if (shape != null
           && shape.hasRead(events, event)
-          && !(events.nested[event] && holdsRow(events, event, firstRow + event))
+          && !(events.nested[event]
+              && !values.rules().schemasTellRows()
+              && holdsRow(events, event, firstRow + event))
           && (defaults.isEmpty() || hasDefaults(shape, firstRow + event))) {
         if (rows < firstRow + event) {
           moveRow(firstRow + event);

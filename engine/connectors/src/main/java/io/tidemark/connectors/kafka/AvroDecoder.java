@@ -1,7 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.avro.AvroSchema;
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.connectors.avro.LateRenames;
 import io.tidemark.connectors.avro.SchemaDoubts;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.JsonDecoder;
@@ -13,19 +13,15 @@ import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Rewrites Avro records as JSON. */
-final class AvroDecoder extends RewritingDecoder<Schema> {
+final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   private final boolean keysHaveLengths;
   private final boolean stopsAtTruncate;
   private final OnDoubt onDefault;
   private final AvroToJson text;
 
-  /** Null if the source stores no rows. */
-  private final @Nullable LateRenames renames;
-
   AvroDecoder(
-      Schemas<Schema> schemas,
+      Schemas<AvroSchema> schemas,
       AvroToJson text,
-      @Nullable LateRenames renames,
       boolean avroKeys,
       boolean keysHaveLengths,
       boolean stopsAtTruncate,
@@ -34,7 +30,7 @@ final class AvroDecoder extends RewritingDecoder<Schema> {
       RecordDecoder json) {
     super(schemas, text, avroKeys, keyType, json);
     this.text = text;
-    this.renames = renames;
+
     this.keysHaveLengths = keysHaveLengths;
     this.stopsAtTruncate = stopsAtTruncate;
     this.onDefault = onDefault;
@@ -42,7 +38,7 @@ final class AvroDecoder extends RewritingDecoder<Schema> {
 
   @Override
   int weigh(RecordCursor record, Framed part) throws UnreadableRecord {
-    return text.weigh(schemas.of(part), record.bytes, part.from, part.end);
+    return text.weigh(schemas.of(part).root(), record.bytes, part.from, part.end);
   }
 
   @Override
@@ -52,11 +48,10 @@ final class AvroDecoder extends RewritingDecoder<Schema> {
       return null;
     }
     try {
-      Schema schema = schemas.of(value);
-      SchemaDoubts doubts = text.doubtsAbout(schema);
-      String rename = renames == null ? null : renames.reasonToStop(schema);
-      if (rename != null) {
-        return rename;
+      AvroSchema schema = schemas.of(value);
+      SchemaDoubts doubts = text.doubtsAbout(schema.root());
+      if (schema.reasonToStop() != null) {
+        return schema.reasonToStop();
       }
       // Avro writes a truncate's operation as its doubled length and a letter.
       boolean mayStop =
@@ -98,7 +93,7 @@ final class AvroDecoder extends RewritingDecoder<Schema> {
 
   @Override
   void writeKey(RecordCursor record, Framed key) throws UnreadableRecord {
-    Schema schema = schemas.of(key);
+    Schema schema = schemas.of(key).root();
     if (schema.getType() == Schema.Type.BYTES
         && !(keysHaveLengths && AvroToJson.startsWithLength(record.bytes, key.from, key.end))) {
       text.addBareBytes(schema, record.bytes, key.from, key.end, keyType);
@@ -113,7 +108,7 @@ final class AvroDecoder extends RewritingDecoder<Schema> {
 
   @Override
   void writeValue(RecordCursor record, Framed value) throws UnreadableRecord {
-    Schema schema = schemas.of(value);
+    Schema schema = schemas.of(value).root();
     text.add(schema, record.bytes, value.from, value.end, null);
     rewritten.arrays = text.doubtsAbout(schema).arrays();
   }

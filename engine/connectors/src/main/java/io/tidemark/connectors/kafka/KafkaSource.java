@@ -4,8 +4,9 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
-import io.tidemark.connectors.avro.RenamedFields;
+import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
@@ -93,10 +94,9 @@ public record KafkaSource(
 
   /** See {@link RenamedFields#noteIn}. */
   public static Relation.Source withRenamedFields(Relation.Source source, int firstNew) {
-    return RenamedFields.noteIn(
-        source,
-        firstNew,
-        () -> of(source, new SourceOptions(source.options())).format.fieldMatcher());
+    return Upserts.feed(source)
+        ? of(source, new SourceOptions(source.options())).format.withRenamedFields(source, firstNew)
+        : source;
   }
 
   private static long startAt(SourceOptions options) {

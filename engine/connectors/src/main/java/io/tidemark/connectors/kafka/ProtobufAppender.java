@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.protobuf.Message;
+import io.tidemark.connectors.protobuf.MessageJudge;
 import io.tidemark.connectors.protobuf.MessageRows;
 import io.tidemark.connectors.protobuf.ProtoSchema;
 import io.tidemark.connectors.registry.Framed;
@@ -12,6 +13,7 @@ import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.Batch;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +21,30 @@ import org.jspecify.annotations.Nullable;
 final class ProtobufAppender implements RecordDecoder.OfRuns {
   private final Schemas<ProtoSchema> schemas;
   private final MessageRows rows;
+  private final MessageJudge judge;
   private final @Nullable String messageName;
 
-  /** The last message that named its type before its bytes, and the bytes that did so. */
+  /**
+   * The last message of a type of plain rows that was named before its bytes, and the bytes that
+   * did so.
+   */
   private @Nullable Message last;
 
   private byte[] lastPrefix = {};
+
+  /** Tells whether its schema may still be used. */
+  private BooleanSupplier lastHolds = () -> false;
 
   // The same for the run that was counted last.
   private @Nullable Message ofRun;
   private int runPrefixBytes;
 
-  ProtobufAppender(Schemas<ProtoSchema> schemas, MessageRows rows, @Nullable String messageName) {
+  ProtobufAppender(
+      Schemas<ProtoSchema> schemas,
+      MessageRows rows,
+      MessageJudge judge,
+      @Nullable String messageName) {
+    this.judge = judge;
     this.schemas = schemas;
     this.rows = rows;
     this.messageName = messageName;
@@ -38,8 +52,25 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
 
   @Override
   public boolean isReadyFor(RecordCursor record) {
+    forgetOutdatedType();
     Framed value = isLikeLast(record) ? null : RewritingDecoder.valueOf(record);
     return value == null || schemas.isSettled(value);
+  }
+
+  private void forgetOutdatedType() {
+    if (last != null && !lastHolds.getAsBoolean()) {
+      last = null;
+    }
+  }
+
+  @Override
+  public @Nullable String reasonToStop(RecordCursor record) {
+    try {
+      return isLikeLast(record) ? null : judge.reasonToStop(messageOf(record));
+    } catch (UnreadableRecord _) {
+      // It is rejected when it is added.
+      return null;
+    }
   }
 
   @Override
@@ -69,6 +100,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
 
   @Override
   public int countPlain(byte[] bytes, RecordRun run) {
+    forgetOutdatedType();
     ofRun = last;
     runPrefixBytes = lastPrefix.length;
     int most = last != null && last.suitsRuns() ? run.size : 0;
@@ -146,7 +178,8 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
       throw new UnreadableRecord("the record has no value");
     }
     Message message = Message.of(schemas.of(value), record.bytes, value, messageName);
-    if (value.restOfHeader == null) {
+    if (value.restOfHeader == null && judge.passesAllLike(message)) {
+      lastHolds = schemas.holding(value);
       last = message;
       lastPrefix = Arrays.copyOfRange(record.bytes, record.valueStart, message.from);
     }

@@ -4,18 +4,20 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroLanguage;
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.connectors.avro.ColumnAliases;
-import io.tidemark.connectors.avro.LateRenames;
 import io.tidemark.connectors.decoding.DecodingRules;
-import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.connectors.protobuf.MessageJudge;
 import io.tidemark.connectors.protobuf.MessageRows;
 import io.tidemark.connectors.protobuf.ProtobufLanguage;
 import io.tidemark.connectors.protobuf.ProtobufToJson;
+import io.tidemark.connectors.registry.ColumnAliases;
+import io.tidemark.connectors.registry.LateRenames;
 import io.tidemark.connectors.registry.RegistryMonitor;
+import io.tidemark.connectors.registry.RenamedFields;
+import io.tidemark.connectors.registry.SchemaLanguage;
 import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.connectors.registry.Schemas;
@@ -59,6 +61,7 @@ final class SourceFormat {
   private final boolean stopsAtTruncate;
   private final ValueParser parser;
   private final ColumnAliases aliases;
+  private final LateRenames renames;
 
   /** The column that {@code key_column} names. */
   private final @Nullable Column keyColumn;
@@ -133,15 +136,14 @@ final class SourceFormat {
     if (keyColumn != null) {
       keyColumns.add(keyColumn.name());
     }
-    DecodingRules rules =
-        DecodingRules.of(options, columns, keyColumns, !primaryKey.isEmpty(), debezium, keyVersion);
+    DecodingRules rules = DecodingRules.of(options, source, keyColumns, debezium, keyVersion);
     // A source of an earlier release goes on reading the events that it has always read.
     parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
     registry = format.equals("json") ? null : new SchemaRegistry(options, rules.rejectsAmbiguous());
-    aliases =
-        !format.equals("avro") || primaryKey.isEmpty()
-            ? ColumnAliases.NONE
-            : ColumnAliases.of(source, options);
+    aliases = registry == null ? ColumnAliases.NONE : ColumnAliases.of(source, options);
+    renames =
+        new LateRenames(
+            fields.stream().map(columns::get).toList(), rules, aliases, !primaryKey.isEmpty());
     firstKeyVersion = keyVersion == 1;
     keysHaveLengths = keyVersion < 3;
     boolean framedKeys =
@@ -155,8 +157,11 @@ final class SourceFormat {
                 || options.optionalText("key_format").isPresent());
   }
 
-  FieldMatcher fieldMatcher() {
-    return new FieldMatcher(columns, parser.rules());
+  /** See {@link RenamedFields#noteIn}. */
+  Relation.Source withRenamedFields(Relation.Source source, int firstNew) {
+    SchemaLanguage<?> language =
+        isProtobuf ? new ProtobufLanguage() : new AvroLanguage(aliases, renames, debezium);
+    return registry == null ? source : RenamedFields.noteIn(source, firstNew, language, renames);
   }
 
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
@@ -171,30 +176,33 @@ final class SourceFormat {
         key == null || primaryKey.size() > 1 ? null : rules.spellingFor(key, true, false);
     boolean framedKeys = framedPrimaryKey || framedKeyColumn;
     if (isProtobuf) {
-      var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(registry));
-      return () ->
-          withParts(
-              primaryKey.isEmpty() && !framedKeys
-                  ? new ProtobufAppender(
-                      new Schemas<>(lookups),
-                      new MessageRows(read, wanted.paths(), parser),
-                      messageName)
-                  : new ProtobufDecoder(
-                      new Schemas<>(lookups),
-                      new ProtobufToJson(columns, rules),
-                      messageName,
-                      framedKeys,
-                      keyType,
-                      ofJson(read, wanted)));
+      var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(), renames);
+      return () -> {
+        MessageJudge judge = new MessageJudge(read, primaryKey, parser, aliases, renames);
+        return withParts(
+            primaryKey.isEmpty() && !framedKeys
+                ? new ProtobufAppender(
+                    new Schemas<>(lookups),
+                    new MessageRows(read, wanted.paths(), parser, aliases, judge),
+                    judge,
+                    messageName)
+                : new ProtobufDecoder(
+                    new Schemas<>(lookups),
+                    new ProtobufToJson(columns, rules, aliases),
+                    judge,
+                    messageName,
+                    framedKeys,
+                    keyType,
+                    ofJson(read, wanted)));
+      };
     }
     var lookups =
-        new SchemaLookups<>(registry, clock, new AvroLanguage(registry, aliases, debezium));
+        new SchemaLookups<>(registry, clock, new AvroLanguage(aliases, renames, debezium), renames);
     return () ->
         withParts(
             new AvroDecoder(
                 new Schemas<>(lookups),
                 new AvroToJson(columns, rules),
-                primaryKey.isEmpty() ? null : new LateRenames(columns, rules, aliases),
                 framedKeys,
                 keysHaveLengths,
                 stopsAtTruncate,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.protobuf.MessageType.Field;
+import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
@@ -51,12 +52,14 @@ public final class MessageRows {
       MessageFields fields,
       int[] indexes,
       Shortcut[] shortcuts,
-      @Nullable MessageFields timestamp) {}
+      @Nullable MessageFields timestamp,
+      MessageJudge.Verdict verdict) {}
 
   private final List<Column> columns;
   private final ValueParser parser;
   private final ValueParser[] parsers;
   private final ProtobufToJson text;
+  private final MessageJudge judge;
 
   /** Those of the columns, and then those of the wanted paths, which stay NULL. */
   private final Vector[] vectors;
@@ -69,12 +72,18 @@ public final class MessageRows {
   private final long[] spans = new long[RUN_SIZE];
   private int rows;
 
-  public MessageRows(List<Column> columns, List<WantedColumns.Path> paths, ValueParser parser) {
+  public MessageRows(
+      List<Column> columns,
+      List<WantedColumns.Path> paths,
+      ValueParser parser,
+      ColumnAliases aliases,
+      MessageJudge judge) {
+    this.judge = judge;
     this.columns = columns;
     this.parser = parser;
     parsers =
         columns.stream().map(column -> parser.of(column.name(), false)).toArray(ValueParser[]::new);
-    text = new ProtobufToJson(columns, parser.rules());
+    text = new ProtobufToJson(columns, parser.rules(), aliases);
     vectors =
         Batch.vectorsOf(
             Stream.concat(
@@ -100,6 +109,10 @@ public final class MessageRows {
     text.begin(message);
     try {
       reading.fields.read(bytes, WireReader.span(message.from, message.end));
+      String problem = wasCounted ? null : reading.verdict.whyNoRow(reading.fields);
+      if (problem != null) {
+        throw new UnreadableRecord(problem);
+      }
       for (; column < defaults.length; column++) {
         addValue(reading, column, wasCounted);
       }
@@ -349,7 +362,7 @@ public final class MessageRows {
   }
 
   private Reading plan(MessageType type) {
-    int[] indexes = text.columnFields(type);
+    int[] indexes = text.ofValues.of(type);
     Shortcut[] shortcuts = new Shortcut[indexes.length];
     MessageFields timestamp = null;
     for (int i = 0; i < indexes.length; i++) {
@@ -362,7 +375,7 @@ public final class MessageRows {
         timestampRun = new MessageRun(timestamp.type);
       }
     }
-    return new Reading(new MessageFields(type), indexes, shortcuts, timestamp);
+    return new Reading(new MessageFields(type), indexes, shortcuts, timestamp, judge.on(type));
   }
 
   private static Shortcut shortcutFor(Field field, SqlType column) {

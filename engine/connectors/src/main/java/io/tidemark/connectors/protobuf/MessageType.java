@@ -1,5 +1,6 @@
 package io.tidemark.connectors.protobuf;
 
+import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.JsonTexts;
 import io.tidemark.connectors.registry.UnreadableRecord;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ final class MessageType {
    *
    * @param oneOf the number of the set of alternatives that it is in, or -1
    * @param symbols an enum's names
-   * @param otherNames those that its number has in other versions of the schema
+   * @param history its names in other versions of the schema
    */
   record Field(
       String name,
@@ -42,7 +43,7 @@ final class MessageType {
       @Nullable MessageType message,
       Map<Integer, String> symbols,
       @Nullable String declaredDefault,
-      List<String> otherNames) {
+      FieldHistory history) {
     boolean repeats() {
       return label == Label.REPEATED || label == Label.MAP;
     }

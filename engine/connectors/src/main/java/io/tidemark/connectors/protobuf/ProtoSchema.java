@@ -1,5 +1,9 @@
 package io.tidemark.connectors.protobuf;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Location;
 import com.squareup.wire.schema.internal.parser.EnumElement;
@@ -11,17 +15,22 @@ import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
 import io.tidemark.connectors.protobuf.MessageType.Field;
 import io.tidemark.connectors.protobuf.MessageType.Label;
+import io.tidemark.connectors.registry.FieldHistory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The types of a schema, linked with those that it imports. */
 public final class ProtoSchema {
+  private static final Pattern ESCAPE =
+      Pattern.compile("\\\\(\\\\|(u|U000\\p{XDigit}|U0010)\\p{XDigit}{4})");
   private static final List<ProtoFileElement> BUILT_IN =
       WellKnown.DEFINITIONS.stream().map(ProtoSchema::parse).toList();
 
@@ -30,14 +39,18 @@ public final class ProtoSchema {
 
   private final Map<String, MessageType> messages = new HashMap<>();
   private final Map<String, Map<Integer, String>> enums = new HashMap<>();
-  private final List<FieldNumbers> versions;
+  private final MessageVersions versions;
+
+  /** Without those that it imports. */
+  final String text;
 
   /** A schema that a serializer has registered may spell each map as a list of such a type. */
   private final Set<MessageType> mapEntries = new HashSet<>();
 
   /** Takes the schema's text after those that it imports, and all versions of its subject. */
-  ProtoSchema(List<String> texts, List<FieldNumbers> versions) {
+  ProtoSchema(List<String> texts, MessageVersions versions) {
     this.versions = versions;
+    text = texts.getLast();
     List<Runnable> definitions = new ArrayList<>();
     for (ProtoFileElement file :
         Stream.concat(BUILT_IN.stream(), texts.stream().map(ProtoSchema::parse)).toList()) {
@@ -47,8 +60,20 @@ public final class ProtoSchema {
     definitions.forEach(Runnable::run);
   }
 
+  /** Each character of a declared default then stands for a byte, as it does in an escape. */
   static ProtoFileElement parse(String text) {
-    return ProtoParser.Companion.parse(Location.get("schema"), text);
+    String plain =
+        ESCAPE
+            .matcher(text.replaceFirst("^\\uFEFF", ""))
+            .replaceAll(escape -> Matcher.quoteReplacement(withoutUnicode(escape.group())));
+    return ProtoParser.Companion.parse(
+        Location.get("schema"), new String(plain.getBytes(UTF_8), ISO_8859_1));
+  }
+
+  /** The parser does not know the escapes of code points. */
+  private static String withoutUnicode(String escape) {
+    int point = escape.length() == 2 ? '\\' : Integer.parseInt(escape.substring(2), 16);
+    return point <= Byte.MAX_VALUE ? "\\%03o".formatted(point) : Character.toString(point);
   }
 
   /** Returns what the full names of a file's types start with. */
@@ -102,11 +127,14 @@ public final class ProtoSchema {
     }
     List<Field> fields = new ArrayList<>();
     List<GroupElement> groups = new ArrayList<>(message.getGroups());
-    message.getFields().forEach(field -> fields.add(fieldOf(type.name, field, -1, isProto3)));
+    Map<Integer, FieldHistory> names = versions.fieldsOf(type.name, FieldNumbers.of(message));
+    message
+        .getFields()
+        .forEach(field -> fields.add(fieldOf(type.name, field, names, -1, isProto3)));
     for (int oneOf = 0; oneOf < message.getOneOfs().size(); oneOf++) {
       groups.addAll(message.getOneOfs().get(oneOf).getGroups());
       for (FieldElement field : message.getOneOfs().get(oneOf).getFields()) {
-        fields.add(fieldOf(type.name, field, oneOf, false));
+        fields.add(fieldOf(type.name, field, names, oneOf, false));
       }
     }
     for (GroupElement group : groups) {
@@ -120,12 +148,17 @@ public final class ProtoSchema {
               null,
               Map.of(),
               null,
-              List.of()));
+              new FieldHistory(group.getName())));
     }
     type.define(fields);
   }
 
-  private Field fieldOf(String owner, FieldElement field, int oneOf, boolean mayBePlain) {
+  private Field fieldOf(
+      String owner,
+      FieldElement field,
+      Map<Integer, FieldHistory> names,
+      int oneOf,
+      boolean mayBePlain) {
     boolean isMap = field.getType().startsWith("map<");
     Resolved type = isMap ? entryOf(owner, field) : resolve(owner, field.getType());
     Label label =
@@ -138,11 +171,7 @@ public final class ProtoSchema {
           case REQUIRED -> Label.REQUIRED;
           default -> Label.OPTIONAL;
         };
-    List<String> otherNames =
-        versions.stream()
-            .flatMap(version -> version.otherName(owner, field.getTag(), field.getName()).stream())
-            .distinct()
-            .toList();
+
     return new Field(
         field.getName(),
         field.getTag(),
@@ -152,13 +181,14 @@ public final class ProtoSchema {
         type.message,
         type.symbols,
         field.getDefaultValue(),
-        otherNames);
+        requireNonNull(names.get(field.getTag())));
   }
 
   private record Resolved(
       FieldType kind, @Nullable MessageType message, Map<Integer, String> symbols) {
     Field asPlain(String name, int number) {
-      return new Field(name, number, Label.PLAIN, -1, kind, message, symbols, null, List.of());
+      return new Field(
+          name, number, Label.PLAIN, -1, kind, message, symbols, null, new FieldHistory(name));
     }
   }
 

@@ -5,24 +5,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.decoding.DecodingRules;
-import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.decoding.FloatText;
 import io.tidemark.connectors.protobuf.MessageType.Field;
 import io.tidemark.connectors.protobuf.MessageType.Label;
+import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.JsonTexts;
 import io.tidemark.connectors.registry.UnreadableRecord;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
 import io.tidemark.types.Utf8;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.WeakHashMap;
-import java.util.function.IntPredicate;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -30,35 +29,60 @@ import tools.jackson.core.JacksonException;
  * out.
  */
 public final class ProtobufToJson extends JsonTexts {
-  private final List<Column> columns;
-  private final FieldMatcher matcher;
-  private final Set<String> keyColumns;
-  private final Map<MessageType, int[]> columnFields = new WeakHashMap<>();
+  /** What is written of the fields that fill no column. */
+  private enum Others {
+    VALUES,
+    /** Also the own name of a field that fills a column under another. */
+    VALUES_AND_NAMES,
+    /** The same, but no value that could fail. */
+    NAMES
+  }
 
-  public ProtobufToJson(List<Column> columns, DecodingRules rules) {
-    this.columns = columns;
-    matcher = new FieldMatcher(columns, rules);
+  final ColumnFields ofValues;
+  private final ColumnFields ofKeys;
+  private final Set<String> keyColumns;
+
+  /** Whether the field at hand is part of a key. */
+  private boolean isInKey;
+
+  public ProtobufToJson(List<Column> columns, DecodingRules rules, ColumnAliases aliases) {
+    ofValues = new ColumnFields(columns, rules, aliases);
+    ofKeys =
+        new ColumnFields(
+            columns.stream().filter(rules::spellsKeys).toList(), rules, ColumnAliases.NONE);
     keyColumns = rules.keyColumns();
   }
 
-  /** See {@link ColumnFields#of}. */
-  int[] columnFields(MessageType type) {
-    return columnFields.computeIfAbsent(type, _ -> ColumnFields.of(type, matcher, columns.size()));
+  /** Adds a record's key. */
+  public void addKey(Message message, byte[] bytes) throws UnreadableRecord {
+    add(message, bytes, ofKeys, false, Others.VALUES);
   }
 
   /**
-   * Adds a record's key or value.
+   * Adds a record's value. A field that fills no column cannot make it fail.
    *
    * @param followsKey whether the record's key gives the key's columns, if the message does not
    */
-  public void add(Message message, byte[] bytes, boolean followsKey) throws UnreadableRecord {
+  public void addValue(Message message, byte[] bytes, boolean followsKey) throws UnreadableRecord {
+    int start = size();
+    try {
+      add(message, bytes, ofValues, followsKey, Others.VALUES_AND_NAMES);
+    } catch (UnreadableRecord _) {
+      keepFirst(start);
+      add(message, bytes, ofValues, followsKey, Others.NAMES);
+    }
+  }
+
+  private void add(
+      Message message, byte[] bytes, ColumnFields columns, boolean followsKey, Others others)
+      throws UnreadableRecord {
     begin(message);
     try {
       MessageFields fields = read(message.type, bytes, WireReader.span(message.from, message.end));
       if (message.type.wellKnown == WellKnown.NONE) {
-        writeRow(fields, followsKey);
+        writeRow(fields, columns, followsKey, others);
       } else {
-        writeMessage(fields, 0);
+        writeMessage(fields, Kind.UNKNOWN, 0);
       }
       json.flush();
     } catch (IllegalArgumentException | JacksonException e) {
@@ -75,7 +99,7 @@ public final class ProtobufToJson extends JsonTexts {
   /** Adds a field that has a value, for a column of some type. */
   void addField(MessageFields fields, int index, SqlType column) throws UnreadableRecord {
     try {
-      writeField(fields, index, takesNumbers(column), 0);
+      writeField(fields, index, kindOf(column), 0);
       json.flush();
     } catch (IllegalArgumentException | JacksonException e) {
       abandonValue();
@@ -83,7 +107,7 @@ public final class ProtobufToJson extends JsonTexts {
     }
   }
 
-  /** Returns about how many bytes {@link #add} would write. */
+  /** Returns about how many bytes {@link #addValue} would write. */
   public int weigh(Message message, byte[] bytes) {
     int length = message.end - message.from;
     if (length < MEASURED_BYTES && message.type.namesBytes >= 0) {
@@ -91,15 +115,19 @@ public final class ProtobufToJson extends JsonTexts {
     }
     int before = beginCounting();
     try {
-      add(message, bytes, false);
+      add(message, bytes, ofValues, false, Others.VALUES_AND_NAMES);
     } catch (UnreadableRecord _) {
       // What it writes until then takes memory too.
     }
     return takeBack(before);
   }
 
-  private static boolean takesNumbers(SqlType column) {
-    return switch (Objects.requireNonNullElse(column.element(), column).kind()) {
+  private static Kind kindOf(SqlType column) {
+    return Objects.requireNonNullElse(column.element(), column).kind();
+  }
+
+  private static boolean takesNumbers(Kind column) {
+    return switch (column) {
       case SMALLINT, INTEGER, BIGINT, NUMERIC -> true;
       default -> false;
     };
@@ -115,12 +143,13 @@ public final class ProtobufToJson extends JsonTexts {
   /**
    * The fields without a column follow the others, since an upsert source notes that they exist.
    */
-  private void writeRow(MessageFields fields, boolean followsKey) {
+  private void writeRow(
+      MessageFields fields, ColumnFields columns, boolean followsKey, Others others) {
     json.writeStartObject();
-    int[] indexes = columnFields(fields.type);
+    int[] indexes = columns.of(fields.type);
     BitSet written = new BitSet();
     for (int i = 0; i < indexes.length; i++) {
-      Column column = columns.get(i);
+      Column column = columns.columns.get(i);
       int index = indexes[i];
       if (index >= 0) {
         written.set(index);
@@ -128,32 +157,45 @@ public final class ProtobufToJson extends JsonTexts {
             ? fields.count(index) > 0
             : fields.hasValue(index)) {
           json.writeName(column.name());
-          writeField(fields, index, takesNumbers(column.type()), 0);
+          isInKey = columns.equals(ofKeys) || keyColumns.contains(column.name());
+          writeField(fields, index, kindOf(column.type()), 0);
         }
       }
     }
-    writeMembers(fields, index -> !written.get(index), 0);
+    for (int index = 0; index < fields.values.length; index++) {
+      String name = fields.type.fields[index].name();
+      if (!fields.hasValue(index)) {
+        continue;
+      }
+      // Debezium's own fields, such as __deleted, are needed without a column.
+      if (!written.get(index) && (others != Others.NAMES || name.startsWith("__"))) {
+        json.writeName(name);
+        writeField(fields, index, Kind.UNKNOWN, 0);
+      } else if (others != Others.VALUES && !columns.isColumn(name)) {
+        json.writeBooleanProperty(name, true);
+      }
+    }
     json.writeEndObject();
   }
 
-  private void writeMembers(MessageFields fields, IntPredicate wanted, int depth) {
+  private void writeMembers(MessageFields fields, int depth) {
     for (int index = 0; index < fields.values.length; index++) {
-      if (wanted.test(index) && fields.hasValue(index)) {
+      if (fields.hasValue(index)) {
         json.writeName(fields.type.fields[index].name());
-        writeField(fields, index, false, depth);
+        writeField(fields, index, Kind.UNKNOWN, depth);
       }
     }
   }
 
-  private void writeMessage(MessageFields fields, int depth) {
+  private void writeMessage(MessageFields fields, Kind column, int depth) {
     checkRoom(depth);
     switch (fields.type.wellKnown) {
       case NONE -> {
         json.writeStartObject();
-        writeMembers(fields, _ -> true, depth);
+        writeMembers(fields, depth);
         json.writeEndObject();
       }
-      case WRAPPER, JSON -> writeOnlyField(fields, depth);
+      case WRAPPER, JSON -> writeOnlyField(fields, column, depth);
       case TIMESTAMP -> json.writeString(WellKnown.instantOf(fields).toString());
       case DURATION -> json.writeString(WellKnown.durationOf(fields));
       case DATE -> json.writeString(WellKnown.dateOf(fields));
@@ -163,17 +205,17 @@ public final class ProtobufToJson extends JsonTexts {
   }
 
   /** The one enum among such fields stands for JSON's null. */
-  private void writeOnlyField(MessageFields fields, int depth) {
+  private void writeOnlyField(MessageFields fields, Kind column, int depth) {
     for (int index = 0; index < fields.values.length; index++) {
       if (fields.hasValue(index) && fields.type.fields[index].type() != FieldType.ENUM) {
-        writeField(fields, index, false, depth);
+        writeField(fields, index, column, depth);
         return;
       }
     }
     json.writeNull();
   }
 
-  private void writeField(MessageFields fields, int index, boolean asNumber, int depth) {
+  private void writeField(MessageFields fields, int index, Kind column, int depth) {
     Field field = fields.type.fields[index];
     if (field.type() == FieldType.UNKNOWN && fields.count(index) > 0) {
       throw fields.problem(index, "is a group, or of a type that the schema does not define");
@@ -185,10 +227,10 @@ public final class ProtobufToJson extends JsonTexts {
       json.writeEndObject();
     } else if (field.repeats()) {
       json.writeStartArray();
-      fields.forEach(index, value -> writeValue(field, fields.bytes, value, asNumber, depth));
+      fields.forEach(index, value -> writeValue(field, fields.bytes, value, column, depth));
       json.writeEndArray();
     } else if (fields.count(index) == 0 && field.declaredDefault() != null) {
-      writeDefault(field, field.declaredDefault(), asNumber);
+      writeDefault(field, field.declaredDefault(), column);
     } else if (fields.count(index) > 1 && field.message() != null) {
       // The parts of a message merge just as if they had been written together.
       ByteArrayOutputStream whole = new ByteArrayOutputStream();
@@ -196,9 +238,9 @@ public final class ProtobufToJson extends JsonTexts {
           index,
           span -> whole.write(fields.bytes, WireReader.startOf(span), WireReader.lengthOf(span)));
       spend(2 * whole.size());
-      writeValue(field, whole.toByteArray(), WireReader.span(0, whole.size()), false, depth);
+      writeValue(field, whole.toByteArray(), WireReader.span(0, whole.size()), column, depth);
     } else {
-      writeValue(field, fields.bytes, fields.values[index], asNumber, depth);
+      writeValue(field, fields.bytes, fields.values[index], column, depth);
     }
   }
 
@@ -216,14 +258,18 @@ public final class ProtobufToJson extends JsonTexts {
           case UINT64, FIXED64 -> Long.toUnsignedString(key);
           default -> Long.toString(key);
         });
-    writeField(entry, 1, false, depth);
+    writeField(entry, 1, Kind.UNKNOWN, depth);
   }
 
-  private void writeValue(Field field, byte[] bytes, long value, boolean asNumber, int depth) {
+  private void writeValue(Field field, byte[] bytes, long value, Kind column, int depth) {
     checkRoom(depth);
     switch (field.type()) {
       case DOUBLE -> json.writeNumber(Double.longBitsToDouble(value));
-      case FLOAT -> json.writeNumber(Float.intBitsToFloat((int) value));
+      case FLOAT ->
+          FloatText.write(
+              Float.intBitsToFloat((int) value),
+              isInKey ? FloatText.kindInKey(column) : column,
+              json);
       case BOOL -> json.writeBoolean(value != 0);
       case UINT64, FIXED64 -> json.writeNumber(Long.toUnsignedString(value));
       case STRING ->
@@ -234,10 +280,11 @@ public final class ProtobufToJson extends JsonTexts {
               "\\x"
                   + HexFormat.of()
                       .formatHex(bytes, WireReader.startOf(value), WireReader.endOf(value)));
-      case MESSAGE -> writeMessage(read(requireNonNull(field.message()), bytes, value), depth + 1);
+      case MESSAGE ->
+          writeMessage(read(requireNonNull(field.message()), bytes, value), column, depth + 1);
       case UNKNOWN -> json.writeNull();
       default -> {
-        String symbol = asNumber ? null : field.symbols().get((int) value);
+        String symbol = takesNumbers(column) ? null : field.symbols().get((int) value);
         if (symbol == null) {
           json.writeNumber(field.type().integerOf(value));
         } else {
@@ -248,9 +295,9 @@ public final class ProtobufToJson extends JsonTexts {
   }
 
   /** Writes a default that a schema of proto2 declares. */
-  private void writeDefault(Field field, String text, boolean asNumber) {
+  private void writeDefault(Field field, String text, Kind column) {
     switch (field.type()) {
-      case STRING -> json.writeString(text);
+      case STRING -> json.writeString(new String(text.getBytes(ISO_8859_1), UTF_8));
       case BYTES -> json.writeString("\\x" + HexFormat.of().formatHex(text.getBytes(ISO_8859_1)));
       case BOOL -> json.writeBoolean(text.equals("true"));
       case DOUBLE, FLOAT ->
@@ -258,7 +305,7 @@ public final class ProtobufToJson extends JsonTexts {
               Double.parseDouble(text.replace("inf", "Infinity").replace("nan", "NaN")));
       case ENUM ->
           field.symbols().entrySet().stream()
-              .filter(symbol -> asNumber && symbol.getValue().equals(text))
+              .filter(symbol -> takesNumbers(column) && symbol.getValue().equals(text))
               .findAny()
               .ifPresentOrElse(
                   symbol -> json.writeNumber(symbol.getKey()), () -> json.writeString(text));

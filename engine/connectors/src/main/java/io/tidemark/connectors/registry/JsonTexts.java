@@ -8,7 +8,7 @@ import tools.jackson.core.json.JsonFactory;
 /** Collects binary values as JSON texts, and bounds the depth and the size of each. */
 public abstract class JsonTexts {
   private static final JsonFactory JSON = JsonFactory.builder().rootValueSeparator("").build();
-  protected static final int MAX_DEPTH = 100;
+  public static final int MAX_DEPTH = 100;
   public static final int MAX_BYTES = 32 << 20;
 
   /** Nulls and empty records take no bytes, so a few bytes could stand for any amount of JSON. */

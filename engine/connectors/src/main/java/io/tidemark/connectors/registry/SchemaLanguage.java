@@ -1,18 +1,43 @@
 package io.tidemark.connectors.registry;
 
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** How the schemas of one format are read. */
 public interface SchemaLanguage<S> {
   /** Returns the format's name, which a registry writes in capitals. */
   String name();
 
+  /** Reads the versions of a subject. It leaves out those that are wrong. */
+  Subject<S> subject(Versions versions, boolean ofKey);
+
   /**
-   * Asks the registry for whatever else a schema needs, and fails if that cannot answer. It may
-   * block. What it returns parses the schema, and fails if that is wrong.
+   * The schemas of a subject in this format, from the oldest.
    *
-   * @param texts the schema's text, after those of all the schemas that it refers to
+   * @param texts each one's text, after those of all the schemas that it refers to
+   * @param areAll whether the subject is known to have had no other
    */
-  Supplier<S> parserOf(List<String> texts, String subject, boolean ofKey);
+  record Versions(List<List<String>> texts, boolean areAll) {
+    static final Versions NONE = new Versions(List.of(), false);
+  }
+
+  /** What the versions of a subject say about renames. */
+  interface Subject<S> {
+    /**
+     * Parses a schema and gives its fields their other names, or fails if it is wrong.
+     *
+     * @param texts the schema's text, after those of all the schemas that it refers to
+     */
+    S parse(List<String> texts);
+
+    /** Returns the names of the fields of a schema that it has parsed, and of all versions. */
+    Stream<String> namesBeside(S schema);
+
+    /**
+     * Returns the fields of all versions.
+     *
+     * @param ofParts whether to include the types that seem to be only parts of others
+     */
+    Stream<FieldHistory> fields(boolean ofParts);
+  }
 }

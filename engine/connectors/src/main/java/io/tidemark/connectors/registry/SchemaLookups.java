@@ -4,17 +4,19 @@ import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What one reader has asked the registry, for the decoders of all lanes. Records wait until the
  * registry has given their schema. They wait also while it denies having one, since it says the
- * same to a login that has lost its rights. Safe from any thread.
+ * same to a login that has lost its rights. A schema is parsed again whenever its subject has
+ * changed, since a later version may rename its fields. Safe from any thread.
  */
 public final class SchemaLookups<S> {
   public static final int MAX_SCHEMAS = 1000;
@@ -28,6 +30,8 @@ public final class SchemaLookups<S> {
   /** A partition that has moved to another reader does not ask again. */
   private static final long OBSTACLE_LIFE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private final Map<String, SubjectWatch<S>> subjects = new ConcurrentHashMap<>();
+  private final LateRenames renames;
   private final SchemaRegistry registry;
   private final Clock clock;
   final SchemaLanguage<S> language;
@@ -38,21 +42,23 @@ public final class SchemaLookups<S> {
 
   private long obstacleNanos;
 
-  public SchemaLookups(SchemaRegistry registry, Clock clock, SchemaLanguage<S> language) {
+  public SchemaLookups(
+      SchemaRegistry registry, Clock clock, SchemaLanguage<S> language, LateRenames renames) {
+    this.renames = renames;
     this.language = language;
     this.registry = registry;
     this.clock = clock;
   }
 
   /** Gives a schema, or why its records are rejected. Returns false if they have to wait. */
-  synchronized boolean settle(SchemaId id, Consumer<S> found, Consumer<String> refused) {
+  synchronized boolean settle(SchemaId id, Consumer<Lease<S>> found, Consumer<String> refused) {
     Entry entry = byId.computeIfAbsent(id, Entry::new);
     if (byId.size() > MAX_SCHEMAS) {
       byId.pollFirstEntry();
     }
     boolean settled = entry.isSettled();
-    if (entry.schema != null) {
-      found.accept(entry.schema);
+    if (settled && entry.lease != null) {
+      found.accept(entry.lease);
     } else if (entry.problem != null) {
       refused.accept(entry.problem);
     }
@@ -65,20 +71,54 @@ public final class SchemaLookups<S> {
         : Optional.empty();
   }
 
+  /** Returns whether records may go on using a schema without a call of {@link #settle}. */
+  boolean holds(Lease<S> lease) {
+    // The next answer has half of the time to come, so that steady reading never waits.
+    return lease.isCurrent()
+        && clock.nanos() - lease.heard.nanos()
+            < (lease.openColumn == null ? DENIAL_LIFE_NANOS : RETRY_NANOS / 2);
+  }
+
+  /**
+   * A schema, with the names that its fields had when its subject was last heard of.
+   *
+   * @param openColumn one that only a rename which is not known could fill, or null. The schema's
+   *     records then need a recent answer. Others go on while the registry is down.
+   */
+  record Lease<S>(
+      S schema,
+      SchemaSearch.Texts texts,
+      SubjectWatch<S> watch,
+      SubjectWatch.Heard<S> heard,
+      @Nullable String openColumn) {
+    boolean isCurrent() {
+      return watch.edition() == heard.edition();
+    }
+  }
+
   /** A schema, or why its records are rejected. */
-  private record Answer<S>(@Nullable S schema, @Nullable String problem) {}
+  private record Answer<S>(@Nullable Lease<S> lease, @Nullable String problem) {}
 
   /** Blocks, so it has a virtual thread. */
-  private Answer<S> fetch(SchemaId id) {
+  private Answer<S> fetch(SchemaId id, @Nullable Lease<S> old) {
     String name = language.name();
-    SchemaSearch.Texts texts = registry.schema(id, name);
+    SchemaSearch.Texts texts = old == null ? registry.schema(id, name) : old.texts;
     String isNot = "is not %s %s schema".formatted(name.matches("[AEIOU].*") ? "an" : "a", name);
     if (!texts.format().equalsIgnoreCase(name)) {
       return new Answer<>(null, isNot + ", but of the type " + texts.format());
     }
-    Supplier<S> parser = language.parserOf(texts.inOrder(), texts.subject(), id.ofKey());
+    SubjectWatch<S> watch =
+        subjects.computeIfAbsent(
+            id.ofKey() + texts.subject(),
+            _ -> new SubjectWatch<>(registry, clock, language, texts.subject(), id.ofKey()));
+    SubjectWatch.Heard<S> heard = watch.since(clock.nanos() - (old == null ? 0 : RETRY_NANOS / 2));
+    if (old != null && old.heard.edition() == heard.edition()) {
+      return new Answer<>(new Lease<>(old.schema, texts, watch, heard, old.openColumn), null);
+    }
     try {
-      return new Answer<>(parser.get(), null);
+      S schema = heard.subject().parse(texts.inOrder());
+      String open = renames.openColumn(heard.subject().namesBeside(schema), id.ofKey());
+      return new Answer<>(new Lease<>(schema, texts, watch, heard, open), null);
     } catch (RuntimeException e) {
       return new Answer<>(null, isNot + ": " + e.getMessage());
     } catch (StackOverflowError _) {
@@ -88,7 +128,7 @@ public final class SchemaLookups<S> {
 
   private final class Entry {
     private final SchemaId id;
-    private @Nullable S schema;
+    private @Nullable Lease<S> lease;
 
     /** Why its records are rejected. */
     private @Nullable String problem;
@@ -100,33 +140,55 @@ public final class SchemaLookups<S> {
     private long askAtNanos = clock.nanos();
     private int denials;
 
+    /**
+     * Whether a record has waited for the answer, which is then recent however late it is taken.
+     */
+    private boolean isAwaited;
+
+    private long recentUntilNanos;
+
     Entry(SchemaId id) {
       this.id = id;
     }
 
     boolean isSettled() {
-      if (schema != null) {
-        return true;
-      }
-      if (answer == null && clock.nanos() - askAtNanos >= 0) {
-        problem = null;
-        answer = CompletableFuture.supplyAsync(() -> fetch(id), Thread::startVirtualThread);
-      } else if (answer != null && answer.isDone()) {
-        trouble = null;
-        if (answer.state() == Future.State.SUCCESS) {
-          schema = answer.resultNow().schema();
-          problem = answer.resultNow().problem();
-        } else {
-          fail(answer.exceptionNow());
-        }
+      if (answer != null && answer.isDone()) {
+        take(answer);
         answer = null;
-        askAtNanos = clock.nanos() + (problem == null ? RETRY_NANOS : DENIAL_LIFE_NANOS);
+      }
+      if (answer == null && (lease == null ? clock.nanos() - askAtNanos >= 0 : !holds(lease))) {
+        problem = null;
+        Lease<S> old = lease;
+        isAwaited = old == null || clock.nanos() - recentUntilNanos >= 0;
+        answer = CompletableFuture.supplyAsync(() -> fetch(id, old), Thread::startVirtualThread);
       }
       if (trouble != null) {
         obstacle = this;
         obstacleNanos = clock.nanos();
+        return false;
       }
-      return schema != null || problem != null;
+      return lease == null
+          ? problem != null
+          : lease.isCurrent() && (lease.openColumn == null || clock.nanos() - recentUntilNanos < 0);
+    }
+
+    private void take(Future<Answer<S>> done) {
+      trouble = null;
+      if (done.state() == Future.State.SUCCESS) {
+        lease = done.resultNow().lease();
+        problem = done.resultNow().problem();
+      } else {
+        fail(done.exceptionNow());
+      }
+      if (lease != null && lease.openColumn != null && lease.heard.trouble() != null) {
+        trouble =
+            ("it waits to hear whether a field of schema %s was renamed to column \"%s\", and %s; "
+                    + "aliases = '%2$s = FIELD' says that one was, and aliases = '%2$s = %2$s' that none was")
+                .formatted(id, lease.openColumn, lease.heard.trouble());
+      }
+      recentUntilNanos =
+          (lease == null || isAwaited ? clock.nanos() : lease.heard.nanos()) + RETRY_NANOS;
+      askAtNanos = clock.nanos() + (problem == null ? RETRY_NANOS : DENIAL_LIFE_NANOS);
     }
 
     private void fail(Throwable failure) {

@@ -3,7 +3,9 @@ package io.tidemark.connectors.registry;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SourceOptions;
@@ -23,6 +25,8 @@ import tools.jackson.databind.node.MissingNode;
 /** A schema registry with Confluent's interface. The calls that return a future never block. */
 public final class SchemaRegistry {
   private static final String DEFAULT_CONTEXT = "/contexts/\\.$";
+
+  private static final int HTTP_UNPROCESSABLE = 422;
 
   private final String topic;
   private final boolean checksContexts;
@@ -89,7 +93,13 @@ public final class SchemaRegistry {
       if (response.statusCode() == HTTP_CONFLICT) {
         throw new SinkFailure(
             SinkFailure.Kind.LASTING,
-            "the registry finds the schema incompatible with those of subject " + subject);
+            "the registry finds the schema incompatible with those of subject "
+                + subject
+                + reasonIn(response));
+      } else if (response.statusCode() == HTTP_UNPROCESSABLE) {
+        throw new SinkFailure(
+            SinkFailure.Kind.LASTING,
+            "the registry refuses the schema for subject " + subject + reasonIn(response));
       }
       return body(succeeded(response)).required("id").intValue();
     } catch (CompletionException | IllegalStateException | JacksonException e) {
@@ -101,15 +111,17 @@ public final class SchemaRegistry {
     return service.send(HttpRequest.newBuilder(URI.create(url + path)));
   }
 
-  /** Returns the answer to a call that consumers do not make, or a missing node. */
-  public JsonNode bodyIfServed(String path) {
-    try {
-      return bodyUnlessRefused(path);
-    } catch (CompletionException _) {
-      // A proxy may drop the calls that consumers do not make. In an outage, this one fails too.
-      var _ = probe().join();
-      return MissingNode.getInstance();
-    }
+  /**
+   * Returns an answer, or a missing node if the registry says that it has no such thing. Fails if
+   * it is silent, or forbids the call.
+   */
+  JsonNode bodyIfItExists(String path) {
+    HttpResponse<String> answer = get(path).join();
+    return isRefusal(answer)
+            && answer.statusCode() != HTTP_UNAUTHORIZED
+            && answer.statusCode() != HTTP_FORBIDDEN
+        ? MissingNode.getInstance()
+        : body(succeeded(answer));
   }
 
   JsonNode bodyUnlessRefused(String path) {
@@ -129,10 +141,23 @@ public final class SchemaRegistry {
   static HttpResponse<String> succeeded(HttpResponse<String> response) {
     if (response.statusCode() != HTTP_OK) {
       throw new IllegalStateException(
-          "it answers %s with status %d"
-              .formatted(response.uri().getRawPath(), response.statusCode()));
+          "it answers %s with status %d%s"
+              .formatted(response.uri().getRawPath(), response.statusCode(), reasonIn(response)));
     }
     return response;
+  }
+
+  /** Returns a colon and the start of the registry's own words for a failure, if it has any. */
+  private static String reasonIn(HttpResponse<String> response) {
+    try {
+      return body(response)
+          .path("message")
+          .stringValueOpt()
+          .map(words -> ": %.500s".formatted(words.replaceAll("\\p{Cntrl}", " ")))
+          .orElse("");
+    } catch (IllegalStateException _) {
+      return "";
+    }
   }
 
   static JsonNode body(HttpResponse<String> response) {

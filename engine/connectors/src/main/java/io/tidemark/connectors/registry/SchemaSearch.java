@@ -7,16 +7,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import java.net.URLEncoder;
 import java.net.http.HttpResponse;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** The calls to a registry that find one schema. They block, so they have a virtual thread. */
-public final class SchemaSearch {
+final class SchemaSearch {
   private static final int SCHEMA_NOT_FOUND = 40403;
-  private static final int MAX_REFERENCES = 1000;
 
   /** A schema's text, after those of all the schemas that it refers to. */
   record Texts(String format, List<String> inOrder, String subject) {}
@@ -31,8 +27,6 @@ public final class SchemaSearch {
   private final SchemaRegistry registry;
   private final SchemaId id;
   private final String subject;
-  private final Set<String> followed = new HashSet<>();
-  private final List<String> texts = new ArrayList<>();
 
   SchemaSearch(SchemaRegistry registry, String topic, SchemaId id) {
     this.registry = registry;
@@ -43,17 +37,20 @@ public final class SchemaSearch {
   /** With {@code checksContexts}, fails if nothing tells which of several schemas has the id. */
   Texts run(String wanted, boolean checksContexts) {
     JsonNode entry = id.guid() == null ? byNumber(checksContexts) : byGuid();
-    String format = entry.path("schemaType").asString("AVRO");
+    String format = formatOf(entry);
     if (!format.equalsIgnoreCase(wanted)) {
-      return new Texts(format, texts, subject);
+      return new Texts(format, List.of(), subject);
     }
     String owner = entry.path("subject").stringValue(subject);
     if (id.guid() != null && !entry.path("references").isEmpty()) {
       JsonNode ids = registry.bodyUnlessRefused("/schemas/guids/" + id + "/ids");
       owner = prefixOf(ids.path(0).path("context").stringValue(".")) + subject;
     }
-    collect(entry, contextOf(owner));
-    return new Texts(format, texts, owner);
+    return new Texts(format, SchemaReferences.ofRecord(registry, entry, contextOf(owner)), owner);
+  }
+
+  static String formatOf(JsonNode entry) {
+    return entry.path("schemaType").asString("AVRO");
   }
 
   private JsonNode byGuid() {
@@ -94,34 +91,17 @@ public final class SchemaSearch {
     }
   }
 
-  /** Follows references itself, since only some registries can resolve them. */
-  private void collect(JsonNode entry, String context) {
-    for (JsonNode reference : entry.path("references")) {
-      String name = reference.path("subject").asString();
-      String qualified = contextOf(name).isEmpty() ? context + name : name;
-      String path = versionsOf(qualified) + reference.path("version").asInt();
-      if (followed.add(reference.path("name").asString(path))) {
-        if (followed.size() > MAX_REFERENCES) {
-          throw new IllegalStateException("the schema has over " + MAX_REFERENCES + " references");
-        }
-        // Old records outlive the subjects that they were written under.
-        collect(entry(get(path + "?deleted=true")), contextOf(qualified));
-      }
-    }
-    texts.add(entry.path("schema").asString());
-  }
-
   /** Returns what a subject in a context starts with, which is nothing in the default one. */
-  public static String prefixOf(String context) {
+  static String prefixOf(String context) {
     return context.length() > 1 && context.startsWith(".") ? ":" + context + ":" : "";
   }
 
   /** Returns that prefix of a subject. */
-  private static String contextOf(String subject) {
+  static String contextOf(String subject) {
     return subject.startsWith(":.") ? subject.substring(0, subject.indexOf(':', 1) + 1) : "";
   }
 
-  public static String versionsOf(String subject) {
+  static String versionsOf(String subject) {
     return "/subjects/" + encoded(subject) + "/versions/";
   }
 
@@ -145,7 +125,7 @@ public final class SchemaSearch {
     return entry(answer);
   }
 
-  private static JsonNode entry(HttpResponse<String> answer) {
+  static JsonNode entry(HttpResponse<String> answer) {
     JsonNode entry = SchemaRegistry.body(SchemaRegistry.succeeded(answer));
     if (!entry.path("schema").isString()) {
       throw new IllegalStateException("its answer holds no schema");

@@ -4,6 +4,7 @@ import io.tidemark.connectors.registry.Framed.SchemaId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * The schemas that one decoder has met. What was settled for a record holds until that record has
@@ -11,7 +12,7 @@ import java.util.Optional;
  */
 public final class Schemas<S> {
   private final SchemaLookups<S> lookups;
-  private final Map<SchemaId, S> schemas = new HashMap<>();
+  private final Map<SchemaId, SchemaLookups.Lease<S>> schemas = new HashMap<>();
   private final Map<SchemaId, String> problems = new HashMap<>();
 
   public Schemas(SchemaLookups<S> lookups) {
@@ -25,11 +26,18 @@ public final class Schemas<S> {
   /** Returns whether {@link #of} has an answer for these bytes, and otherwise sees to one. */
   public boolean isSettled(Framed part) {
     SchemaId id = part.id;
+    SchemaLookups.Lease<S> lease = schemas.get(id);
     return id == null
-        || schemas.containsKey(id)
+        || (lease != null && lookups.holds(lease))
         || problems.containsKey(id)
         || lookups.settle(
             id, schema -> schemas.put(id, schema), problem -> problems.put(id, problem));
+  }
+
+  /** Returns what tells for how long the schema that {@link #of} gives now may go on being used. */
+  public BooleanSupplier holding(Framed part) {
+    SchemaLookups.Lease<S> lease = schemas.get(part.id);
+    return () -> lease != null && lookups.holds(lease);
   }
 
   /** Returns why some record waits, if the registry has failed to give its schema. */
@@ -58,10 +66,10 @@ public final class Schemas<S> {
           "it does not start with a zero and a schema's id, as %s from a registry does, and no header names its schema"
               .formatted(format()));
     }
-    S schema = schemas.get(id);
-    if (schema == null) {
+    SchemaLookups.Lease<S> lease = schemas.get(id);
+    if (lease == null) {
       throw new UnreadableRecord("schema %s %s".formatted(id, problems.get(id)));
     }
-    return schema;
+    return lease.schema();
   }
 }

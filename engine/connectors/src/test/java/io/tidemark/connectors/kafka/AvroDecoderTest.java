@@ -73,6 +73,9 @@ class AvroDecoderTest {
   private int keyVersion = 4;
   private int errorCode = 40403;
 
+  /** What calls about subjects get, if not 200. With 0, their connections are closed. */
+  private volatile int statusOfSubjects = 200;
+
   @BeforeEach
   void start() throws IOException {
     registry =
@@ -154,6 +157,20 @@ class AvroDecoderTest {
         "/subjects/orders-value/versions/latest",
         Map.of("schema", ORDER.replace("\"price\"", "\"price\",\"aliases\":[\"cost\"]")));
     assertThat(read(KEY, VALUE)).isEqualTo("(7, 50, 2)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 401, 403, 503})
+  void withoutItsSubjectARecordWaitsIfARenameCouldFillAColumn(int status) throws Exception {
+    answers.put("/schemas/types", List.of("AVRO"));
+    answers.put("/schemas/ids/1", Map.of("schema", record("cost", "units")));
+    answers.put("/schemas/ids/2", Map.of("schema", ORDER));
+    statusOfSubjects = status;
+
+    assertThat(read(KEY, VALUE)).contains("waits", "renamed to column \"price\"");
+    assertThat(read(KEY, "00000000026404")).isEqualTo("(7, 50, 2)");
+    context = " aliases=price=price";
+    assertThat(read(KEY, VALUE)).isEqualTo("(7, null, 2)");
   }
 
   @Test
@@ -272,6 +289,12 @@ class AvroDecoderTest {
 
   private void serve(HttpExchange exchange) throws IOException {
     try (exchange) {
+      if (statusOfSubjects != 200 && exchange.getRequestURI().getPath().startsWith("/subjects")) {
+        if (statusOfSubjects > 0) {
+          exchange.sendResponseHeaders(statusOfSubjects, -1);
+        }
+        return;
+      }
       Object answer = answers.get(exchange.getRequestURI().getSchemeSpecificPart());
       byte[] json =
           JsonMapper.shared()

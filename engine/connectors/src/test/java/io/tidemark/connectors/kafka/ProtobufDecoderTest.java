@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -285,6 +286,26 @@ class ProtobufDecoderTest {
         """);
     columns(SqlType.NUMERIC, "a b c d");
     assertThat(read(FRAME)).isEqualTo("(18446744073709551615, -8, -16, 0)");
+  }
+
+  @Test
+  void theEscapesOfADeclaredDefaultAreBytes() throws Exception {
+    String text = "[default = \"\\303\\251é\\u00e9\\\\u00e9\"];";
+    schema("message M { optional string a = 1 %s optional bytes b = 2 %1$s }".formatted(text));
+    columns(SqlType.TEXT, "a b");
+    assertThat(read(FRAME)).isEqualTo("(ééé\\u00e9, \\xc3a9c3a9c3a95c7530306539)");
+  }
+
+  @Test
+  void ofTwoVersionsOfAnImportTheNewerCounts() throws Exception {
+    IntFunction<Object> unit = version -> Map.of("name", "u", "subject", "u", "version", version);
+    Object other = Map.of("name", "o", "subject", "o", "version", 1);
+    answers.put("/schemas/ids/1", entry(PROTO3 + "message M { U u = 1; }", other, unit.apply(2)));
+    answers.put("/subjects/o/versions/1", entry(PROTO3, unit.apply(1)));
+    answers.put("/subjects/u/versions/1", entry(PROTO3 + "enum U { EUR = 0; }"));
+    answers.put("/subjects/u/versions/2", entry(PROTO3 + "enum U { EUR = 0; NZD = 1; }"));
+    columns(SqlType.TEXT, "u");
+    assertThat(read(FRAME + "0801")).isEqualTo("(NZD)");
   }
 
   @Test

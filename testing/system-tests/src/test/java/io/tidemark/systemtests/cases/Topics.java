@@ -66,7 +66,7 @@ final class Topics implements AutoCloseable {
     byte[] key = parts.length == 2 ? bytesOf(parts[0]) : null;
     byte[] value = bytesOf(parts[parts.length - 1]);
     schemas.forEach((id, schema) -> {
-      if (parts[parts.length - 1].startsWith("<avro " + id + ">")) {
+      if (parts[parts.length - 1].matches("(?s)<(avro|schema) " + id + ">.*")) {
         registry.addVersion(topic(name) + "-value", schema);
       }
     });

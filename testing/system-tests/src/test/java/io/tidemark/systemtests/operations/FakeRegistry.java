@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
@@ -26,7 +27,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A schema registry that has ids, and of subjects only the latest version. */
+/** A schema registry that has ids, and subjects' versions. */
 public final class FakeRegistry implements AutoCloseable {
   private static final InetSocketAddress ANY_PORT =
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
@@ -69,7 +70,7 @@ public final class FakeRegistry implements AutoCloseable {
   public void addVersion(String subject, String schemaText) {
     versions
         .computeIfAbsent(
-            "/subjects/" + subject + "/versions/latest",
+            "/subjects/" + subject + "/versions",
             _ -> new CopyOnWriteArrayList<>(List.of(schemaText)))
         .addIfAbsent(schemaText);
   }
@@ -96,7 +97,8 @@ public final class FakeRegistry implements AutoCloseable {
 
   private void serve(HttpExchange exchange) throws IOException {
     String last = exchange.getRequestURI().getPath().replaceAll(".*/", "");
-    List<String> ofSubject = versions.get(exchange.getRequestURI().getPath());
+    List<String> ofSubject =
+        versions.get(exchange.getRequestURI().getPath().replaceFirst("/versions/.*", "/versions"));
     if (down
         || !Objects.equals(authorization, exchange.getRequestHeaders().getFirst("Authorization"))) {
       answer(exchange, down ? 503 : 401, Map.of());
@@ -107,18 +109,25 @@ public final class FakeRegistry implements AutoCloseable {
     } else if (last.equals("types")) {
       answer(exchange, 200, List.of("AVRO"));
     } else if (ofSubject != null) {
-      answer(exchange, 200, Map.of("schema", ofSubject.getLast()));
-    } else if (last.matches("\\d+") && Integer.parseInt(last) < schemas.size()) {
-      String schema = schemas.get(Integer.parseInt(last));
       answer(
           exchange,
           200,
-          schema.startsWith("syntax")
-              ? Map.of("schema", schema, "schemaType", "PROTOBUF")
-              : Map.of("schema", schema));
+          switch (last) {
+            case "versions" -> IntStream.rangeClosed(1, ofSubject.size()).toArray();
+            case "latest" -> entryOf(ofSubject.getLast());
+            default -> entryOf(ofSubject.get(Integer.parseInt(last) - 1));
+          });
+    } else if (last.matches("\\d+") && Integer.parseInt(last) < schemas.size()) {
+      answer(exchange, 200, entryOf(schemas.get(Integer.parseInt(last))));
     } else {
       answer(exchange, 404, Map.of("error_code", 40403));
     }
+  }
+
+  private static Map<String, String> entryOf(String schema) {
+    return schema.startsWith("syntax")
+        ? Map.of("schema", schema, "schemaType", "PROTOBUF")
+        : Map.of("schema", schema);
   }
 
   private static void answer(HttpExchange exchange, int status, Object body) throws IOException {

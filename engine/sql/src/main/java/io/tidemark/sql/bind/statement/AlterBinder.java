@@ -105,7 +105,8 @@ final class AlterBinder {
                   ? new Expr.Literal(literal.text(), none.type())
                   : none,
               Upserts.feed(relation),
-              List.of()));
+              List.of(),
+              relation instanceof Relation.Source));
     }
     if (relation instanceof Relation.Table table) {
       return new Relation.Table(

@@ -1,4 +1,4 @@
-package io.tidemark.connectors.avro;
+package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.plan.ColumnDefault;
@@ -9,9 +9,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The other names of an upsert source's columns.
+ * The other names of a source's columns.
  *
- * @param declared by the option. They fill their columns whatever a schema says.
+ * @param declared by the option. They fill their columns whatever a schema says. A column that is
+ *     given its own name has no other.
  * @param suspected by ADD COLUMN, which has made the values of older rows unknown
  */
 public record ColumnAliases(List<Alias> declared, List<Alias> suspected) {
@@ -40,6 +41,18 @@ public record ColumnAliases(List<Alias> declared, List<Alias> suspected) {
       each.aliases().forEach(field -> suspected.add(new Alias(column, field)));
     }
     return new ColumnAliases(declared, suspected);
+  }
+
+  /** Returns the other columns that the option has a field fill. */
+  public Stream<String> columnsOf(String field) {
+    return declared.stream()
+        .filter(alias -> alias.field.equals(field) && !alias.column.equals(field))
+        .map(Alias::column);
+  }
+
+  /** Returns whether the option says which fields fill a column. */
+  boolean settle(String column) {
+    return declared.stream().anyMatch(alias -> alias.column.equals(column));
   }
 
   boolean include(Alias alias) {

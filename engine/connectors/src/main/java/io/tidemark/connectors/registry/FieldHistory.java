@@ -1,0 +1,48 @@
+package io.tidemark.connectors.registry;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The names that a field of one schema has in all versions of its subject.
+ *
+ * @param earlier those of earlier versions, from the newest to the oldest
+ * @param aliases those that only a schema's word gives it
+ * @param isComplete whether all earlier versions are known, so that no record has had an alias
+ * @param later those of later versions
+ * @param doubtful those of later fields that may be this one, or new ones
+ */
+public record FieldHistory(
+    String name,
+    List<String> earlier,
+    List<String> aliases,
+    boolean isComplete,
+    List<String> later,
+    List<String> doubtful) {
+  /** Makes that of a field which was never renamed. */
+  public FieldHistory(String name) {
+    this(name, List.of(), List.of(), true, List.of(), List.of());
+  }
+
+  /** Returns the names, besides its own, whose columns it fills. */
+  public Stream<String> otherNames() {
+    return Stream.of(earlier, aliases, later)
+        .flatMap(List::stream)
+        .filter(other -> !other.equals(name))
+        .distinct();
+  }
+
+  Stream<String> allNames() {
+    return Stream.concat(Stream.of(name), otherNames());
+  }
+
+  /**
+   * Returns the names that records of earlier schemas may have had, before it got one of its own.
+   */
+  Stream<String> namesBefore(String own) {
+    return Stream.of(
+            earlier.subList(earlier.lastIndexOf(own) + 1, earlier.size()),
+            isComplete ? List.<String>of() : aliases)
+        .flatMap(List::stream);
+  }
+}

@@ -1,0 +1,109 @@
+package io.tidemark.connectors.registry;
+
+import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.FieldMatcher;
+import io.tidemark.connectors.registry.ColumnAliases.Alias;
+import io.tidemark.types.Column;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells where a rename that a source has not heard of would make its rows wrong. See
+ * journal/added-columns-of-upserts.md. Safe from any thread.
+ */
+public final class LateRenames {
+  private final List<Column> columns;
+  private final Set<String> keyColumns;
+  private final FieldMatcher matcher;
+  private final ColumnAliases known;
+  private final boolean storesRows;
+
+  /** Takes the columns that fields fill. */
+  public LateRenames(
+      List<Column> columns, DecodingRules rules, ColumnAliases known, boolean storesRows) {
+    this.columns = columns;
+    this.known = known;
+    this.storesRows = storesRows;
+    keyColumns = rules.keyColumns();
+    matcher = new FieldMatcher(columns, rules);
+  }
+
+  /** Returns a column of the key, or of the value, that none of some names stands for, or null. */
+  @Nullable String openColumn(Stream<String> fields, boolean ofKey) {
+    List<String> names = fields.distinct().toList();
+    Set<String> filled = names.stream().flatMap(this::columnOf).collect(Collectors.toSet());
+    return columns.stream()
+        .map(Column::name)
+        .filter(column -> !names.isEmpty() && keyColumns.contains(column) == ofKey)
+        .filter(column -> !filled.contains(column) && !known.settle(column))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns why the source must stop before a record with these fields, or else null. */
+  public @Nullable String reasonToStop(List<FieldHistory> fields) {
+    return doubtAbout(fields).or(() -> lossInStoredRows(fields)).orElse(null);
+  }
+
+  private Optional<String> doubtAbout(List<FieldHistory> fields) {
+    Set<String> filled =
+        fields.stream()
+            .flatMap(FieldHistory::allNames)
+            .flatMap(this::columnOf)
+            .collect(Collectors.toSet());
+    return fields.stream()
+        .flatMap(field ->
+            field.doubtful().stream()
+                .flatMap(this::columnOf)
+                .map(column -> new Alias(column, field.name())))
+        .filter(alias -> !filled.contains(alias.column()) && !known.settle(alias.column()))
+        .findFirst()
+        .map(alias ->
+            ("has a field \"%s\" that a later schema has either renamed to \"%s\", or moved to make room for that; "
+                    + "run ALTER SOURCE ... SET (aliases = '%s') for the first or SET (aliases = '%s') for the second, and RESUME")
+                .formatted(
+                    alias.field(),
+                    alias.column(),
+                    known.optionWith(List.of(alias)),
+                    known.optionWith(List.of(new Alias(alias.column(), alias.column())))));
+  }
+
+  /** Looks for a former name of a column's field, under which the stored rows were not read. */
+  private Optional<String> lossInStoredRows(List<FieldHistory> fields) {
+    List<Alias> late =
+        fields.stream()
+            .flatMap(this::aliasesNeededFor)
+            .filter(alias -> storesRows && !known.include(alias))
+            .toList();
+    return late.stream()
+        .findFirst()
+        .map(first ->
+            ("has a schema by which the field \"%s\" belongs in column \"%s\", so rows from before that rename may lack their value; "
+                    + "create a source with aliases = '%s' and move the views to it, "
+                    + "or run ALTER SOURCE ... SET (aliases = '%3$s') and RESUME, and send any such records again")
+                .formatted(first.field(), first.column(), known.optionWith(late)));
+  }
+
+  /** A key needs none, since no row is stored without it. */
+  Stream<Alias> aliasesNeededFor(FieldHistory field) {
+    return field
+        .allNames()
+        .flatMap(own ->
+            columnOf(own)
+                .filter(column -> !keyColumns.contains(column))
+                .flatMap(column ->
+                    field
+                        .namesBefore(own)
+                        .filter(name -> columnOf(name).noneMatch(column::equals))
+                        .map(name -> new Alias(column, name))));
+  }
+
+  private Stream<String> columnOf(String name) {
+    FieldMatcher.Found found = matcher.find(name);
+    return found == null ? Stream.empty() : Stream.of(columns.get(found.column()).name());
+  }
+}

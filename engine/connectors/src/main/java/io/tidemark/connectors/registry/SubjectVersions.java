@@ -1,0 +1,65 @@
+package io.tidemark.connectors.registry;
+
+import io.tidemark.connectors.registry.SchemaLanguage.Versions;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** Asks a registry for the versions of one subject, again and again. Calls block. */
+final class SubjectVersions {
+  private static final int MAX_VERSIONS = 1000;
+
+  private final SchemaRegistry registry;
+  private final String subject;
+  private final String format;
+  private final Map<Integer, List<String>> byNumber = new HashMap<>();
+  private JsonNode latest = MissingNode.getInstance();
+  private Versions known = Versions.NONE;
+
+  SubjectVersions(SchemaRegistry registry, String subject, String format) {
+    this.registry = registry;
+    this.subject = subject;
+    this.format = format;
+  }
+
+  /** Fails unless the registry gives the versions, or says that it has none. */
+  Versions ask() {
+    String prefix = SchemaSearch.versionsOf(subject);
+    JsonNode newest = registry.bodyIfItExists(prefix + "latest");
+    if (!newest.isMissingNode() && newest.equals(latest)) {
+      return known;
+    }
+    if (newest.path("version").asInt(0) <= latest.path("version").asInt(0)) {
+      // The subject may have been deleted for good, and begun again.
+      byNumber.clear();
+    }
+    JsonNode numbers = registry.bodyIfItExists(prefix.replaceFirst("/$", "?deleted=true"));
+    List<List<String>> texts = new ArrayList<>();
+    for (int i = Math.max(0, numbers.size() - MAX_VERSIONS); i < numbers.size(); i++) {
+      texts.add(
+          byNumber.computeIfAbsent(
+              numbers.path(i).asInt(0),
+              number -> textsOf(registry.bodyIfItExists(prefix + number + "?deleted=true"))));
+    }
+    byNumber.values().removeIf(List::isEmpty);
+    texts.removeIf(List::isEmpty);
+    boolean areAll = !texts.isEmpty() && numbers.path(numbers.size() - 1).asInt(0) == texts.size();
+    List<String> last = textsOf(newest);
+    if (!last.isEmpty() && !texts.contains(last)) {
+      texts.add(last);
+    }
+    latest = newest;
+    known = new Versions(texts, areAll);
+    return known;
+  }
+
+  private List<String> textsOf(JsonNode version) {
+    return version.path("schema").isString()
+            && SchemaSearch.formatOf(version).equalsIgnoreCase(format)
+        ? SchemaReferences.ofVersion(registry, version, SchemaSearch.contextOf(subject))
+        : List.of();
+  }
+}

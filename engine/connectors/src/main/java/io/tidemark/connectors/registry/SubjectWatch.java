@@ -1,0 +1,69 @@
+package io.tidemark.connectors.registry;
+
+import io.tidemark.connectors.registry.SchemaLanguage.Subject;
+import io.tidemark.connectors.registry.SchemaLanguage.Versions;
+import io.tidemark.runtime.Clock;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** What one reader last heard of a subject, for all of that subject's schemas. */
+final class SubjectWatch<S> {
+  /**
+   * The outcome of a question.
+   *
+   * @param edition how often the subject had changed
+   * @param trouble why there was no answer, so that the subject is as it was last heard, or null
+   */
+  record Heard<S>(Subject<S> subject, int edition, long nanos, @Nullable String trouble) {}
+
+  private final SchemaRegistry registry;
+  private final Clock clock;
+  private final SchemaLanguage<S> language;
+  private final boolean ofKey;
+  private final SubjectVersions versions;
+  private @Nullable Versions known;
+  private Subject<S> subject;
+  private @Nullable Heard<S> last;
+  private volatile int edition;
+
+  SubjectWatch(
+      SchemaRegistry registry,
+      Clock clock,
+      SchemaLanguage<S> language,
+      String name,
+      boolean ofKey) {
+    this.registry = registry;
+    this.clock = clock;
+    this.language = language;
+    this.ofKey = ofKey;
+    versions = new SubjectVersions(registry, name, language.name());
+    subject = language.subject(Versions.NONE, ofKey);
+  }
+
+  /** Takes no lock. */
+  int edition() {
+    return edition;
+  }
+
+  /** Asks the registry, unless a question has ended since a moment. It blocks. */
+  synchronized Heard<S> since(long nanos) {
+    if (last != null && last.nanos - nanos > 0) {
+      return last;
+    }
+    String trouble = null;
+    int before = edition;
+    try {
+      Versions answer = versions.ask();
+      if (!answer.equals(known)) {
+        known = answer;
+        subject = language.subject(answer, ofKey);
+        edition = before + 1;
+      }
+    } catch (CompletionException | IllegalStateException | JacksonException e) {
+      trouble = registry.trouble(e);
+    }
+    last = new Heard<>(subject, edition, clock.nanos(), trouble);
+    return last;
+  }
+}
