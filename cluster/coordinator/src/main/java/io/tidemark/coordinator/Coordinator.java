@@ -32,6 +32,7 @@ import io.tidemark.runtime.Packed;
 import io.tidemark.runtime.Platform;
 import io.tidemark.runtime.Ticker;
 import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.Compaction;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -401,6 +402,11 @@ public final class Coordinator {
 
   /** Applies the log, and on the leader tells the other nodes what changed. */
   private final class Applier implements ReplicatedLog.StateMachine {
+    @Override
+    public byte[] compact(byte[] stored) {
+      return Compaction.of(stored);
+    }
+
     @Override
     public void apply(byte[] bytes) {
       Placement before = state.placement();

@@ -136,7 +136,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     pinTimers = new PinTimers(clock);
     writeTimers = new WriteTimers(clock);
 
-    proposer = new Proposer(state, record -> log.append(Codec.encode(record)));
+    proposer = new Proposer(state, record -> log.append(Codec.encodeCompactly(record)));
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;

@@ -19,7 +19,7 @@ public final class RestorePointFile {
   private RestorePointFile() {}
 
   public static void write(Disk disk, RestorePoint origin) {
-    disk.replace(NAME, Codec.encode(new Saved(FORMAT, origin)));
+    disk.replace(NAME, Codec.encodeCompactly(new Saved(FORMAT, origin)));
   }
 
   static Optional<RestorePoint> read(Disk disk) {

@@ -63,7 +63,7 @@ public record BackupPrefix(ObjectStore store) {
 
   /** Stores a catalog without its secrets. */
   public BackupExtent putCatalog(String name, Catalog catalog) {
-    byte[] block = BackupBlocks.pack(Codec.encode(SecretOptions.leaveOut(catalog)));
+    byte[] block = BackupBlocks.pack(Codec.encodeCompactly(SecretOptions.leaveOut(catalog)));
     put(name, block);
     return BackupExtent.of(name, block, 0, block.length);
   }

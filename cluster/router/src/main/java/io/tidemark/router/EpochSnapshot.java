@@ -174,7 +174,7 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public byte[] origin() {
-    return Codec.encode(new RestorePoint(shardCount, heard.epoch(), catalog()));
+    return Codec.encodeCompactly(new RestorePoint(shardCount, heard.epoch(), catalog()));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.plan;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.types.Shareable;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A typed scalar expression over the columns of one input row. All casts are explicit. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface Expr {
+public sealed interface Expr extends Shareable {
   /** Substituting through a chain of projections can multiply at each, so it stops at this size. */
   int MAX_SUBSTITUTED_NODES = 10_000;
 

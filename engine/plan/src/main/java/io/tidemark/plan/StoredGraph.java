@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import io.tidemark.types.Compaction;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
 import java.util.Objects;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record StoredGraph(
     byte[] encoded, RelationId compiledAs, SortedMap<RelationId, RelationId> inputs) {
+  /** Release 0.4.0 stored graphs of any size uncompressed. */
+  public StoredGraph {
+    encoded = Compaction.of(encoded);
+  }
+
   StoredGraph renumbered(UnaryOperator<RelationId> ids) {
     SortedMap<RelationId, RelationId> moved = new TreeMap<>(inputs);
     moved.replaceAll((_, id) -> ids.apply(id));

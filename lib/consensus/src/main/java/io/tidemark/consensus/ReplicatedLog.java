@@ -25,6 +25,11 @@ public interface ReplicatedLog {
 
     byte[] snapshot();
 
+    /** Returns a record or a snapshot from the disk in the form that takes the least memory. */
+    default byte[] compact(byte[] stored) {
+      return stored;
+    }
+
     /** Returns whether records are rare just now, so that voters may check on each other less. */
     default boolean isResting() {
       return false;

@@ -76,7 +76,9 @@ final class Voter implements ReplicatedLog {
     condition = found.condition();
     boolean isGuess = condition != DiskCondition.INTACT && found.era().number() == 1;
     voters = votersOf(isGuess && !firstVoters.contains(network.self()) ? Era.NONE : found.era());
-    enter(found);
+    enter(
+        new LogFile.Contents(
+            condition, found.era(), found.term(), found.history().map(machine::compact)));
   }
 
   /** Starts the voter, which from now on belongs to its loop. */

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     {@link #ANY}
  * @param element an array's element type
  */
-public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType element) {
+public record SqlType(Kind kind, int precision, int scale, @Nullable SqlType element)
+    implements Shareable {
   public static final int ANY = -1;
 
   public static final SqlType BOOLEAN = of(Kind.BOOLEAN);

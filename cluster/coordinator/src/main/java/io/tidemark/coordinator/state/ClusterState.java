@@ -134,7 +134,7 @@ public final class ClusterState {
   }
 
   public byte[] snapshot() {
-    return Codec.encode(
+    return Codec.encodeCompactly(
         new Image(
             FORMAT_VERSION,
             history.image(),

@@ -40,7 +40,7 @@ public final class NewViews {
 
   /** Returns a view with the graph that it gets over a catalog's relations if it keeps no state. */
   public static Relation.View withGraph(Relation.View view, Catalog inputs, int shardCount) {
-    return GraphCodec.store(
+    return GraphCodec.storeNew(
         view, new ViewGraphs(inputs, shardCount).compile(view, Optimization.ALL));
   }
 

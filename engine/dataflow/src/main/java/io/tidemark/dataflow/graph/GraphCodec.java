@@ -6,6 +6,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.ViewTerms;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -17,11 +18,19 @@ import java.util.TreeMap;
 public final class GraphCodec {
   private GraphCodec() {}
 
+  /** Returns a statement's view with its graph, unless that is too large. */
+  public static Relation.View storeNew(Relation.View view, PhysicalGraph graph) {
+    ViewTerms.check(
+        GraphParts.expressions(GraphParts.map(graph, Rel.class, GraphCodec::withoutInputs)));
+    return store(view, graph);
+  }
+
   /** Returns the view with its graph. */
   public static Relation.View store(Relation.View view, PhysicalGraph graph) {
     SortedMap<RelationId, RelationId> inputs = new TreeMap<>();
     view.reads().forEach(id -> inputs.put(id, id));
-    byte[] encoded = Codec.encode(GraphParts.map(graph, Rel.class, GraphCodec::withoutInputs));
+    byte[] encoded =
+        Codec.encodeCompactly(GraphParts.map(graph, Rel.class, GraphCodec::withoutInputs));
     return view.withGraph(new StoredGraph(encoded, view.id(), inputs));
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.types.SqlType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,20 @@ public final class GraphParts {
       };
 
   private GraphParts() {}
+
+  /** Returns a graph's expressions, each as often as it occurs. */
+  static List<Expr> expressions(PhysicalGraph graph) {
+    List<Expr> found = new ArrayList<>();
+    var _ =
+        map(
+            graph,
+            Expr.class,
+            expression -> {
+              found.add(expression);
+              return expression;
+            });
+    return found;
+  }
 
   /** Returns a graph in which each part of some type is changed, the inner ones first. */
   static <T> PhysicalGraph map(PhysicalGraph graph, Class<T> type, UnaryOperator<T> change) {

@@ -170,7 +170,7 @@ public final class StateReuse {
         Heir heir = reuse.heirOf(view);
         replays += replaysOf(heir.view, heir.graph);
         tookRisks |= reuse.tookRisks;
-        catalog = catalog.updating(GraphCodec.store(heir.view, heir.graph));
+        catalog = catalog.updating(GraphCodec.storeNew(heir.view, heir.graph));
       } else if (view.graph() == null
           && staged.views().anyMatch(reader -> reader.reads().contains(view.id()))) {
         // Its readers rely on where its rows lie, which compiling it again later could change.

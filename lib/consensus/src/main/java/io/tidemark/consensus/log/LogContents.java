@@ -1,6 +1,7 @@
 package io.tidemark.consensus.log;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** A whole log: a snapshot and the entries after it, of which the last may be uncommitted. */
 public record LogContents(LogSnapshot snapshot, List<Entry> entries) {
@@ -17,5 +18,19 @@ public record LogContents(LogSnapshot snapshot, List<Entry> entries) {
         .filter(Operation.Apply.class::isInstance)
         .map(operation -> ((Operation.Apply) operation).record())
         .toList();
+  }
+
+  /** Returns the log with its snapshot and its records in another form that means the same. */
+  public LogContents map(UnaryOperator<byte[]> form) {
+    return new LogContents(
+        snapshot.state().length == 0
+            ? snapshot
+            : new LogSnapshot(snapshot.position(), form.apply(snapshot.state())),
+        entries.stream()
+            .map(entry ->
+                entry.operation() instanceof Operation.Apply(byte[] record)
+                    ? new Entry(entry.position(), new Operation.Apply(form.apply(record)))
+                    : entry)
+            .toList());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.codec;
 
+import io.tidemark.types.Shareable;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
@@ -105,7 +106,8 @@ final class AbsentFields extends ValueInstantiators.Base {
           read.assignParameter(field, defaultOf(absent));
         }
       }
-      return delegate().createFromObjectWith(context, fields, read);
+      return ((Shareable.Pool) context.getAttribute(Shareable.Pool.class))
+          .share(delegate().createFromObjectWith(context, fields, read));
     }
   }
 }

@@ -3,6 +3,9 @@ package io.tidemark.runtime.codec;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.types.Compaction;
+import io.tidemark.types.Shareable;
+import java.io.IOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -10,6 +13,7 @@ import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.dataformat.cbor.CBORFactory;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
@@ -43,18 +47,30 @@ public final class Codec {
   }
 
   /**
-   * Reads what {@link #encode(Object)} wrote.
+   * Encodes a value that can hold views, and {@linkplain Compaction compresses} it if it is large.
+   */
+  public static byte[] encodeCompactly(Object value) {
+    return Compaction.written(out -> MAPPER.writeValue(out, value));
+  }
+
+  /**
+   * Reads what {@link #encode} or {@link #encodeCompactly} wrote.
    *
    * @throws IllegalArgumentException if the bytes are not a value of the type
    */
   public static <T> T decode(byte[] bytes, Class<T> type) {
     try {
-      T value = MAPPER.readValue(bytes, type);
+      ObjectReader reader =
+          MAPPER.readerFor(type).withAttribute(Shareable.Pool.class, new Shareable.Pool());
+      T value =
+          Compaction.isCompressed(bytes)
+              ? reader.readValue(Compaction.expanding(bytes))
+              : reader.readValue(bytes);
       if (value == null) {
         throw new IllegalArgumentException("null is not a " + type.getSimpleName());
       }
       return value;
-    } catch (JacksonException e) {
+    } catch (JacksonException | IOException e) {
       throw new IllegalArgumentException(
           "not a " + type.getSimpleName() + ": " + e.getMessage(), e);
     }

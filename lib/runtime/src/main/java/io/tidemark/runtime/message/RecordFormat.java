@@ -1,6 +1,7 @@
 package io.tidemark.runtime.message;
 
 import io.tidemark.runtime.codec.Members;
+import io.tidemark.types.Shareable;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -53,7 +54,8 @@ final class RecordFormat implements Format {
         values[i] = in.added(new AddedField(number, component.tag), component.format);
       }
     }
-    return call(known.constructor, values);
+    Object record = call(known.constructor, values);
+    return record instanceof Shareable value ? in.share(value) : record;
   }
 
   private Layout layout() {

@@ -1,5 +1,6 @@
 package io.tidemark.runtime.message;
 
+import io.tidemark.types.Shareable;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ final class Source {
   private final byte[] data;
   private final List<byte[]> attachments;
   private final Map<AddedField, byte[]> added;
+  private Shareable.@Nullable Pool pool;
   private int at;
   private int records;
 
@@ -65,6 +67,11 @@ final class Source {
 
   @Nullable Object nullable(Format format) {
     return number() == 0 ? null : format.read(this);
+  }
+
+  Object share(Shareable value) {
+    pool = pool == null ? new Shareable.Pool() : pool;
+    return pool.share(value);
   }
 
   void requireEnd() {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.runtime.system.ThreadLoop;
+import io.tidemark.types.Compaction;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +65,32 @@ class CodecTest {
       List<Tree> trees) {}
 
   record Payload(byte[] small, byte[] large) {}
+
+  record Types(List<SqlType> types) {}
+
+  @Test
+  void equalValuesAreDecodedAsOneObject() {
+    Types twice = new Types(List.of(SqlType.TEXT, SqlType.TEXT));
+    for (Types read :
+        List.of(
+            Codec.decode(Codec.encode(twice), Types.class),
+            MessageCodec.decode(MessageCodec.encode(twice), List.of(), Types.class))) {
+      assertThat(read).isEqualTo(twice);
+      assertThat(read.types.getFirst()).isSameAs(read.types.getLast());
+    }
+  }
+
+  @Test
+  void onlyLargeValuesAreCompressed() {
+    Types few = new Types(List.of(SqlType.TEXT));
+    assertThat(Codec.encodeCompactly(few)).isEqualTo(Codec.encode(few));
+    Types many = new Types(Collections.nCopies(50_000, SqlType.TEXT));
+    byte[] plain = Codec.encode(many);
+    for (byte[] compact : List.of(Codec.encodeCompactly(many), Compaction.of(plain))) {
+      assertThat(compact.length).isLessThan(plain.length / 50);
+      assertThat(Codec.decode(compact, Types.class)).isEqualTo(many);
+    }
+  }
 
   @Test
   void keepsIdsBitSetsAndArrays() {

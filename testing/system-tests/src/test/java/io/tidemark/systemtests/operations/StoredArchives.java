@@ -159,7 +159,9 @@ final class StoredArchives {
   }
 
   private static LocalCluster start(Path dir, int port) {
+    int shards =
+        JsonMapper.shared().readTree(dir.resolve("cluster/cluster.json")).get("shards").asInt();
     return LocalCluster.start(
-        dir.resolve("cluster"), new LocalCluster.Options(3, port, "1g", 4, "", ""));
+        dir.resolve("cluster"), new LocalCluster.Options(3, port, "1g", shards, "", ""));
   }
 }

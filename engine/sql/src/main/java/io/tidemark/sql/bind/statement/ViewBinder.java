@@ -6,6 +6,7 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.plan.ViewPriority;
+import io.tidemark.plan.ViewTerms;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -74,6 +75,7 @@ final class ViewBinder {
     String name = DefinitionBinder.userName(create.qualifiedName());
     binding.catalog().find(name).ifPresent(binding::noteReplaced);
     Statement.Query query = query(name, create.nameList(), create.query(), binding);
+    ViewTerms.check(Rels.expressions(query.plan()));
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
         name,
