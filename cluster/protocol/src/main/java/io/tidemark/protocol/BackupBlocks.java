@@ -25,9 +25,7 @@ public final class BackupBlocks {
   }
 
   static List<byte[]> unpack(String object, byte[] bytes, int offset, int length, int checksum) {
-    if (offset + length > bytes.length || checksum(bytes, offset, length) != checksum) {
-      throw damaged(object);
-    }
+    check(object, bytes, offset, length, checksum);
     List<byte[]> blocks = new ArrayList<>();
     for (ByteBuffer in = ByteBuffer.wrap(bytes, offset, length); in.hasRemaining(); ) {
       byte[] plain = new byte[in.getInt()];
@@ -39,6 +37,12 @@ public final class BackupBlocks {
     return blocks;
   }
 
+  static void check(String object, byte[] bytes, int offset, int length, int checksum) {
+    if (offset + length > bytes.length || checksum(bytes, offset, length) != checksum) {
+      throw damaged(object);
+    }
+  }
+
   static int checksum(byte[] bytes, int offset, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, offset, length);
@@ -46,6 +50,6 @@ public final class BackupBlocks {
   }
 
   static ObjectStoreFailure damaged(String object) {
-    return new ObjectStoreFailure("the object %s is damaged".formatted(object), false);
+    return ObjectStoreFailure.loss("the object %s is damaged".formatted(object));
   }
 }

@@ -14,6 +14,11 @@ public record BackupExtent(String object, int offset, int length, int checksum) 
     return offset + length;
   }
 
+  /** Fails unless this part of the object's contents is intact. */
+  public void check(byte[] contents) {
+    BackupBlocks.check(object, contents, offset, length, checksum);
+  }
+
   /** Checks and unpacks its blocks, given the object's bytes from some offset on. */
   public List<byte[]> blocksIn(byte[] bytes, int firstOffset) {
     return BackupBlocks.unpack(object, bytes, offset - firstOffset, length, checksum);

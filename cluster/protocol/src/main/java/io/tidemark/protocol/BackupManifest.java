@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param newest this manifest's own point if it has {@code contents}, or else the last one before
  * @param chains one for each shard
  * @param contents null if some shard's pieces do not reach the round's epoch
+ * @param loss the last one that was noticed
  */
 @Stored("continuous-backup-manifest")
 public record BackupManifest(
@@ -26,7 +27,8 @@ public record BackupManifest(
     @Nullable Point newest,
     List<Chain> chains,
     List<BackupPiece> pieces,
-    @Nullable Contents contents) {
+    @Nullable Contents contents,
+ @Nullable Loss loss) {
   public static final int FORMAT = 1;
 
   /**
@@ -34,8 +36,12 @@ public record BackupManifest(
    *
    * @param takeovers how often the prefix has passed to a restored cluster
    * @param address how the writing backup spells the prefix
+   * @param backup that backup's name, which release 0.4.0 did not record
    */
-  public record Author(long generation, long generationId, int takeovers, String address) {}
+  public record Author(long generation, long generationId, int takeovers, String address, @Nullable String backup) {}
+
+  /** Says that the store has lost an object, which the points up to this one may need. */
+  public record Loss(Point upTo, String cause) {}
 
   /**
    * An epoch that can be restored.

@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,6 +35,7 @@ public record BackupPrefix(ObjectStore store) {
   private static final long LAST_NUMBER = 999_999_999_999L;
 
   private static final int PAGE_NAMES = 1000;
+  private static final int LONG_PAGE_NAMES = 20_000;
 
   /**
    * The newest manifest that is intact.
@@ -83,7 +83,8 @@ public record BackupPrefix(ObjectStore store) {
 
   /** Fails if the store lets an object be created twice, as it then fences nobody. */
   public void requireFencing(long random) {
-    String name = dataName(0, random, 0);
+    // No collector deletes this number meanwhile.
+    String name = dataName(LAST_NUMBER, random, 0);
     put(name, new byte[1]);
     boolean overwrites = store.create(name, new byte[1]);
     store.delete(name);
@@ -104,7 +105,12 @@ public record BackupPrefix(ObjectStore store) {
 
   /** Fails unless this node sees a manifest, as it would not in a folder that is not shared. */
   public void requireManifest(long number) {
-    var _ = store.read(manifestName(number), 0, 1);
+    require(manifestName(number));
+  }
+
+  /** Fails unless an object can be read. */
+  public void require(String name) {
+    var _ = store.read(name, 0, 1);
   }
 
   public BackupManifest manifest(long number) {
@@ -129,17 +135,16 @@ public record BackupPrefix(ObjectStore store) {
   }
 
   /**
-   * Returns nothing if there is no manifest. It tells a listener of the damaged ones that it
-   * passes.
+   * Returns nothing if there is no manifest.
    */
-  public Optional<Tip> tip(Consumer<ObjectStoreFailure> onDamage) {
+  public Optional<Tip> tip() {
     List<Long> numbers =
         list(MANIFESTS, "").stream().map(name -> LAST_NUMBER - numberIn(name)).toList();
     if (numbers.isEmpty()) {
       return Optional.empty();
     }
     BackupManifest intact =
-        intactWithin(numbers.getLast() + 1, numbers.getFirst(), onDamage)
+        intactWithin(numbers.getLast() + 1, numbers.getFirst())
             .orElseGet(() -> manifest(numbers.getLast()));
     return Optional.of(new Tip(intact, numbers.getFirst()));
   }
@@ -150,12 +155,11 @@ public record BackupPrefix(ObjectStore store) {
   public Optional<BackupManifest> lastThat(
       Predicate<BackupManifest> test,
       long first,
-      long last,
-      Consumer<ObjectStoreFailure> onDamage) {
+      long last) {
     Optional<BackupManifest> best = Optional.empty();
     for (long low = first, high = last; low <= high; ) {
       long middle = (low + high) / 2;
-      Optional<BackupManifest> found = intactWithin(low, middle, onDamage);
+      Optional<BackupManifest> found = intactWithin(low, middle);
       if (found.isPresent() && !test.test(found.get())) {
         high = found.get().number() - 1;
       } else {
@@ -167,15 +171,14 @@ public record BackupPrefix(ObjectStore store) {
   }
 
   private Optional<BackupManifest> intactWithin(
-      long first, long last, Consumer<ObjectStoreFailure> onDamage) {
+      long first, long last) {
     for (long number = last; number >= first; number--) {
       try {
         return Optional.of(manifest(number));
       } catch (ObjectStoreFailure e) {
-        if (e.isPassing()) {
+        if (!e.isLoss()) {
           throw e;
         }
-        onDamage.accept(e);
       }
     }
     return Optional.empty();
@@ -198,13 +201,34 @@ public record BackupPrefix(ObjectStore store) {
         .toList();
   }
 
+  /** Returns the names of all manifests and data objects from a number on, page by page. */
+  public Stream<String> namesFrom(long number) {
+    return Stream.concat(
+        pages(MANIFESTS, "", PAGE_NAMES).takeWhile(name -> name.compareTo(manifestName(number)) <= 0),
+        pages(DATA, fileName(number, 0, 0).substring(0, DIGITS), LONG_PAGE_NAMES));
+  }
+
+  private Stream<String> pages(String folder, String after, int size) {
+    return Stream.iterate(
+            store.list(folder, after, size),
+            page -> !page.isEmpty(),
+            page -> page.size() < size ? List.of() : store.list(folder, page.getLast(), size))
+        .flatMap(List::stream)
+        .map(name -> folder + "/" + name);
+  }
+
+  /** Returns the number by which a data object is collected. */
+  public static long numberOf(String dataName) {
+    return numberIn(dataName.substring(DATA.length() + 1));
+  }
+
   private List<String> list(String folder, String after) {
     return store.list(folder, after, PAGE_NAMES).stream()
         .filter(OWN_NAME.asMatchPredicate())
         .toList();
   }
 
-  private static String manifestName(long number) {
+  public static String manifestName(long number) {
     return MANIFESTS + "/" + manifestFile(number);
   }
 

@@ -28,6 +28,7 @@ public record BackupDefinition(
   public static final String SESSION_TOKEN = "session_token";
   private static final String KEEP = "keep";
 
+  private static final List<String> SECRETS = List.of(SECRET_ACCESS_KEY, SESSION_TOKEN);
   private static final List<String> OF_FOLDERS = List.of(URL, KEEP);
   private static final List<String> OF_S3 =
       List.of(URL, KEEP, ENDPOINT, REGION, ACCESS_KEY_ID, SECRET_ACCESS_KEY, SESSION_TOKEN);
@@ -58,6 +59,9 @@ public record BackupDefinition(
     if (isS3) {
       for (String key : List.of(ACCESS_KEY_ID, SECRET_ACCESS_KEY)) {
         require(!options.getOrDefault(key, "").isBlank(), key, "a key for the bucket");
+      }
+      for (String key : List.of(ACCESS_KEY_ID, SESSION_TOKEN)) {
+        require(options.getOrDefault(key, "").strip().matches("\\P{Cntrl}*"), key, "one line");
       }
       require(region().matches("[\\w-]+"), REGION, "a name such as eu-west-1");
       String endpoint = options.get(ENDPOINT);
@@ -91,6 +95,19 @@ public record BackupDefinition(
     return url() + " " + options.getOrDefault(ENDPOINT, "");
   }
 
+  /** Returns the values that no message may show. */
+  public List<String> secrets() {
+    return SECRETS.stream()
+        .map(option -> options.getOrDefault(option, "").strip())
+        .filter(secret -> !secret.isEmpty())
+        .toList();
+  }
+
+  /** Returns whether this can have had an {@link #address}, of which only the endpoint changes. */
+  public boolean mayHaveHad(String address) {
+    return address.substring(0, address.lastIndexOf(' ')).equals(url());
+  }
+
   public String region() {
     return options.getOrDefault(REGION, "us-east-1");
   }
@@ -119,7 +136,7 @@ public record BackupDefinition(
   public BackupDefinition restored(String standing, Map<String, String> access) {
     Map<String, String> secrets = new TreeMap<>();
     if (Objects.equals(options.get(ACCESS_KEY_ID), access.get(ACCESS_KEY_ID))) {
-      List.of(SECRET_ACCESS_KEY, SESSION_TOKEN)
+      SECRETS
           .forEach(option -> secrets.put(option, access.getOrDefault(option, "")));
     }
     return new BackupDefinition(name, OptionValues.changed(options, secrets), paused, standing);

@@ -8,11 +8,26 @@ import org.slf4j.LoggerFactory;
 public final class ObjectStoreFailure extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final boolean passing;
+  private enum Kind {
+    PASSING,
+    REFUSAL,
+    LOSS
+  }
+
+  private final Kind kind;
 
   public ObjectStoreFailure(String message, boolean passing) {
+    this(message, passing ? Kind.PASSING : Kind.REFUSAL);
+  }
+
+  private ObjectStoreFailure(String message, Kind kind) {
     super(message);
-    this.passing = passing;
+    this.kind = kind;
+  }
+
+  /** Returns the failure for an object that is known to be missing or damaged. */
+  public static ObjectStoreFailure loss(String message) {
+    return new ObjectStoreFailure(message, Kind.LOSS);
   }
 
   /** Returns the failure that a future has met. Not even a bug in a backup may stop a node. */
@@ -36,7 +51,12 @@ public final class ObjectStoreFailure extends RuntimeException {
 
   /** Returns whether the store was away or busy, as opposed to having refused. */
   public boolean isPassing() {
-    return passing;
+    return kind == Kind.PASSING;
+  }
+
+  /** Returns whether an object is missing or damaged. Any other failure says nothing about it. */
+  public boolean isLoss() {
+    return kind == Kind.LOSS;
   }
 
   @Override

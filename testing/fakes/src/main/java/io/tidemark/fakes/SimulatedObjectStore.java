@@ -1,5 +1,7 @@
 package io.tidemark.fakes;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
@@ -13,6 +15,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private static final int LATEST_EFFECT_MILLIS = 10_000;
 
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Set<String> refused = new HashSet<>();
   private final Simulation simulation;
   private double failingShare;
 
@@ -23,6 +26,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** Has this share of all calls fail. With 1 the store is away, and none takes effect. */
   public void setFailingShare(double share) {
     failingShare = share;
+  }
+
+  /** Has all reads of an object refused. */
+  public void refuse(String name) {
+    refused.add(name);
   }
 
   /** Returns the objects themselves, for a test to look at or damage. */
@@ -39,9 +47,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   @Override
   public byte[] read(String name) {
     mayFail(() -> {});
+    if (refused.contains(name)) {
+      throw new ObjectStoreFailure(name + " may not be read", false);
+    }
     byte[] contents = objects.get(name);
     if (contents == null) {
-      throw new ObjectStoreFailure(name + " is missing", false);
+      throw ObjectStoreFailure.loss(name + " is missing");
     }
     return contents.clone();
   }

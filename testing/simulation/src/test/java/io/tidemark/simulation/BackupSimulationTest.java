@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import java.time.Instant;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,6 +146,94 @@ class BackupSimulationTest {
           objects.put(name, intact);
         });
     assertThat(named).hasSizeGreaterThan(2 * objects.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"data/, true", "data/, false", "manifests/, true", "manifests/, false"})
+  void aBackupStartsAfreshOnceAnObjectIsLost(String folder, boolean isRemoved) {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    BackupPrefix prefix = new BackupPrefix(backups.store);
+    long first = prefix.tip().orElseThrow().manifest().oldest().number();
+    String name =
+        folder.equals("data/")
+            ? prefix.manifest(first).pieces().getFirst().extents().getFirst().object()
+            : BackupPrefix.manifestName(first);
+    backups.store.objects().compute(name, (_, intact) -> isRemoved ? null : new byte[intact.length]);
+    pay(2, 30);
+
+    assertThat(payments.query(STATE)).containsExactly("running t");
+    assertThat(payments.query("SELECT error FROM tidemark.backups").getFirst()).contains(name);
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(3);
+  }
+
+  @Test
+  void whatIsCollectedIsNoLoss() {
+    define(Backups.create("1 second"));
+    outgrowAllBases();
+
+    assertThat(new BackupPrefix(backups.store).tip().orElseThrow().manifest().loss()).isNull();
+  }
+
+  @Test
+  void aRestoreTakesAnOlderPointOnlyIfItIsToldTo() {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    BackupPrefix prefix = new BackupPrefix(backups.store);
+    long last = prefix.tip().orElseThrow().lastNumber();
+    long before = prefix.manifest(last - 1).newest().timeMillis();
+    String name = BackupPrefix.manifestName(last);
+
+    byte[] intact = backups.store.objects().put(name, new byte[0]);
+    for (long time : new long[] {NEWEST, before + 1}) {
+      assertThatThrownBy(() -> backups.open(time))
+          .hasMessageContainingAll(name, "--at " + Instant.ofEpochMilli(before));
+    }
+    try (RestoreSource source = backups.open(before)) {
+      assertThat(source.timeMillis()).isEqualTo(before);
+    }
+
+    backups.store.objects().put(name, intact);
+    backups.store.refuse(name);
+    assertThatThrownBy(() -> backups.open(NEWEST)).hasMessageContaining(name);
+  }
+
+  @Test
+  void aCopyThatDiedBeforeItsFirstPointBlocksNoTakeover() {
+    define(Backups.create("1 day"));
+    pay(1, 10);
+    backups.restore(NEWEST);
+    define("ALTER BACKUP b RESUME");
+    BackupPrefix prefix = new BackupPrefix(backups.store);
+    payments.simulation.await(
+        "the takeover",
+        Duration.ofSeconds(10),
+        () -> prefix.tip().orElseThrow().manifest().author().takeovers() == 1);
+    assertThat(prefix.tip().orElseThrow().manifest().contents()).isNull();
+
+    backups.restore(NEWEST);
+    define("ALTER BACKUP b RESUME");
+    pay(1, 10);
+
+    backups.restore(NEWEST);
+    assertThat(payments.count(0)).contains(2);
+  }
+
+  @Test
+  void aPausedBackupKeepsItsPrefixWhenItsEndpointChanges() {
+    payments.simulation.nodes().forEach(node -> node.useOwnStore(backups.store));
+    String options =
+        " WITH (url = 's3://b/p', endpoint = 'http://127.0.0.1', access_key_id = 'a', secret_access_key = 's')";
+    define("CREATE BACKUP b" + options);
+    pay(1, 5);
+    define("ALTER BACKUP b PAUSE");
+    define("ALTER BACKUP b SET (endpoint = 'http://localhost')");
+
+    assertRefused("CREATE BACKUP second" + options, "backup b writes to s3://b/p already");
+    define("ALTER BACKUP b RESUME");
+    pay(1, 5);
+    assertThat(payments.query(STATE)).containsExactly("running t");
   }
 
   @Test

@@ -155,7 +155,7 @@ final class Backups {
   }
 
   private Optional<BackupManifest> tip() {
-    return new BackupPrefix(store).tip(_ -> {}).map(BackupPrefix.Tip::manifest);
+    return new BackupPrefix(store).tip().map(BackupPrefix.Tip::manifest);
   }
 
   private void tick() {

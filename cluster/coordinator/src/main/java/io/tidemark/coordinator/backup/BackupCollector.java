@@ -8,7 +8,6 @@ import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +38,7 @@ final class BackupCollector {
   private long passedNumber;
   private @Nullable Point proposed;
   private @Nullable String error;
+  private volatile boolean isClosed;
 
   BackupCollector(BackupContext context, BackupDefinition backup) {
     this.context = context;
@@ -47,6 +47,10 @@ final class BackupCollector {
     pauseNanos = Math.min(keep.toMillis() / PASSES_PER_KEEP, LONGEST_PAUSE.toMillis()) * 1_000_000;
     passedNanos = context.nanos() - pauseNanos;
   }
+
+  void close() {
+ isClosed = true;
+ }
 
   /** Returns why the last pass failed, if it did. */
   @Nullable String error() {
@@ -102,13 +106,13 @@ final class BackupCollector {
   private CompletableFuture<Void> deleteBefore(long number) {
     BackupPrefix prefix = context.prefixOf(backup);
     Queue<String> names = new ConcurrentLinkedQueue<>(prefix.someBefore(number));
-    if (names.isEmpty()) {
+    if (names.isEmpty() || isClosed) {
       return CompletableFuture.allOf();
     }
     Runnable deleter =
         () ->
             Stream.generate(names::poll)
-                .takeWhile(Objects::nonNull)
+                .takeWhile(name -> name != null && !isClosed)
                 .forEach(prefix.store()::delete);
     return CompletableFuture.allOf(
             Stream.generate(() -> CompletableFuture.runAsync(deleter, context.pool()))
@@ -123,7 +127,7 @@ final class BackupCollector {
     return context
         .prefixOf(backup)
         .lastThat(
-            manifest -> manifest.runMillis() <= cutMillis, oldest.number(), last.number(), _ -> {})
+            manifest -> manifest.runMillis() <= cutMillis, oldest.number(), last.number())
         .map(BackupManifest::newest)
         .orElse(oldest);
   }

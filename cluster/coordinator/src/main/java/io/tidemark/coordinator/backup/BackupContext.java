@@ -39,7 +39,7 @@ record BackupContext(
               .ifPresent(reason -> {
                 throw new ObjectStoreFailure(reason, false);
               });
-          return prefixOf(backup).tip(_ -> {});
+          return prefixOf(backup).tip();
         },
         pool);
   }
@@ -54,9 +54,8 @@ record BackupContext(
     if (hasWritten(newest)) {
       // The backup with the shorter keep would delete the other's points.
       return state.history().newestCatalog().backups().stream()
-          .filter(other ->
-              !other.name().equals(backup.name())
-                  && other.address().equals(newest.author().address()))
+          .filter(other -> !other.name().equals(backup.name()))
+          .filter(other -> mayBeAuthor(other, newest.author(), backup))
           .findFirst()
           .map(other -> "%s writes to %s already".formatted(other, backup.url()));
     }
@@ -72,9 +71,22 @@ record BackupContext(
                     : ", which has gone on since this cluster was restored, or is not the one that it came from"));
   }
 
+  /**
+   * A manifest of release 0.4.0 has only an address, which may have changed since. So any backup
+   * with that URL may have written it, unless the asking one exists and has that very address.
+   */
+  private boolean mayBeAuthor(
+      BackupDefinition other, BackupManifest.Author author, BackupDefinition asking) {
+    return other.mayHaveHad(author.address())
+        && (author.backup() != null
+            ? author.backup().equals(other.name())
+            : !asking.address().equals(author.address())
+                || state.history().newestCatalog().backup(asking.name()).isEmpty());
+  }
+
   BackupManifest.Author author(BackupDefinition backup, int takeovers) {
     return new BackupManifest.Author(
-        state.placement().generation(), generationId(), takeovers, backup.address());
+        state.placement().generation(), generationId(), takeovers, backup.address(), backup.name());
   }
 
   long generationId() {

@@ -37,6 +37,7 @@ final class BackupRounds {
   private final BackupDefinition backup;
   private final BackupPrefix prefix;
   private final BackupChains chains;
+  private final BackupAudit audit;
   private final BackupOrders probes;
   private final BackupOrders deltas;
   private final BackupOrders bases;
@@ -63,6 +64,7 @@ final class BackupRounds {
     this.last = last;
     prefix = context.prefixOf(backup);
     chains = new BackupChains(last.chains());
+    audit = new BackupAudit(context, prefix);
     probes = new BackupOrders(context, backup, Kind.PROBE);
     deltas = new BackupOrders(context, backup, Kind.DELTAS);
     bases = new BackupOrders(context, backup, Kind.BASES);
@@ -74,6 +76,10 @@ final class BackupRounds {
   BackupManifest last() {
     return last;
   }
+
+  BackupAudit audit() {
+ return audit;
+ }
 
   /** Returns for how long the present round has run, or 0 between two. */
   long busyNanos() {
@@ -149,6 +155,7 @@ final class BackupRounds {
     }
     long number = next();
     BackupManifest.Author author = context.author(backup, last.author().takeovers());
+    BackupManifest.Loss loss = last.loss();
     long runMillis = (begunNanos - originNanos) / 1_000_000;
     List<BackupManifest.Chain> reached = chains.chains();
     Point newest = isPoint ? pointOf(ended.epoch) : last.newest();
@@ -169,8 +176,10 @@ final class BackupRounds {
                   newest,
                   reached,
                   pieces,
-                  found.orElse(null));
+                  found.orElse(null), loss);
           prefix.append(manifest);
+          // After a long freeze, the number may be free only because a new owner has collected it.
+          prefix.requireManifest(number - 1);
           return manifest;
         },
         context.pool());

@@ -121,6 +121,9 @@ public final class BackupSupervisor {
                 ? old
                 : new BackupWriter(context, backup, old));
       }
+      earlier.values().stream()
+          .filter(old -> !writers.containsValue(old))
+          .forEach(BackupWriter::close);
     }
   }
 }

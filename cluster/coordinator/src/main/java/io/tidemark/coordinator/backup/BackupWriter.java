@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.backup;
 
+import java.time.Instant;
 import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.BackupManifest;
@@ -39,6 +40,9 @@ final class BackupWriter {
   /** The newest manifest that is known. */
   private @Nullable BackupManifest known;
 
+  /** A loss that no manifest tells of yet. */
+  private BackupManifest.@Nullable Loss unrecorded;
+
   private long nextTryNanos;
   private boolean isRead;
   private boolean isRefused;
@@ -74,9 +78,11 @@ final class BackupWriter {
         rounds.step(served, catalog, collector.step(rounds.last()));
         known = rounds.last();
         error = known.number() > before ? null : error;
+        audit(rounds);
       } else if (claiming != null) {
         if (claiming.isDone()) {
           rounds = new BackupRounds(context, backup, ObjectStoreFailure.resultOf(claiming));
+          unrecorded = null;
         }
       } else if (reading != null) {
         if (reading.isDone()) {
@@ -91,6 +97,24 @@ final class BackupWriter {
     }
   }
 
+  /** After a loss the prefix is claimed again, which gives every shard a new base. */
+  private void audit(BackupRounds running) {
+    BackupManifest last = running.last();
+    // A claim names the point before it, on which nothing builds.
+    if (last.contents() == null || last.newest() == null) {
+      return;
+    }
+    unrecorded = running.audit().step(last.newest()).orElse(null);
+    if (unrecorded != null) {
+      throw ObjectStoreFailure.loss(unrecorded.cause());
+    }
+  }
+
+  /** Ends a pass of deletion, which would otherwise go on by itself. */
+  void close() {
+    collector.close();
+  }
+
   private void open(BackupPrefix.@Nullable Tip tip) {
     Optional<String> refusal =
         tip == null ? Optional.empty() : context.refusal(backup, tip.manifest());
@@ -102,6 +126,7 @@ final class BackupWriter {
     } else if (backup.paused()) {
       error = null;
     } else if (tip != null
+        && unrecorded == null
         && context.hasWritten(tip.manifest())
         && tip.manifest().number() == tip.lastNumber()) {
       rounds = new BackupRounds(context, backup, tip.manifest());
@@ -128,7 +153,7 @@ final class BackupWriter {
               null,
               chains,
               List.of(),
-              null);
+              null, null);
     } else {
       BackupManifest old = tip.manifest();
       int takeovers = old.author().takeovers() + (context.hasWritten(old) ? 0 : 1);
@@ -142,10 +167,14 @@ final class BackupWriter {
               old.newest(),
               chains,
               List.of(),
-              null);
+              null,
+              unrecorded == null || old.newest() == null
+                  ? old.loss()
+                  : new BackupManifest.Loss(old.newest(), unrecorded.cause()));
     }
     BackupPrefix prefix = context.prefixOf(backup);
     long random = context.platform().newRandom().nextLong();
+    collector.close();
     collector = new BackupCollector(context, backup);
     claiming =
         CompletableFuture.supplyAsync(
@@ -189,6 +218,21 @@ final class BackupWriter {
         known == null ? null : known.oldest(),
         newest,
         Math.max(0, ageMillis),
-        trouble == null ? collector.error() : trouble);
+        trouble == null ? remark() : trouble);
+  }
+
+  /** Returns what is wrong although the uploads work. */
+  private @Nullable String remark() {
+    if (rounds != null && rounds.audit().error() != null) {
+      return rounds.audit().error();
+    }
+    if (collector.error() != null || known == null) {
+      return collector.error();
+    }
+    BackupManifest.Loss loss = known.loss();
+    return loss == null || known.oldest() == null || known.oldest().number() > loss.upTo().number()
+        ? null
+        : "only the points after %s are known to be whole, since %s"
+            .formatted(Instant.ofEpochMilli(loss.upTo().timeMillis()), loss.cause());
   }
 }

@@ -29,17 +29,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One point of a continuous backup. Its calls throw {@link ObjectStoreFailure}. */
 public final class ContinuousRestoreSource implements RestoreSource {
-  private static final Logger LOG = LoggerFactory.getLogger(ContinuousRestoreSource.class);
   private static final int READS_AHEAD = 8;
 
   private final BackupPrefix prefix;
@@ -67,15 +64,18 @@ public final class ContinuousRestoreSource implements RestoreSource {
     Point point = requireNonNull(manifest.newest());
     lease = new RestoreLease(prefix, point.firstNeeded());
     try {
-      if (oldestOf(newestManifest(_ -> {})).firstNeeded() > point.firstNeeded()) {
+      BackupManifest last = tip().manifest();
+      if (oldestOf(last).firstNeeded() > point.firstNeeded()) {
         throw new ObjectStoreFailure(
             "epoch %d has just passed the backup's keep".formatted(point.epoch()), false);
       }
       BackupManifest.Contents contents = requireNonNull(manifest.contents());
+      // An earlier copy may have taken the prefix over, and ended before its first point.
+      String standing = (point.equals(last.newest()) ? last : manifest).standing();
       Catalog catalog =
           prefix
               .catalog(contents.catalog())
-              .rewritingBackups(backup -> backup.restored(manifest.standing(), options));
+              .rewritingBackups(backup -> backup.restored(standing, options));
       origin = new RestorePoint(manifest.chains().size(), contents.epoch(), catalog).restored();
       findPieces(point);
     } catch (RuntimeException e) {
@@ -84,31 +84,46 @@ public final class ContinuousRestoreSource implements RestoreSource {
     }
   }
 
+  /** Fails if a damaged manifest may have held a later point, which only the operator may forgo. */
   private Point choose(long untilMillis) {
-    Consumer<ObjectStoreFailure> warning =
-        damage -> LOG.warn("Looking for an older epoch, since {}", damage.getMessage());
-    BackupManifest last = newestManifest(warning);
-    Point oldest = oldestOf(last);
-    if (requireNonNull(last.newest()).timeMillis() <= untilMillis) {
-      return requireNonNull(last.newest());
+    BackupPrefix.Tip tip = tip();
+    Point oldest = oldestOf(tip.manifest());
+    Predicate<BackupManifest> isInTime =
+        each -> requireNonNull(each.newest()).timeMillis() <= untilMillis;
+    BackupManifest found =
+        Optional.of(tip.manifest())
+            .filter(isInTime)
+            .or(() -> prefix.lastThat(isInTime, oldest.number(), tip.manifest().number()))
+            .orElseThrow(() -> {
+              var _ = prefix.manifest(oldest.number());
+              return new ObjectStoreFailure(
+                  "it reaches back only to " + Instant.ofEpochMilli(oldest.timeMillis()), false);
+            });
+    Point point = requireNonNull(found.newest());
+    if (found.number() < tip.lastNumber() && point.timeMillis() < untilMillis) {
+      requireNothingAfter(found, isInTime);
     }
-    return prefix
-        .lastThat(
-            each -> requireNonNull(each.newest()).timeMillis() <= untilMillis,
-            oldest.number(),
-            last.number(),
-            warning)
-        .map(BackupManifest::newest)
-        .orElseThrow(() ->
-            new ObjectStoreFailure(
-                "it reaches back only to " + Instant.ofEpochMilli(oldest.timeMillis()), false));
+    return point;
   }
 
-  private BackupManifest newestManifest(Consumer<ObjectStoreFailure> onDamage) {
-    return prefix
-        .tip(onDamage)
-        .orElseThrow(() -> new ObjectStoreFailure("it holds no backup", false))
-        .manifest();
+  private void requireNothingAfter(BackupManifest found, Predicate<BackupManifest> isInTime) {
+    String obstacle;
+    try {
+      if (!isInTime.test(prefix.manifest(found.number() + 1))) {
+        return;
+      }
+      obstacle = BackupPrefix.manifestName(found.number() + 1) + " can be read only at times";
+    } catch (ObjectStoreFailure e) {
+      obstacle = e.getMessage();
+    }
+    throw new ObjectStoreFailure(
+        "%s; to take the last point before it, give --at %s"
+            .formatted(obstacle, Instant.ofEpochMilli(requireNonNull(found.newest()).timeMillis())),
+        false);
+  }
+
+  private BackupPrefix.Tip tip() {
+    return prefix.tip().orElseThrow(() -> new ObjectStoreFailure("it holds no backup", false));
   }
 
   private static Point oldestOf(BackupManifest last) {

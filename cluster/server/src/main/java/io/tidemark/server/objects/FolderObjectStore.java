@@ -56,6 +56,8 @@ record FolderObjectStore(Path root) implements ObjectStore {
   public byte[] read(String name, int offset, int length) {
     try (FileChannel in = FileChannel.open(root.resolve(name))) {
       return Channels.newInputStream(in.position(offset)).readNBytes(length);
+    } catch (NoSuchFileException _) {
+      throw ObjectStoreFailure.loss(root.resolve(name) + " is missing");
     } catch (IOException e) {
       throw failure("read", name, e);
     }

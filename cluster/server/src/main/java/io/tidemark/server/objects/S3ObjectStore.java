@@ -1,5 +1,8 @@
 package io.tidemark.server.objects;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
+import software.amazon.awssdk.utils.Md5Utils;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -38,11 +41,13 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3ObjectStore implements ObjectStore {
   private static final Duration SILENCE = Duration.ofSeconds(10);
   private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
+  private static final int MISSING = 404;
   private static final int EXISTS = 412;
   private static final Set<Integer> BUSY = Set.of(408, 409, 429);
 
   private final String bucket;
   private final String prefix;
+  private final List<String> secrets;
 
   /** Making it takes most of a second, so that waits for the first call, which may block. */
   private final Supplier<S3Client> client;
@@ -51,6 +56,7 @@ final class S3ObjectStore implements ObjectStore {
     String[] parts = (bucketAndPrefix + "/").split("/", 2);
     bucket = parts[0];
     prefix = parts[1];
+    secrets = backup.secrets();
     client = Suppliers.memoize(() -> clientFor(backup));
   }
 
@@ -87,13 +93,15 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public boolean create(String name, byte[] contents) {
+    // A bucket with Object Lock takes nothing without a checksum.
+    String md5 = Md5Utils.md5AsBase64(contents);
     return call(
         "write",
         name,
         s3 -> {
           try {
             s3.putObject(
-                put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*"),
+                put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
                 RequestBody.fromContentProvider(
                     () -> new ByteArrayInputStream(contents),
                     contents.length,
@@ -127,8 +135,16 @@ final class S3ObjectStore implements ObjectStore {
                 .asByteArrayUnsafe());
   }
 
+  /** Directory buckets and some servers do not sort their listings, and so are listed whole. */
   @Override
   public List<String> list(String folder, String after, int limit) {
+    List<String> first = listAsSent(folder, after, limit);
+    return Comparators.isInOrder(first, Comparator.naturalOrder())
+        ? first
+        : listAsSent(folder, after, Integer.MAX_VALUE).stream().sorted().limit(limit).toList();
+  }
+
+  private List<String> listAsSent(String folder, String after, int limit) {
     String start = prefix + folder + "/";
     return call(
         "list",
@@ -139,13 +155,14 @@ final class S3ObjectStore implements ObjectStore {
                     list.bucket(bucket)
                         .prefix(start)
                         .delimiter("/")
-                        .startAfter(after.isEmpty() ? null : start + after)
-                        .maxKeys(limit))
+                        .startAfter(after.isEmpty() ? null : start + after))
                 .contents()
                 .stream()
-                .limit(limit)
                 .map(S3Object::key)
                 .map(key -> key.substring(start.length()))
+                // A server may ignore where it is to start.
+                .filter(name -> name.compareTo(after) > 0)
+                .limit(limit)
                 .toList());
   }
 
@@ -161,14 +178,20 @@ final class S3ObjectStore implements ObjectStore {
   private <T> T call(String verb, String name, Function<S3Client, T> request) {
     try {
       return request.apply(client.get());
-    } catch (SdkException | UncheckedIOException e) {
+    } catch (SdkException | UncheckedIOException | IllegalArgumentException e) {
+      // The HTTP client quotes a header that it cannot send, and a server may quote any.
+      String cause =
+          secrets.stream()
+              .reduce(String.valueOf(e.getMessage()), (text, secret) -> text.replace(secret, "***"));
+      String message = "cannot %s s3://%s/%s%s: %s".formatted(verb, bucket, prefix, name, cause);
+      if (e instanceof S3Exception answer && answer.statusCode() == MISSING) {
+        throw ObjectStoreFailure.loss(message);
+      }
       boolean isRefusal =
           e instanceof S3Exception answer
               && answer.statusCode() < 500
               && !BUSY.contains(answer.statusCode());
-      throw new ObjectStoreFailure(
-          "cannot %s s3://%s/%s%s: %s".formatted(verb, bucket, prefix, name, e.getMessage()),
-          !isRefusal);
+      throw new ObjectStoreFailure(message,          !isRefusal);
     }
   }
 }

@@ -192,7 +192,7 @@ class ContinuousBackupTest {
     BackupPrefix prefix =
         new BackupPrefix(
             ObjectStores.of(ObjectStores.optionsFor("s3://backups/shop", s3.environment())));
-    BackupManifest last = prefix.tip(_ -> {}).orElseThrow().manifest();
+    BackupManifest last = prefix.tip().orElseThrow().manifest();
     assertThat(
             LongStream.rangeClosed(last.oldest().number(), last.number())
                 .mapToObj(prefix::manifest)

@@ -1,0 +1,82 @@
+package io.tidemark.server.objects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Its server lists names in no order, and always from the beginning. */
+class S3ObjectStoreTest {
+  private final HttpServer server;
+  private final List<String> checksums = new CopyOnWriteArrayList<>();
+
+  S3ObjectStoreTest() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::answer);
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void listingsAreSortedAndBeginWhereTheyShould() {
+    assertThat(store("token").list("f", "", 2)).containsExactly("a", "b");
+    assertThat(store("token").list("f", "b", 9)).containsExactly("c", "d");
+  }
+
+  @Test
+  void objectsAreSentWithAChecksum() {
+    assertThat(store("token").create("f/a", "abc".getBytes(UTF_8))).isTrue();
+
+    assertThat(checksums).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+  }
+
+  @Test
+  void aTokenThatCannotBeSentIsNotShown() {
+    assertThatThrownBy(() -> store("upper\nlower").read("f/a"))
+        .isInstanceOf(ObjectStoreFailure.class)
+        .hasMessageNotContainingAny("upper", "lower");
+  }
+
+  private ObjectStore store(String token) {
+    return ObjectStores.of(
+        Map.of(
+            "url", "s3://bucket/p",
+            "endpoint", "http://127.0.0.1:" + server.getAddress().getPort(),
+            "access_key_id", "id",
+            "secret_access_key", "secret",
+            "session_token", token));
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      if (exchange.getRequestMethod().equals("PUT")) {
+        checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-md5", List.of()));
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      }
+      byte[] listing =
+          Stream.of("d", "b", "c", "a")
+              .map("<Contents><Key>p/f/%s</Key></Contents>"::formatted)
+              .collect(joining("", "<ListBucketResult>", "</ListBucketResult>"))
+              .getBytes(UTF_8);
+      exchange.sendResponseHeaders(200, listing.length);
+      exchange.getResponseBody().write(listing);
+    }
+  }
+}

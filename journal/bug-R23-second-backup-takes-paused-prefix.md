@@ -1,0 +1,14 @@
+# R23: a second backup deleted a paused one's points
+
+**Found by** a tester of the backups.
+
+**How it showed.** A paused backup got another spelling of its endpoint. A new one with the old spelling and a short `keep` was let onto its prefix.
+
+**Cause.** A manifest named its author by the address alone, and `SET` can change that.
+
+**Fix.** It also names the backup. The name and the URL cannot change, so they find the owner. A manifest of 0.4.0 has no name, and then any other backup with that URL
+counts as its owner, unless the asking one exists already and has the very address.
+
+**Not taken.** Comparing only URLs would forbid the same bucket and prefix on two servers.
+
+**Test.** `BackupSimulationTest.aPausedBackupKeepsItsPrefixWhenItsEndpointChanges`.
