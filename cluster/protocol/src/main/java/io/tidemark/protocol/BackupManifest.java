@@ -28,7 +28,7 @@ public record BackupManifest(
     List<Chain> chains,
     List<BackupPiece> pieces,
     @Nullable Contents contents,
- @Nullable Loss loss) {
+    @Nullable Loss loss) {
   public static final int FORMAT = 1;
 
   /**
@@ -38,7 +38,8 @@ public record BackupManifest(
    * @param address how the writing backup spells the prefix
    * @param backup that backup's name, which release 0.4.0 did not record
    */
-  public record Author(long generation, long generationId, int takeovers, String address, @Nullable String backup) {}
+  public record Author(
+      long generation, long generationId, int takeovers, String address, @Nullable String backup) {}
 
   /** Says that the store has lost an object, which the points up to this one may need. */
   public record Loss(Point upTo, String cause) {}

@@ -134,9 +134,7 @@ public record BackupPrefix(ObjectStore store) {
     throw BackupBlocks.damaged(name);
   }
 
-  /**
-   * Returns nothing if there is no manifest.
-   */
+  /** Returns nothing if there is no manifest. */
   public Optional<Tip> tip() {
     List<Long> numbers =
         list(MANIFESTS, "").stream().map(name -> LAST_NUMBER - numberIn(name)).toList();
@@ -152,10 +150,7 @@ public record BackupPrefix(ObjectStore store) {
   /**
    * Bisects a range for the last intact manifest that passes a test, which all before it pass too.
    */
-  public Optional<BackupManifest> lastThat(
-      Predicate<BackupManifest> test,
-      long first,
-      long last) {
+  public Optional<BackupManifest> lastThat(Predicate<BackupManifest> test, long first, long last) {
     Optional<BackupManifest> best = Optional.empty();
     for (long low = first, high = last; low <= high; ) {
       long middle = (low + high) / 2;
@@ -170,8 +165,7 @@ public record BackupPrefix(ObjectStore store) {
     return best;
   }
 
-  private Optional<BackupManifest> intactWithin(
-      long first, long last) {
+  private Optional<BackupManifest> intactWithin(long first, long last) {
     for (long number = last; number >= first; number--) {
       try {
         return Optional.of(manifest(number));
@@ -204,7 +198,8 @@ public record BackupPrefix(ObjectStore store) {
   /** Returns the names of all manifests and data objects from a number on, page by page. */
   public Stream<String> namesFrom(long number) {
     return Stream.concat(
-        pages(MANIFESTS, "", PAGE_NAMES).takeWhile(name -> name.compareTo(manifestName(number)) <= 0),
+        pages(MANIFESTS, "", PAGE_NAMES)
+            .takeWhile(name -> name.compareTo(manifestName(number)) <= 0),
         pages(DATA, fileName(number, 0, 0).substring(0, DIGITS), LONG_PAGE_NAMES));
   }
 

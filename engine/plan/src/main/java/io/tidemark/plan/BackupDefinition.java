@@ -136,8 +136,7 @@ public record BackupDefinition(
   public BackupDefinition restored(String standing, Map<String, String> access) {
     Map<String, String> secrets = new TreeMap<>();
     if (Objects.equals(options.get(ACCESS_KEY_ID), access.get(ACCESS_KEY_ID))) {
-      SECRETS
-          .forEach(option -> secrets.put(option, access.getOrDefault(option, "")));
+      SECRETS.forEach(option -> secrets.put(option, access.getOrDefault(option, "")));
     }
     return new BackupDefinition(name, OptionValues.changed(options, secrets), paused, standing);
   }

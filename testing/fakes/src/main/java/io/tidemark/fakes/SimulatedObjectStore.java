@@ -1,13 +1,13 @@
 package io.tidemark.fakes;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** An object store in memory, whose calls can fail before or after they have taken effect. */

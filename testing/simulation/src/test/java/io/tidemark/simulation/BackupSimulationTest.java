@@ -1,7 +1,5 @@
 package io.tidemark.simulation;
 
-import java.time.Instant;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +10,7 @@ import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupSimulationTest {
@@ -159,7 +159,10 @@ class BackupSimulationTest {
         folder.equals("data/")
             ? prefix.manifest(first).pieces().getFirst().extents().getFirst().object()
             : BackupPrefix.manifestName(first);
-    backups.store.objects().compute(name, (_, intact) -> isRemoved ? null : new byte[intact.length]);
+    backups
+        .store
+        .objects()
+        .compute(name, (_, intact) -> isRemoved ? null : new byte[intact.length]);
     pay(2, 30);
 
     assertThat(payments.query(STATE)).containsExactly("running t");

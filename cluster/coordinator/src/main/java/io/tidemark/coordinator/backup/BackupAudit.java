@@ -88,7 +88,8 @@ final class BackupAudit {
 
   /** Only a read that fails proves a loss, since a listing may be out of date. */
   private void lookFor(Point point) {
-    int[] listed = prefix.namesFrom(point.firstNeeded()).mapToInt(String::hashCode).sorted().toArray();
+    int[] listed =
+        prefix.namesFrom(point.firstNeeded()).mapToInt(String::hashCode).sorted().toArray();
     IntPredicate isListed = hash -> Arrays.binarySearch(listed, hash) >= 0;
     nameHashesByManifest.headMap(point.firstNeeded()).clear();
     for (long number = point.firstNeeded(); number <= point.number(); number++) {

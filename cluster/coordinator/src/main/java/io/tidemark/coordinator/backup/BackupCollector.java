@@ -49,8 +49,8 @@ final class BackupCollector {
   }
 
   void close() {
- isClosed = true;
- }
+    isClosed = true;
+  }
 
   /** Returns why the last pass failed, if it did. */
   @Nullable String error() {
@@ -126,8 +126,7 @@ final class BackupCollector {
     long cutMillis = last.runMillis() - keep.toMillis();
     return context
         .prefixOf(backup)
-        .lastThat(
-            manifest -> manifest.runMillis() <= cutMillis, oldest.number(), last.number())
+        .lastThat(manifest -> manifest.runMillis() <= cutMillis, oldest.number(), last.number())
         .map(BackupManifest::newest)
         .orElse(oldest);
   }

@@ -78,8 +78,8 @@ final class BackupRounds {
   }
 
   BackupAudit audit() {
- return audit;
- }
+    return audit;
+  }
 
   /** Returns for how long the present round has run, or 0 between two. */
   long busyNanos() {
@@ -176,7 +176,8 @@ final class BackupRounds {
                   newest,
                   reached,
                   pieces,
-                  found.orElse(null), loss);
+                  found.orElse(null),
+                  loss);
           prefix.append(manifest);
           // After a long freeze, the number may be free only because a new owner has collected it.
           prefix.requireManifest(number - 1);

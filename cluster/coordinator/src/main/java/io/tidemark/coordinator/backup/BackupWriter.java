@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.backup;
 
-import java.time.Instant;
 import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.BackupManifest;
@@ -11,6 +10,7 @@ import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -153,7 +153,8 @@ final class BackupWriter {
               null,
               chains,
               List.of(),
-              null, null);
+              null,
+              null);
     } else {
       BackupManifest old = tip.manifest();
       int takeovers = old.author().takeovers() + (context.hasWritten(old) ? 0 : 1);

@@ -1,11 +1,9 @@
 package io.tidemark.server.objects;
 
-import com.google.common.collect.Comparators;
-import java.util.Comparator;
-import software.amazon.awssdk.utils.Md5Utils;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import io.tidemark.plan.BackupDefinition;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
@@ -13,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +33,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /**
  * The objects under a prefix of an S3 bucket. It uses the options' keys, and looks for no others.
@@ -182,7 +182,8 @@ final class S3ObjectStore implements ObjectStore {
       // The HTTP client quotes a header that it cannot send, and a server may quote any.
       String cause =
           secrets.stream()
-              .reduce(String.valueOf(e.getMessage()), (text, secret) -> text.replace(secret, "***"));
+              .reduce(
+                  String.valueOf(e.getMessage()), (text, secret) -> text.replace(secret, "***"));
       String message = "cannot %s s3://%s/%s%s: %s".formatted(verb, bucket, prefix, name, cause);
       if (e instanceof S3Exception answer && answer.statusCode() == MISSING) {
         throw ObjectStoreFailure.loss(message);
@@ -191,7 +192,7 @@ final class S3ObjectStore implements ObjectStore {
           e instanceof S3Exception answer
               && answer.statusCode() < 500
               && !BUSY.contains(answer.statusCode());
-      throw new ObjectStoreFailure(message,          !isRefusal);
+      throw new ObjectStoreFailure(message, !isRefusal);
     }
   }
 }

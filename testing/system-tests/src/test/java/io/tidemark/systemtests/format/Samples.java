@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.format;
 
 import io.tidemark.runtime.codec.Schema;
+import io.tidemark.types.ClusterVersion;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
@@ -94,7 +95,9 @@ final class Samples {
     @Nullable Object[] values = new Object[components.length];
     for (int i = 0; i < values.length; i++) {
       Type part = components[i].getGenericType();
-      if (first
+      if (components[i].getName().equals("clusterVersion")) {
+        values[i] = ClusterVersion.NEWEST;
+      } else if (first
           || !components[i].getAnnotatedType().isAnnotationPresent(Nullable.class)
           || leadsToNew(part, new HashSet<>(open))) {
         values[i] = make(part, first);

@@ -50,6 +50,10 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
     switch (verb) {
       case "sql" -> Sql.run(sql, rest);
       case "query" -> assertThat(Rows.of(sql, rest)).isEqualTo(rows);
+      case "same" ->
+          assertThat(Rows.of(sql, "TABLE " + words[0]))
+              .isNotEmpty()
+              .isEqualTo(Rows.of(sql, words[1]));
       case "await" -> await(sql, rest, rows);
       case "fails" ->
           assertThatThrownBy(() -> Sql.run(sql, words[1]))

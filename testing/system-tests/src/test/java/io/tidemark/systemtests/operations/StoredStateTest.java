@@ -111,10 +111,9 @@ class StoredStateTest {
     }
   }
 
-  /** Takes the release with the most to migrate, unless {@code -Dmigrate} names another. */
-  @Test
-  void clusterOpensWholeAfterKillsDuringItsMigration() throws Exception {
-    Path archive = STORED.resolve(System.getProperty("migrate", "0.1.0") + ".tar.gz");
+  @ParameterizedTest
+  @MethodSource("archives")
+  void clusterOpensWholeAfterKillsDuringItsMigration(Path archive) throws Exception {
     // The first leader logs the migration between the first two, and ends it after the third.
     try (LocalCluster cluster =
             StoredArchives.startAfterKills(

@@ -7,6 +7,7 @@ import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -31,13 +32,13 @@ class StoredTroubleTest {
   @ParameterizedTest
   @MethodSource("archives")
   void everyTroubleIsKeptAndCanBeRepaired(Path archive) throws Exception {
+    String checks = script("trouble.checks", archive.getFileName().toString());
     try (LocalCluster cluster = StoredArchives.start(archive, dir);
         KafkaBroker kafka = StoredArchives.startKafka(dir)) {
-      new StoredScript(cluster, kafka, dir)
-          .run(resource("trouble-unfinished.checks") + resource("trouble.checks"));
+      new StoredScript(cluster, kafka, dir).run(resource("trouble-unfinished.checks") + checks);
       cluster.down();
       try (LocalCluster restored = StoredArchives.restore(dir)) {
-        new StoredScript(restored, kafka, dir).run(resource("trouble.checks"));
+        new StoredScript(restored, kafka, dir).run(checks);
       }
     }
   }
@@ -45,7 +46,14 @@ class StoredTroubleTest {
   @Test
   @EnabledIfSystemProperty(named = "store", matches = ".+")
   void store() throws Exception {
-    StoredArchives.fill(dir, "0.1.0", resource("trouble.history"));
+    StoredArchives.fill(dir, "0.1.0", script("trouble.history", System.getProperty("store")));
     StoredArchives.pack(dir, STORED.resolve(System.getProperty("store") + ".tar.gz"), "kafka/logs");
+  }
+
+  /** A line that begins with a release and a colon is about a trouble that only that one had. */
+  private static String script(String name, String release) throws IOException {
+    return Pattern.compile("(?m)^([\\d.]+): (.*\n)")
+        .matcher(resource(name))
+        .replaceAll(line -> release.startsWith(line.group(1)) ? "$2" : "");
   }
 }
