@@ -10,6 +10,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,9 @@ class S3ObjectStoreTest {
   private final List<String> checksums = new CopyOnWriteArrayList<>();
 
   S3ObjectStoreTest() throws IOException {
-    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::answer);
+    server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::answer);
     server.start();
   }
 
