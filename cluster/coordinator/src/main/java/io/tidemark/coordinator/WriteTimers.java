@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -57,7 +58,10 @@ final class WriteTimers {
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
 
     // It may be the transaction's own write, or one that this has to wait for.
-    boolean writing = state.history().latest().errors().stream().anyMatch(ViewError::isLargeWrite);
+    CommittedEpoch latest = state.history().latest();
+    boolean writing =
+        latest.errors().stream()
+            .anyMatch(error -> error.isLargeWrite() && !error.isInDoubtAt(latest.timeMicros()));
     List<CommitLogRecord> records = orphaned(state, gateways);
     for (Build build : waiting) {
       // A gateway that has restarted is heard again, but has lost the writes.

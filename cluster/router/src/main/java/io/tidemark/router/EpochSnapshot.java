@@ -61,7 +61,10 @@ final class EpochSnapshot implements Snapshot {
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
-    this.errors = errors;
+    this.errors =
+        errors.stream()
+            .map(each -> each.isInDoubtAt(heard.epoch().timeMicros()) ? each.withPrior(null) : each)
+            .toList();
     this.shardCount = shardCount;
     this.readers = new ShardReader[shardCount];
     this.heardNanos = client.clock().nanos();

@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.WriteDoubt;
 import io.tidemark.query.WriteResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
@@ -27,9 +28,6 @@ final class WriteCall {
 
   /** From the newest epoch that a gateway knows to a write's own: store, commit, note, send. */
   private static final int ROUND_TRIPS_BEHIND = 4;
-
-  /** The manual tells clients to wait this out after 40003. */
-  private static final Duration LONGEST_VALIDITY = Duration.ofSeconds(16);
 
   /** Has the shard answer a request exactly once. */
   interface Shard {
@@ -75,7 +73,7 @@ final class WriteCall {
   }
 
   private void lengthenValidity(Duration more) {
-    validity = Collections.min(List.of(validity.plus(more), LONGEST_VALIDITY));
+    validity = Collections.min(List.of(validity.plus(more), WriteDoubt.DELAY));
   }
 
   void offer() {
@@ -88,7 +86,7 @@ final class WriteCall {
 
   /** A write that has begun goes on, so the question after it is never late or withdrawn. */
   private void inquire(WriteResult running) {
-    submit(new WriteSender.Offer(running.inquiry(), null, null, new CompletableFuture<>()));
+    submit(new WriteSender.Offer(running.inquiry(), null, null, cancel));
   }
 
   private void submit(WriteSender.Offer offer) {
@@ -130,7 +128,7 @@ final class WriteCall {
       case RUNNING -> loop.schedule(PAUSE, () -> inquire(reached));
       case LOCKED -> awaitLock();
       case BUSY, LATE -> {
-        if (reached.kind() == WriteResult.Kind.LATE && !validity.equals(LONGEST_VALIDITY)) {
+        if (reached.kind() == WriteResult.Kind.LATE && !validity.equals(WriteDoubt.DELAY)) {
           lengthenValidity(validity);
           waitingSinceNanos = clock.nanos();
           offer();

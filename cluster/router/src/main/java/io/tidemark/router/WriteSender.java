@@ -34,8 +34,9 @@ final class WriteSender implements Consumer<RequestId> {
   /**
    * One try at having a request run.
    *
-   * @param validity for how long after the newest committed epoch it may begin, or null for ever
-   * @param cancel completes once it should no longer begin
+   * @param validity for how long after the newest committed epoch it may begin. It is null for
+   *     a question, which is neither late nor withdrawn.
+   * @param cancel completes once its client no longer waits
    */
   record Offer(
       byte[] request,
@@ -53,12 +54,13 @@ final class WriteSender implements Consumer<RequestId> {
   public void accept(RequestId id) {
     Placement placement = feed.placement();
     // This comes before the look at the cancel, so no deadline is set after a client has given up.
+    long nowMicros = requireNonNull(feed.newest()).timeMicros();
     long deadlineMicros =
         offer.validity == null
             ? Long.MAX_VALUE
-            : requireNonNull(feed.newest()).timeMicros()
-                + TimeUnit.MICROSECONDS.convert(offer.validity);
-    withdrawn |= offer.cancel.isDone();
+            : nowMicros + TimeUnit.MICROSECONDS.convert(offer.validity);
+    boolean isAwaited = !offer.cancel.isDone();
+    withdrawn |= !isAwaited && offer.validity != null;
     withdrawn |=
         offer.request.length > LARGE_BYTES
             && receiver != null
@@ -72,6 +74,6 @@ final class WriteSender implements Consumer<RequestId> {
         Channel.REQUEST,
         withdrawn
             ? ShardRequest.Write.withdrawal(id)
-            : new ShardRequest.Write(id, offer.request, offer.build, deadlineMicros, isRepeat));
+            : new ShardRequest.Write(id, offer.request, offer.build, deadlineMicros, isAwaited ? nowMicros : 0, isRepeat));
   }
 }

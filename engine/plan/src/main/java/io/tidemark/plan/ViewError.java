@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     but those of their own keys. A block is confined if the view's inputs go on.
  * @param kind absent from what releases up to 0.3.0 stored, which is classified as it is read
  * @param prior of a locked table, unless it has been given up
+ * @param awaitedMicros the last epoch time at which the client of a large write is known to have
+ *     waited for it. It is 0 in what releases up to 0.4.0 stored.
  */
 public record ViewError(
     RelationId view,
@@ -34,7 +36,8 @@ public record ViewError(
     int operator,
     boolean confined,
     @Nullable RelationState kind,
-    @Nullable PriorVersion prior) {
+    @Nullable PriorVersion prior,
+    long awaitedMicros) {
 
   public ViewError {
     kind = kind == null ? UntypedErrors.stateOf(message) : kind;
@@ -49,7 +52,7 @@ public record ViewError(
       int operator,
       boolean confined,
       @Nullable RelationState kind) {
-    this(view, state, message, example, rows, operator, confined, kind, null);
+    this(view, state, message, example, rows, operator, confined, kind, null, 0);
   }
 
   /** Counts rows that fail. */
@@ -81,11 +84,21 @@ public record ViewError(
   }
 
   public ViewError withRows(long count) {
-    return new ViewError(view, state, message, example, count, operator, confined, kind, prior);
+    return new ViewError(view, state, message, example, count, operator, confined, kind, prior, awaitedMicros);
   }
 
   public ViewError withPrior(@Nullable PriorVersion version) {
-    return new ViewError(view, state, message, example, rows, operator, confined, kind, version);
+    return new ViewError(view, state, message, example, rows, operator, confined, kind, version, awaitedMicros);
+  }
+
+  public ViewError awaitedAt(long timeMicros) {
+    return new ViewError(
+        view, state, message, example, rows, operator, confined, kind, prior, timeMicros);
+  }
+
+  /** Returns whether it is a large write that is {@linkplain WriteDoubt in doubt} at a time. */
+  public boolean isInDoubtAt(long timeMicros) {
+    return awaitedMicros != 0 && WriteDoubt.hasBegun(awaitedMicros, timeMicros);
   }
 
   /** Returns the error after a later change of it. */
@@ -99,7 +112,8 @@ public record ViewError(
         operator,
         confined,
         kind,
-        prior);
+        prior,
+        Math.max(awaitedMicros, change.awaitedMicros));
   }
 
   /** Returns whether it counts rows, and not a state of the view. */
@@ -291,7 +305,8 @@ public record ViewError(
             operator,
             confined,
             kind,
-            prior)
+            prior,
+            awaitedMicros)
         : this;
   }
 

@@ -42,6 +42,11 @@ public record WriteTarget(
       return null;
     }
 
+    /** Returns how long before this epoch the client of the running request last waited for it. */
+    default long unawaitedMicros() {
+      return 0;
+    }
+
     /** Takes a change of what the epoch's queries cannot read. */
     default void note(ViewError change) {}
 

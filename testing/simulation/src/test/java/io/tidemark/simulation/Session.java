@@ -126,7 +126,11 @@ final class Session {
   }
 
   CompletableFuture<Long> write(String sql, long parameter) {
-    return upload(sql, parameter).thenCompose(cluster::write).thenApply(Transaction::rowCount);
+    return write(sql, parameter, new CompletableFuture<>());
+  }
+
+  CompletableFuture<Long> write(String sql, long parameter, CompletableFuture<?> cancel) {
+    return upload(sql, parameter).thenCompose(request -> cluster.write(request, cancel, Duration.ZERO)).thenApply(Transaction::rowCount);
   }
 
   /** Does all of a write but its commit, and returns the request for that. */

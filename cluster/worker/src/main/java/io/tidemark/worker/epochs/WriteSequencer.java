@@ -168,6 +168,9 @@ final class WriteSequencer {
 
     private final List<ViewError> locks = new ArrayList<>();
 
+    /** That of the write which is running. */
+    private long awaitedMicros;
+
     private Turn(long epoch, List<Queued> writes, boolean resumes) {
       this.resumes = resumes;
       this.epoch = epoch;
@@ -242,6 +245,11 @@ final class WriteSequencer {
         }
 
         @Override
+        public long unawaitedMicros() {
+          return context.timeMicros() - awaitedMicros;
+        }
+
+        @Override
         public void note(ViewError change) {
           locks.add(change);
         }
@@ -267,6 +275,7 @@ final class WriteSequencer {
             SqlState.CANNOT_CONNECT_NOW,
             "the transaction was given up before its writes came, and had no effect; try again");
       }
+      awaitedMicros = write.awaitedMicros();
       try {
         return new Outcome.Done(
             requests.write(write.request(), build, target, room.forNextWrite()));

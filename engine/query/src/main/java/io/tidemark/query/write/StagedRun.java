@@ -1,5 +1,6 @@
 package io.tidemark.query.write;
 
+import io.tidemark.plan.WriteDoubt;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
@@ -78,6 +79,12 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
           new SqlException(
               SqlState.CANNOT_CONNECT_NOW,
               "the transaction was given up before its writes ended, and had no effect; try again"));
+    }
+    // No lock makes a query wait for DDL, so this waits until it is awaited again or given up.
+    if (build != null
+        && write.phase == Phase.APPLYING
+        && WriteDoubt.hasBegun(write.touchedMicros, target.timeMicros())) {
+      return false;
     }
 
     SqlException blocked = whyBlocked();

@@ -69,6 +69,7 @@ final class StagedWrite {
   /** Whether a gateway may still ask for the outcome. */
   boolean awaited = true;
 
+  /** While it holds locks, this is when its client last waited for it. */
   long touchedMicros;
 
   StagedWrite(long number) {

@@ -152,7 +152,24 @@ final class StagedWrites {
       throw new SqlException(
           SqlState.STATEMENT_COMPLETION_UNKNOWN, "the outcome of this large write is forgotten");
     }
+    if (write.holdsLocks()) {
+      write.touchedMicros = Math.max(write.touchedMicros, awaitedMicros());
+      noteLocks(write, 0, null);
+    }
     return outcomeOf(write);
+  }
+
+  private long awaitedMicros() {
+    return target.timeMicros() - target.listener().unawaitedMicros();
+  }
+
+  /** Tells the commit of a change in the number of a write's locks, and when it was awaited. */
+  private void noteLocks(StagedWrite write, int change, @Nullable PriorVersion prior) {
+    for (RelationId table : write.tableIds()) {
+      target
+          .listener()
+          .note(ViewError.largeWrites(table, change).withPrior(prior).awaitedAt(write.touchedMicros));
+    }
   }
 
   WriteResult discard(WireReader in) {
@@ -167,6 +184,8 @@ final class StagedWrites {
   /** Does this epoch's part of the writes that are under way. */
   void resume() {
     List<StagedWrite> running = area.writes().stream().filter(StagedWrite::holdsLocks).toList();
+    // The locks that an earlier release took have no time yet.
+    running.forEach(write -> noteLocks(write, 0, null));
     if (!running.isEmpty()) {
       // They take turns, so that a short one does not wait for the end of a long one.
       StagedWrite write = running.getFirst();
@@ -220,17 +239,14 @@ final class StagedWrites {
     write.terms = terms;
     write.phase = Phase.APPLYING;
     write.build = build;
+    write.touchedMicros = awaitedMicros();
     boolean followsOthers = followsOthers(write);
     StagedRun run = new StagedRun(write, target, area);
     run.refuseIfBlocked();
     if (followsOthers ? run.applyAllOrNothing(admission) : run.advance(admission)) {
       end(write);
     } else {
-      PriorVersion prior = new PriorVersion(target.epoch() - (followsOthers ? 0 : 1), List.of());
-      write
-          .tableIds()
-          .forEach(
-              table -> target.listener().note(ViewError.largeWrites(table, 1).withPrior(prior)));
+      noteLocks(write, 1, new PriorVersion(target.epoch() - (followsOthers ? 0 : 1), List.of()));
     }
     return outcomeOf(write);
   }
@@ -246,7 +262,7 @@ final class StagedWrites {
 
   private void advance(StagedWrite write) {
     if (!followsOthers(write) && new StagedRun(write, target, area).advance(admission)) {
-      write.tableIds().forEach(table -> target.listener().note(ViewError.largeWrites(table, -1)));
+      noteLocks(write, -1, null);
       end(write);
     }
   }

@@ -1,0 +1,121 @@
+package io.tidemark.simulation;
+
+import io.tidemark.protocol.ToCoordinator;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.fakes.Simulation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.ShardRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a client finds 20 s after it has lost sight of a large write is final. */
+class WritesInDoubtTest {
+  private static final String COUNT = "SELECT count(*) FROM loads";
+  private static final String CREATE = "CREATE TABLE loads (n int, pad text)";
+  private static final String LOAD =
+      "INSERT INTO loads SELECT n, repeat('p', 60000) FROM generate_series(1, 200) n";
+
+  private final Simulation simulation = new Simulation(1);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(simulation, SimulatedCluster.Shape.small(4).withServing(1), Map.of());
+  private final CompletableFuture<Boolean> giveUp = new CompletableFuture<>();
+  private Session writer;
+
+  @BeforeEach
+  void start() {
+    simulation.runFor(Duration.ofSeconds(5));
+    writer = cluster.sessionOn(simulation.nodes().get(1));
+  }
+
+  @Test
+  void aTableIsReadWithoutTheWriteOnlyWhileItsClientWaits() {
+    await(writer.define(CREATE));
+    CompletableFuture<Long> write = writer.write(LOAD, 0, giveUp);
+    awaitLock();
+    letEpochTimePass();
+    assertThat(readers()).allSatisfy(reader -> assertThat(count(reader)).containsExactly("0"));
+
+    giveUp.complete(true);
+    letEpochTimePass();
+    assertReadsMustWait();
+    await(write);
+    assertThat(readers()).allSatisfy(reader -> assertThat(count(reader)).containsExactly("200"));
+  }
+
+  @Test
+  void aTableIsNotReadWithoutAWriteWhoseGatewayIsSilent() {
+    await(writer.define(CREATE));
+    var _ = writer.write(LOAD, 0, giveUp);
+    awaitLock();
+    loseRequests();
+    letEpochTimePass();
+    assertReadsMustWait();
+  }
+
+  @Test
+  void aTableThatTheCheckDidNotFindNeverAppears() {
+    var _ = writer.commit(await(writer.latest()), 1, List.of(CREATE), List.of(LOAD), giveUp);
+    awaitLock();
+    loseRequests();
+    letEpochTimePass();
+    assertThatThrownBy(() -> count(writer)).hasMessageContaining("does not exist");
+
+    simulation.runFor(Duration.ofSeconds(45));
+    assertThatThrownBy(() -> count(writer)).hasMessageContaining("does not exist");
+    assertThat(await(writer.latest()).catalog().builds()).isEmpty();
+    assertThat(isLocked()).isFalse();
+  }
+
+  private void assertReadsMustWait() {
+    for (Session reader : readers()) {
+      assertThatThrownBy(() -> count(reader)).hasMessageContaining("a large write");
+    }
+  }
+
+  private void loseRequests() {
+    simulation
+        .network()
+        .dropIf(letter ->
+            letter.message() instanceof ShardRequest.Write
+                || letter.message() instanceof ToCoordinator.Submit);
+  }
+
+  private void awaitLock() {
+    simulation.await("the lock", Duration.ofSeconds(30), this::isLocked);
+  }
+
+  private boolean isLocked() {
+    return writer.cluster().newest().errors().stream().anyMatch(ViewError::isLargeWrite);
+  }
+
+  /** Fast clocks stand in for a write of gigabytes. */
+  private void letEpochTimePass() {
+    for (int step = 0; step < 8; step++) {
+      simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofSeconds(3)));
+      long epoch = writer.cluster().newest().epoch();
+      simulation.await(
+          "an epoch", Duration.ofSeconds(5), () -> writer.cluster().newest().epoch() > epoch);
+    }
+    assertThat(isLocked()).isTrue();
+  }
+
+  private List<Session> readers() {
+    return Stream.of(0, 4).map(simulation.nodes()::get).map(cluster::sessionOn).toList();
+  }
+
+  private List<String> count(Session reader) {
+    return await(reader.query(COUNT, await(reader.latest())));
+  }
+
+  private <T> T await(CompletableFuture<T> future) {
+    simulation.await("an answer", Duration.ofSeconds(30), future::isDone);
+    return future.join();
+  }
+}
