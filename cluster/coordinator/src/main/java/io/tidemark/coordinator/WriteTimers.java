@@ -1,11 +1,10 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
-import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.runtime.Clock;

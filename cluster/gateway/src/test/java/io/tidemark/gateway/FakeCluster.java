@@ -128,7 +128,7 @@ final class FakeCluster implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs) {
+  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs, @Nullable String user) {
     if (pins.size() >= mostEpochs) {
       return CompletableFuture.failedFuture(
           new SqlException(SqlState.INSUFFICIENT_RESOURCES, "too many pins"));

@@ -136,6 +136,13 @@ class SessionCallsTest extends GatewayFixture {
   }
 
   @Test
+  void aPinThatFindsNoWholeEpochEndsWithARetryableError() throws Exception {
+    cluster.errors = List.of(ViewError.storedInput(FakeCluster.NOTES.id(), 1));
+    assertThat(client.query("SELECT pin_epoch()")).contains("ERROR 57P03");
+    assertThat(cluster.pinCount).hasValue(0);
+  }
+
+  @Test
   void anEpochIsPinnedOnlyIfAllOfItCanBeRead() throws Exception {
     for (ViewError passing :
         List.of(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.NodeId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway asks of the coordinators. Each names the result of its {@link Outcome.Done}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -21,8 +22,14 @@ public sealed interface Command {
    * Pins an epoch. The result is that epoch.
    *
    * @param mostEpochs how many may be pinned afterwards. Earlier releases logged 0, for any number.
+   * @param user is set unless an administrator asks. Such a user gets only half of what others
+   *     leave.
    */
-  record Pin(long epoch, int mostEpochs) implements Command {
+  record Pin(long epoch, int mostEpochs, @Nullable String user) implements Command {
+    public Pin(long epoch, int mostEpochs) {
+      this(epoch, mostEpochs, null);
+    }
+
     /** Every worker keeps versions for each pinned epoch, and looks at each one as it collects. */
     public static final int MAX_EPOCHS = 128;
   }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as SQL sessions see it. Safe from any thread. Futures complete on any thread, and
@@ -79,7 +80,7 @@ public interface Cluster {
    * Pins the snapshot's epoch in the commit log for at least ten minutes, unless that would make
    * over so many pinned epochs.
    */
-  CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs);
+  CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs, @Nullable String user);
 
   /** Keeps a pinned epoch readable on this gateway. */
   interface PinClaim extends Snapshot.Hold {

@@ -36,6 +36,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway's connection to the cluster. */
 public final class ClusterClient implements Cluster {
@@ -175,12 +176,15 @@ public final class ClusterClient implements Cluster {
   }
 
   @Override
-  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs) {
+  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs, @Nullable String user) {
     Snapshot.Hold hold = snapshot.hold();
     Supplier<CompletableFuture<Void>> pin =
         () ->
             commands
-                .run(new Command.Pin(snapshot.epoch(), mostEpochs), Long.class, Outcomes.NO_LEADER)
+                .run(
+                    new Command.Pin(snapshot.epoch(), mostEpochs, user),
+                    Long.class,
+                    Outcomes.NO_LEADER)
                 .whenComplete((_, _) -> hold.close())
                 .thenAccept(_ -> {});
     return lease.isLocal() ? ServedPins.take(snapshot.epoch(), lease, pin) : pin.get();

@@ -1,7 +1,6 @@
 package io.tidemark.router;
 
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.ShardAccess;
@@ -9,12 +8,10 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 
 /** One committed epoch of all tables. It stays readable for a second or so unless it is held. */
 public interface Snapshot extends ShardAccess {
@@ -37,37 +34,18 @@ public interface Snapshot extends ShardAccess {
   }
 
   /**
-   * Returns why a table or a critical view cannot be read at this epoch although it can at a later
-   * one, if that is so. A pin of this epoch could never read it.
+   * Returns why a table or view cannot be read at this epoch although it can at a later one, if
+   * that is so. A pin of this epoch could never read it.
    */
   default Optional<SqlException> whyUnfinished() {
-    Set<RelationId> readable = new HashSet<>();
-    for (ViewError error : errors()) {
-      PriorVersion prior = error.prior();
-      if (prior != null && viewsOver(error.view()).noneMatch(catalog()::isCritical)) {
-        readable.add(error.view());
-        readable.addAll(prior.indexes());
-      }
-    }
-    return errors().stream()
-        .filter(error -> error.passes() && catalog().isCritical(error.view()))
-        .filter(error -> !readable.contains(error.view()))
-        .flatMap(error ->
-            catalog().find(error.view()).stream()
-                .filter(relation -> !relation.building())
-                .map(relation -> error.in(relation.name())))
-        .findFirst();
+    return whyUnfinished(_ -> true);
   }
 
-  /** Returns the materialized views that queries can name, and that are made from a table. */
-  default Stream<RelationId> viewsOver(RelationId table) {
-    return catalog().withDependents(table).stream()
-        .filter(each ->
-            each instanceof Relation.View view
-                && !view.building()
-                && !view.isIndex()
-                && !view.isSink())
-        .map(Relation::id);
+  /** Does the same for only some relations. */
+  default Optional<SqlException> whyUnfinished(Predicate<RelationId> needed) {
+    return errors().isEmpty()
+        ? Optional.empty()
+        : new UnfinishedRelations(catalog(), errors(), needed).first();
   }
 
   /** Returns the same epoch as it is read under a pin. */

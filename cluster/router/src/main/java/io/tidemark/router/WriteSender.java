@@ -34,8 +34,8 @@ final class WriteSender implements Consumer<RequestId> {
   /**
    * One try at having a request run.
    *
-   * @param validity for how long after the newest committed epoch it may begin. It is null for
-   *     a question, which is neither late nor withdrawn.
+   * @param validity for how long after the newest committed epoch it may begin. It is null for a
+   *     question, which is neither late nor withdrawn.
    * @param cancel completes once its client no longer waits
    */
   record Offer(
@@ -74,6 +74,12 @@ final class WriteSender implements Consumer<RequestId> {
         Channel.REQUEST,
         withdrawn
             ? ShardRequest.Write.withdrawal(id)
-            : new ShardRequest.Write(id, offer.request, offer.build, deadlineMicros, isAwaited ? nowMicros : 0, isRepeat));
+            : new ShardRequest.Write(
+                id,
+                offer.request,
+                offer.build,
+                deadlineMicros,
+                isAwaited ? nowMicros : 0,
+                isRepeat));
   }
 }

@@ -84,11 +84,13 @@ public record ViewError(
   }
 
   public ViewError withRows(long count) {
-    return new ViewError(view, state, message, example, count, operator, confined, kind, prior, awaitedMicros);
+    return new ViewError(
+        view, state, message, example, count, operator, confined, kind, prior, awaitedMicros);
   }
 
   public ViewError withPrior(@Nullable PriorVersion version) {
-    return new ViewError(view, state, message, example, rows, operator, confined, kind, version, awaitedMicros);
+    return new ViewError(
+        view, state, message, example, rows, operator, confined, kind, version, awaitedMicros);
   }
 
   public ViewError awaitedAt(long timeMicros) {

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster that stays at one epoch, answers at once and forgets every change. The {@link #SAMPLES}
@@ -118,7 +119,7 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
-  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs) {
+  public CompletableFuture<Void> pin(Snapshot snapshot, int mostEpochs, @Nullable String user) {
     return CompletableFuture.allOf();
   }
 

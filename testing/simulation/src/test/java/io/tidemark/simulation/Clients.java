@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -113,15 +112,7 @@ final class Clients {
     Snapshot.Hold hold = snapshot.hold();
     SortedMap<String, CompletableFuture<List<String>>> reads = new TreeMap<>();
     bank.queries(snapshot.catalog())
-        .forEach(query ->
-            reads.put(
-                query,
-                session
-                    .query(query, snapshot)
-                    .exceptionallyCompose(failure ->
-                        isBehindUnderPin(failure, snapshot)
-                            ? CompletableFuture.completedFuture(Referee.BEHIND)
-                            : CompletableFuture.failedFuture(failure))));
+        .forEach(query -> reads.put(query, session.query(query, snapshot)));
     return CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
         .whenComplete((_, _) -> hold.close())
         .thenRun(() ->
@@ -130,15 +121,6 @@ final class Clients {
                 snapshot,
                 reads.entrySet().stream()
                     .collect(Collectors.toMap(Map.Entry::getKey, read -> read.getValue().join()))));
-  }
-
-  private static boolean isBehindUnderPin(Throwable failure, Snapshot snapshot) {
-    return (failure instanceof CompletionException ? failure.getCause() : failure)
-            instanceof SqlException e
-        && e.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
-        && snapshot.errors().stream()
-            .filter(error -> error.passes() && !snapshot.catalog().isCritical(error.view()))
-            .anyMatch(error -> e.getMessage().startsWith(error.message()));
   }
 
   /** Reads every epoch in full as soon as any gateway hears of it, without a lease to hold it. */

@@ -7,6 +7,7 @@ import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.Command;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.router.Snapshot;
@@ -57,8 +58,12 @@ class FallingBehindTest {
     assertThat(query("SELECT name FROM tidemark.relations WHERE state = 'behind'"))
         .containsExactlyInAnyOrder("pairs", "doubled");
     assertThat(failureOf("TABLE doubled", latest())).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
-    assertThat(latest().whyUnfinished()).isEmpty();
-    Snapshot meanwhile = pin();
+    assertThat(catchThrowable(this::pin)).hasMessageContaining("worked off in \"pairs\"");
+    // Backups and subscriptions still keep such an epoch.
+    Snapshot unfinished = latest();
+    assertThat(unfinished.whyUnfinished(unfinished.catalog()::isCritical)).isEmpty();
+    await(session().cluster().pin(unfinished, Command.Pin.MAX_EPOCHS, null));
+    Snapshot meanwhile = await(session().cluster().pinned(unfinished.epoch()));
     cheques.expireAll();
 
     assertCaughtUp();
@@ -186,7 +191,7 @@ class FallingBehindTest {
                 1));
     failAndWait(1, 1, 1, 2, 3, 5, 9, 17);
     CompletableFuture<?> truncate = session().write("TRUNCATE notes", 0);
-    while (latest().whyUnfinished().isEmpty()) {
+    while (latest().errors().stream().noneMatch(ViewError::isLargeWrite)) {
       assertThat(truncate).isNotDone();
     }
 

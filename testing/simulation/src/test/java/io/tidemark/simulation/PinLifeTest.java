@@ -9,6 +9,8 @@ import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PinLifeTest {
@@ -58,9 +60,28 @@ class PinLifeTest {
     Session session = start();
     Snapshot first = pin(session);
     pin(session);
-    await(session.cluster().pin(first, 2));
-    assertThatThrownBy(() -> await(session.cluster().pin(first, 1)))
+    await(session.cluster().pin(first, 2, null));
+    assertThatThrownBy(() -> await(session.cluster().pin(first, 1, null)))
         .hasMessageContaining("this user's limit");
+  }
+
+  @Test
+  void aUserGetsOnlyHalfOfThePinsThatOthersLeave() {
+    Session session = start();
+    assertThat(Stream.of("ann", "bob", "ann", "cy").map(user -> pinUntilRefused(session, user)))
+        .containsExactly(4, 2, 0, 1);
+  }
+
+  private int pinUntilRefused(Session session, String user) {
+    for (int granted = 0; ; granted++) {
+      simulation.runFor(Duration.ofSeconds(1));
+      try {
+        await(session.cluster().pin(await(session.latest()), 8, user));
+      } catch (CompletionException e) {
+        assertThat(e).hasMessageContaining("kept for other users");
+        return granted;
+      }
+    }
   }
 
   private Session start() {

@@ -17,9 +17,6 @@ import java.util.function.Predicate;
 
 /** Holds everything that clients are told against the promises. */
 final class Referee {
-  /** Stands for the rows of a view that was behind when its epoch was pinned. */
-  static final List<String> BEHIND = List.of("behind");
-
   final Versions versions = new Versions();
   final Migrations migrations = new Migrations();
 
@@ -89,7 +86,7 @@ final class Referee {
     List<String> notes = results.get(Bank.NOTES);
     bank.expected(snapshot.catalog(), results.get(Bank.OFFSETS), notes)
         .forEach((query, rows) ->
-            assertThat(results.get(query)).as("%s at epoch %d", query, epoch).isIn(rows, BEHIND));
+            assertThat(results.get(query)).as("%s at epoch %d", query, epoch).isEqualTo(rows));
     assertThat(results)
         .as("epoch %d, read again", epoch)
         .isEqualTo(contentsByEpoch.computeIfAbsent(epoch, _ -> results));

@@ -51,7 +51,10 @@ final class Session {
 
   /** Pins an epoch as an administrator may. */
   CompletableFuture<Void> pin(Snapshot epoch) {
-    return cluster().pin(epoch, Command.Pin.MAX_EPOCHS);
+    return epoch
+        .whyUnfinished()
+        .<CompletableFuture<Void>>map(CompletableFuture::failedFuture)
+        .orElseGet(() -> cluster().pin(epoch, Command.Pin.MAX_EPOCHS, null));
   }
 
   Cluster cluster() {
@@ -130,7 +133,9 @@ final class Session {
   }
 
   CompletableFuture<Long> write(String sql, long parameter, CompletableFuture<?> cancel) {
-    return upload(sql, parameter).thenCompose(request -> cluster.write(request, cancel, Duration.ZERO)).thenApply(Transaction::rowCount);
+    return upload(sql, parameter)
+        .thenCompose(request -> cluster.write(request, cancel, Duration.ZERO))
+        .thenApply(Transaction::rowCount);
   }
 
   /** Does all of a write but its commit, and returns the request for that. */

@@ -221,7 +221,8 @@ class WatermarksTest {
     assertThat(watermark()).isEqualTo("90");
     Snapshot meanwhile = cluster.outcome(cluster.session(0).latest()).orElseThrow();
     assertThat(meanwhile.errors()).anyMatch(error -> error.kind() == RelationState.BEHIND);
-    assertThat(meanwhile.whyUnfinished()).isEmpty();
+    assertThat(meanwhile.whyUnfinished()).isPresent();
+    assertThat(meanwhile.whyUnfinished(meanwhile.catalog()::isCritical)).isEmpty();
     while (!cluster.query("SELECT name FROM tidemark.relations WHERE state = 'behind'").isEmpty()) {
       assertThat(cluster.simulation.now()).isLessThan(Duration.ofMinutes(3));
       cluster.simulation.runFor(Duration.ofMillis(20));

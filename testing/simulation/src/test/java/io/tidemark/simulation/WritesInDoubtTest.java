@@ -1,17 +1,17 @@
 package io.tidemark.simulation;
 
-import io.tidemark.protocol.ToCoordinator;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.ToCoordinator;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -361,8 +361,8 @@ public final class ClusterState {
   private Outcome run(CommitLogRecord.Submitted request) {
     try {
       return switch (request.command()) {
-        case Command.Pin(long epoch, int mostEpochs) -> {
-          history.pin(epoch, mostEpochs);
+        case Command.Pin(long epoch, int mostEpochs, var user) -> {
+          history.pin(epoch, mostEpochs, user);
           yield LoggedOutcomes.done(epoch);
         }
         case Command.Release(long epoch) ->

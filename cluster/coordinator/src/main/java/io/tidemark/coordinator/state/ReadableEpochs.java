@@ -59,8 +59,9 @@ public final class ReadableEpochs {
    * @param count so that one user's release does not break another's pin
    * @param serial is new with each renewal
    * @param ageSeconds how long it has lasted since then, at least
+   * @param users those who have taken it and are not administrators
    */
-  public record Pin(long epoch, int count, long serial, long ageSeconds) {}
+  public record Pin(long epoch, int count, long serial, long ageSeconds, List<String> users) {}
 
   /**
    * All of this in a snapshot.
@@ -277,7 +278,7 @@ public final class ReadableEpochs {
     catalogs.headMap(commit.epoch().catalogVersion()).keySet().retainAll(versions);
   }
 
-  void pin(long epoch, int mostEpochs) {
+  void pin(long epoch, int mostEpochs, @Nullable String user) {
     CommittedEpoch found = epochs.get(epoch);
     if (found == null || !found.priorEpochs().allMatch(epochs::containsKey)) {
       throw new SqlException(
@@ -290,13 +291,33 @@ public final class ReadableEpochs {
           "%d epochs are pinned, which is this user's limit; tidemark.pins lists them"
               .formatted(pins.size()));
     }
-    pins.put(epoch, new Pin(epoch, earlier == null ? 1 : earlier.count() + 1, ++pinSerial, 0));
+    SortedSet<String> users = new TreeSet<>(earlier == null ? List.of() : earlier.users());
+    if (user != null) {
+      requireShare(epoch, mostEpochs, user);
+      users.add(user);
+    }
+    pins.put(
+        epoch,
+        new Pin(
+            epoch, earlier == null ? 1 : earlier.count() + 1, ++pinSerial, 0, List.copyOf(users)));
+  }
+
+  /** Keeps one user from taking the pins that others need. */
+  private void requireShare(long epoch, int mostEpochs, String user) {
+    List<Pin> rest = pins.values().stream().filter(pin -> pin.epoch() != epoch).toList();
+    long own = rest.stream().filter(pin -> pin.users().contains(user)).count();
+    if (own >= mostEpochs - rest.size()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "user \"%s\" has pinned %d epochs, and the rest is kept for other users; pin less often"
+              .formatted(user, own));
+    }
   }
 
   boolean release(long epoch) {
     Pin pin = pins.remove(epoch);
     if (pin != null && pin.count() > 1) {
-      pins.put(epoch, new Pin(epoch, pin.count() - 1, pin.serial(), pin.ageSeconds()));
+      pins.put(epoch, new Pin(epoch, pin.count() - 1, pin.serial(), pin.ageSeconds(), pin.users()));
     }
     return pin != null;
   }
@@ -307,7 +328,8 @@ public final class ReadableEpochs {
             epoch,
             pin.count(),
             pin.serial(),
-            secondsBySerial.getOrDefault(pin.serial(), pin.ageSeconds())));
+            secondsBySerial.getOrDefault(pin.serial(), pin.ageSeconds()),
+            pin.users()));
   }
 
   void expire(long epoch, long serial) {

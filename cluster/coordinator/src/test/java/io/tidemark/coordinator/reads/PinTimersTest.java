@@ -32,7 +32,7 @@ class PinTimersTest {
         }
       };
   private PinTimers timers = new PinTimers(clock);
-  private ReadableEpochs.Pin pin = new ReadableEpochs.Pin(EPOCH, 1, 1, 0);
+  private ReadableEpochs.Pin pin = new ReadableEpochs.Pin(EPOCH, 1, 1, 0, List.of());
   private List<Long> held = List.of();
 
   @BeforeEach
@@ -66,7 +66,7 @@ class PinTimersTest {
   void itLapsesNeitherSoonerNorMuchLaterIfLeadersChangeAllTheTime() {
     for (int leader = 0; leader < 5; leader++) {
       assertThat(lapsesWithin(2)).isFalse();
-      pin = new ReadableEpochs.Pin(EPOCH, 1, 1, loggedAgeSeconds);
+      pin = new ReadableEpochs.Pin(EPOCH, 1, 1, loggedAgeSeconds, List.of());
       timers = new PinTimers(clock);
     }
 
@@ -77,7 +77,7 @@ class PinTimersTest {
   void bobGetsHisOwnTenMinutesWhenHePinsTheSameEpochLater() {
     assertThat(lapsesWithin(9)).isFalse();
 
-    pin = new ReadableEpochs.Pin(EPOCH, 2, 2, 0);
+    pin = new ReadableEpochs.Pin(EPOCH, 2, 2, 0, List.of());
 
     assertThat(lapsesWithin(10)).isFalse();
   }

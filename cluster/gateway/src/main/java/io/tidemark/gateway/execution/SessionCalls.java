@@ -189,15 +189,17 @@ final class SessionCalls {
 
   private Execution pin(Function<@Nullable Object, Execution> sequel) {
     Snapshot epoch = planning.snapshot();
-    Optional<SqlException> obstacle = epoch.whyUnfinished();
+    Optional<SqlException> obstacle = TableWaits.whyNoPin(planning.plan(), epoch);
     if (obstacle.isPresent()) {
       throw new SqlException(
-          SqlState.CANNOT_CONNECT_NOW,
+          session.variables().current().readEpoch().isPresent()
+              ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE
+              : SqlState.CANNOT_CONNECT_NOW,
           "epoch %d cannot be pinned: %s".formatted(epoch.epoch(), obstacle.get().getMessage()));
     }
     planning.holdEpoch();
     return Pending.afterUndoable(
-        session.services().pin(epoch),
+        session.services().pin(epoch, session.principal()),
         () -> {
           var _ = cluster.release(epoch.epoch());
         },

@@ -82,7 +82,7 @@ public record Subscribing(
     Cluster cluster = session.services().cluster();
     Subscription subscription =
         new Subscription(
-            session.services()::pin,
+            epoch -> session.services().pin(epoch, session.principal()),
             session.services()::holdLargeWritesBack,
             request,
             pinEvery(statement),

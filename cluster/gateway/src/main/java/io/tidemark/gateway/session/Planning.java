@@ -38,6 +38,9 @@ public final class Planning implements AutoCloseable {
   private boolean scanning;
   private int polls;
 
+  /** How many of them a large write was the cause of. */
+  private int lockedPolls;
+
   /** When it first met the lock that it waits for. */
   private OptionalLong lockedNanos = OptionalLong.empty();
 
@@ -102,23 +105,29 @@ public final class Planning implements AutoCloseable {
       return false;
     }
     return TableWaits.isLocked(plan(), snapshot())
-        || (!hasWaited(TableWaits.LONGEST_BURST) && TableWaits.pinsABurst(plan(), snapshot()))
-        || (!hasWaited(TableWaits.LONGEST_BACKPRESSURE)
+        || (!last(polls - lockedPolls, TableWaits.LONGEST_CATCHING_UP)
+            && TableWaits.pinMustWait(plan(), snapshot()))
+        || (!last(polls, TableWaits.LONGEST_BACKPRESSURE)
             && TableWaits.addsToBacklog(plan(), snapshot()));
   }
 
-  private boolean hasWaited(Duration time) {
+  private static boolean last(int polls, Duration time) {
     return TableWaits.POLL.multipliedBy(polls).compareTo(time) >= 0;
   }
 
   private void awaitLaterEpoch() {
-    if (TableWaits.isLocked(plan(), snapshot())) {
+    boolean isLocked = TableWaits.isLocked(plan(), snapshot());
+    boolean isForPin = TableWaits.pinMustWait(plan(), snapshot());
+    if (isLocked || isForPin) {
       lockedNanos = OptionalLong.of(lockedNanos.orElseGet(System::nanoTime));
       LockTimeouts.check(
           session.variables().current().lockTimeout(), System.nanoTime() - lockedNanos.getAsLong());
     }
+    lockedPolls += isLocked ? 1 : 0;
+    // The next large write must also wait while the views work off the last.
     if (++polls % WaitingPins.REPEAT.dividedBy(TableWaits.POLL) == 0
-        && TableWaits.pinWaitsForWrites(plan(), snapshot())) {
+        && isForPin
+        && lockedPolls > 0) {
       session.services().holdLargeWritesBack();
     }
     startAgain();

@@ -26,8 +26,15 @@ public record Services(
     Executor background,
     SourceChecks sourceChecks) {
   /** Pins an epoch, within this user's share of the pins. */
-  public CompletableFuture<Void> pin(Snapshot epoch) {
-    return cluster.pin(epoch, (int) capacity.shareOf(Command.Pin.MAX_EPOCHS));
+  public CompletableFuture<Void> pin(Snapshot epoch, Principal user) {
+    return cluster.pin(
+        epoch,
+        (int) capacity.shareOf(Command.Pin.MAX_EPOCHS),
+        isAdministrator(user) ? null : user.name());
+  }
+
+  private boolean isAdministrator(Principal user) {
+    return user.isBuiltIn() || user.isAdministratorIn(cluster.newest().catalog());
   }
 
   /** Tells the shard of users' tables that a pin waits. If this fails, the next call may not. */
@@ -41,8 +48,7 @@ public record Services(
         cluster,
         rounds,
         plans,
-        capacity.forUser(
-            () -> user.isBuiltIn() || user.isAdministratorIn(cluster.newest().catalog())),
+        capacity.forUser(() -> isAdministrator(user)),
         subscriptions,
         background,
         sourceChecks);

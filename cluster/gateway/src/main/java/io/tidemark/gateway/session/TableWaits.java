@@ -3,8 +3,6 @@ package io.tidemark.gateway.session;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
@@ -15,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /** Tells which statements had better wait for a later epoch than run at this one. */
 public final class TableWaits {
@@ -24,22 +23,27 @@ public final class TableWaits {
   /** A write is slowed and never refused, since the backlog may need it in order to end. */
   static final Duration LONGEST_BACKPRESSURE = Duration.ofSeconds(5);
 
-  /** A burst that lasts longer counts as a backlog, for which no pin waits. */
-  static final Duration LONGEST_BURST = Duration.ofSeconds(1);
+  /** For how long a pin waits for views to catch up, beyond the time that large writes take. */
+  static final Duration LONGEST_CATCHING_UP = Duration.ofSeconds(10);
 
   private TableWaits() {}
 
-  /**
-   * Returns whether a large write keeps a statement from running, or whether it would pin an epoch
-   * at which a table or a critical view cannot be read.
-   */
+  /** Returns whether a large write keeps a statement from running. Every such write ends. */
   public static boolean isLocked(Plan plan, Snapshot snapshot) {
-    if (snapshot.errors().isEmpty()) {
-      return false;
-    }
-    return (pins(plan) && snapshot.whyUnfinished().isPresent())
-        || snapshot.errors().stream()
-            .anyMatch(error -> error.isLargeWrite() && stops(error, plan, snapshot.catalog()));
+    return !snapshot.errors().isEmpty()
+        && snapshot.errors().stream()
+            .filter(ViewError::isLargeWrite)
+            .anyMatch(lock -> stops(lock, plan, snapshot.catalog()) || pinMustWait(plan, snapshot));
+  }
+
+  /**
+   * Returns why a statement may not pin an epoch, if that is so. A backup copies a view that is
+   * behind together with its stored input, so it need not be able to read it.
+   */
+  public static Optional<SqlException> whyNoPin(Plan plan, Snapshot snapshot) {
+    return calls(plan, SessionCall.Kind.BACKUP_ORIGIN)
+        ? snapshot.whyUnfinished(snapshot.catalog()::isCritical)
+        : snapshot.whyUnfinished();
   }
 
   /** Fails a backup that is tied to an epoch whose copy would have other rows than it shows. */
@@ -67,35 +71,9 @@ public final class TableWaits {
         || feeds(lock.view(), usedToWrite(plan), catalog);
   }
 
-  /** Returns whether a statement would pin an epoch if no large write were under way. */
-  static boolean pinWaitsForWrites(Plan plan, Snapshot snapshot) {
-    return pins(plan)
-        && isLocked(plan, snapshot)
-        && snapshot.errors().stream().anyMatch(ViewError::isLargeWrite);
-  }
-
-  /**
-   * Returns whether a statement would pin an epoch at which a view works off a burst or a large
-   * write, which usually ends in a moment.
-   */
-  static boolean pinsABurst(Plan plan, Snapshot snapshot) {
-    if (!pins(plan)) {
-      return false;
-    }
-    if (snapshot.errors().stream()
-        .anyMatch(error ->
-            error.isLargeWrite() && snapshot.viewsOver(error.view()).findAny().isPresent())) {
-      return true;
-    }
-    RelationStates states = new RelationStates(snapshot.catalog(), snapshot.errors());
-    return snapshot.errors().stream()
-        .filter(error -> states.of(error.view()) == RelationState.BURSTING)
-        .anyMatch(error ->
-            snapshot.catalog().find(error.view()).filter(view -> !view.building()).isPresent());
-  }
-
-  private static boolean pins(Plan plan) {
-    return calls(plan, SessionCall.Kind.PIN_EPOCH);
+  /** Returns whether a statement pins its epoch, and may not pin this one. */
+  static boolean pinMustWait(Plan plan, Snapshot snapshot) {
+    return calls(plan, SessionCall.Kind.PIN_EPOCH) && whyNoPin(plan, snapshot).isPresent();
   }
 
   private static boolean calls(Plan plan, SessionCall.Kind kind) {

@@ -1,12 +1,12 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.WriteDoubt;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowDecoder;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.WriteDoubt;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.operator.RowSource;

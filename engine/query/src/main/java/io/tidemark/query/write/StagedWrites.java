@@ -168,7 +168,8 @@ final class StagedWrites {
     for (RelationId table : write.tableIds()) {
       target
           .listener()
-          .note(ViewError.largeWrites(table, change).withPrior(prior).awaitedAt(write.touchedMicros));
+          .note(
+              ViewError.largeWrites(table, change).withPrior(prior).awaitedAt(write.touchedMicros));
     }
   }
 

@@ -107,12 +107,6 @@ final class Errors {
           history.faultsDuring(call).findAny().isPresent()
               || Progress.isWarmingUp(call, history)
               || tookEpochDuringLargeWrite(request, history);
-      case "55000" ->
-          request instanceof Read read
-              && read.mode() == Mode.PINNED
-              && read.query() == Query.BULK_GROUPS
-              && LargeWrites.mayHoldUp(read, history)
-              && LargeWrites.mayHaveBeenBehindAtPin(read, history);
       case "23505" -> request instanceof Entry.LargeWrite write && write.how() == Reload.DUPLICATE;
       case Call.NO_RIGHT -> request instanceof Entry.Access;
       case "40003" ->

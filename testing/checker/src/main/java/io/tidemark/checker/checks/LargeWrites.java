@@ -1,7 +1,6 @@
 package io.tidemark.checker.checks;
 
 import io.tidemark.checker.history.Call;
-import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.Entry.LargeWrite;
 import io.tidemark.checker.history.Entry.NewVersion;
 import io.tidemark.checker.history.Entry.Read;
@@ -76,29 +75,6 @@ final class LargeWrites {
           && (read.since() <= call.end()
               || (call.outcomeUnknown() && !isOverBy(read.since(), write, history)));
     });
-  }
-
-  /**
-   * Returns whether a write had begun when a read's pin was taken, which the view had yet to show.
-   * Otherwise the view was live, and no later write may keep the pin from reading it.
-   */
-  static boolean mayHaveBeenBehindAtPin(Read read, History history) {
-    long pinnedBy =
-        history.answers(Query.PIN).stream()
-            .filter(pin -> pin.epoch() == read.heldEpoch())
-            .mapToLong(pin -> pin.call().end())
-            .min()
-            .orElseThrow();
-    long shown =
-        history.answers(read.query()).stream()
-            .filter(other -> other.epoch() != Entry.NO_EPOCH && other.epoch() <= read.heldEpoch())
-            .filter(other -> other.rows().length > 0)
-            .mapToLong(Versions::of)
-            .max()
-            .orElse(Schema.FIRST_VERSION);
-    return history
-        .all(LargeWrite.class)
-        .anyMatch(write -> write.call().start() <= pinnedBy && write.version() > shown);
   }
 
   private static boolean isOverBy(long time, NewVersion write, History history) {

@@ -63,18 +63,15 @@ class ChangesTest {
   }
 
   @Test
-  void viewThatIsBehindUnderAPinFromBeforeTheWrite() {
+  void viewThatIsBehindUnderAPin() {
     Call began = story.call("");
     Read during = story.read(Query.PIN, 0, 6, row());
     story.add(
         new Entry.LargeWrite(new Call(0, began.start(), story.now(), "", ""), 3, Reload.COPY));
     story.read(Query.BULK_GROUPS, 0, 7, Bulk.answer(Query.BULK_GROUPS, 3));
-    Read before = story.read(Query.PIN, 0, 8, row());
-    reload("", 4, Reload.COPY);
-    story.readHeld(during, Mode.PINNED, "55000", Query.BULK_GROUPS, Entry.NO_EPOCH);
     story.breaks(
         "Allowed errors",
-        () -> story.readHeld(before, Mode.PINNED, "55000", Query.BULK_GROUPS, Entry.NO_EPOCH));
+        () -> story.readHeld(during, Mode.PINNED, "55000", Query.BULK_GROUPS, Entry.NO_EPOCH));
   }
 
   @Test

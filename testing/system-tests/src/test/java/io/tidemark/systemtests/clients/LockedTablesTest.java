@@ -87,7 +87,24 @@ class LockedTablesTest {
             .as("its copy would have the new rows")
             .hasMessageContaining("cannot be backed up, since a large write to \"items\"");
       }
+      pinsReadAViewOfTheTable(writer, reader);
     }
+  }
+
+  private static void pinsReadAViewOfTheTable(Connection writer, Connection reader)
+      throws Exception {
+    run(writer, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM items");
+    reader.setAutoCommit(true);
+    run(reader, "RESET lock_timeout");
+    FutureTask<String> write = new FutureTask<>(() -> run(writer, "UPDATE items SET n = 2"));
+    Thread.ofPlatform().start(write);
+    while (!run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
+        .equals("behind")) {
+      assertThat(write).isNotDone();
+    }
+    run(reader, "SET read_epoch = " + run(reader, "SELECT pin_epoch()"));
+    assertThat(run(reader, "TABLE total")).isEqualTo("100002");
+    assertThat(write.get()).isEqualTo("50001");
   }
 
   private static String run(Connection connection, String sql) throws SQLException {

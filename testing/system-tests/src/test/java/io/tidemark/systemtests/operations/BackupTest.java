@@ -122,7 +122,7 @@ class BackupTest {
         produce(kafka, 0);
         await(sql, COUNT, "" + EVENTS);
         assertFails(sql, "TABLE costly", "57P03");
-        String epoch = run(sql, "SELECT pin_epoch()");
+        String epoch = run(sql, "SELECT pin_epoch() + 0 * length(backup_origin())");
         run(sql, "SET read_epoch = " + epoch);
         assertFails(sql, "TABLE costly", "55000");
 
