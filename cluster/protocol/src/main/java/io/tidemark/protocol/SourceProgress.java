@@ -72,4 +72,9 @@ public record SourceProgress(
   public boolean hasMetCompaction() {
     return holes != null && holes.compacted();
   }
+
+  /** See {@link LogHoles#droppedLargeValues}. */
+  public boolean hasDroppedLargeValues() {
+    return holes != null && holes.droppedLargeValues();
+  }
 }

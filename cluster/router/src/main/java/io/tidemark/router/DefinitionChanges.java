@@ -8,6 +8,7 @@ import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.RecountedColumns;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
@@ -219,9 +220,16 @@ final class DefinitionChanges {
     List<ViewError> errors =
         ((EpochSnapshot) snapshot)
             .committed().errors().stream().filter(error -> !error.blocks()).toList();
+    var sources = ((EpochSnapshot) snapshot).committed().sources();
     Statement.Ddl planned =
         NewViews.compile(
-            StateReuse.plan(ddl, catalog, snapshot.shardCount(), errors, cautious),
+            StateReuse.plan(
+                RecountedColumns.namedIn(
+                    ddl, id -> sources.containsKey(id) && sources.get(id).hasDroppedLargeValues()),
+                catalog,
+                snapshot.shardCount(),
+                errors,
+                cautious),
             catalog,
             snapshot.shardCount());
 

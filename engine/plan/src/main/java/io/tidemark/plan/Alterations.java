@@ -34,7 +34,8 @@ final class Alterations {
     if (catalog.find(wide.id()).orElse(null) instanceof Relation.Source now
         && now.columns().equals(change.earlier())
         && readers.stream().map(Relation::id).toList().equals(change.readers())) {
-      return catalog.updating(now.widened(wide.columns(), wide.defaults()));
+      return catalog.updating(
+          FormerLengths.keptIn(now, wide.columns()).widened(wide.columns(), wide.defaults()));
     }
     throw CatalogChanges.changedMeanwhile(wide);
   }

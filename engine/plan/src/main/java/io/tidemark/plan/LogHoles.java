@@ -18,11 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param compacted whether any reader of the source, of upserts or not, has ever met compaction
  * @param latestMillis the greatest time of a record that an upsert source has fetched, or 0
  * @param firstReads at most one for each partition, in their order
+ * @param droppedLargeValues whether a replay has ever given an added column its default, for a
+ *     value that a wider type might hold
  */
 public record LogHoles(
-    List<Hole> holes, boolean compacted, long latestMillis, List<FirstRead> firstReads) {
+    List<Hole> holes,
+    boolean compacted,
+    long latestMillis,
+    List<FirstRead> firstReads,
+    boolean droppedLargeValues) {
   public static final LogHoles NONE = new LogHoles(List.of());
   public static final LogHoles COMPACTED = new LogHoles(List.of(), true, 0, List.of());
+  public static final LogHoles OF_LARGE_VALUES = new LogHoles(List.of(), false, 0, List.of(), true);
+
+  public LogHoles(
+      List<Hole> holes, boolean compacted, long latestMillis, List<FirstRead> firstReads) {
+    this(holes, compacted, latestMillis, firstReads, false);
+  }
 
   public LogHoles(List<Hole> holes) {
     this(holes, false, 0, List.of());
@@ -126,7 +138,8 @@ public record LogHoles(
                 Stream.concat(firstReads.stream(), more.firstReads.stream())
                     .collect(
                         toMap(FirstRead::partition, read -> read, FirstRead::plus, TreeMap::new))
-                    .values()));
+                    .values()),
+        droppedLargeValues || more.droppedLargeValues);
   }
 
   /** Returns those that still matter to a source at these offsets. */
@@ -135,7 +148,13 @@ public record LogHoles(
         needed(holes.stream(), offsets),
         compacted,
         latestMillis,
-        firstReads.stream().filter(read -> read.to > position(offsets, read.partition)).toList());
+        firstReads.stream().filter(read -> read.to > position(offsets, read.partition)).toList(),
+        droppedLargeValues);
+  }
+
+  /** Returns only what holds for the whole source, and for good. */
+  public LogHoles lasting() {
+    return new LogHoles(List.of(), compacted, 0, List.of(), droppedLargeValues);
   }
 
   public @Nullable FirstRead firstReadOf(int partition) {

@@ -353,12 +353,18 @@ public sealed interface Statement {
    * @param source has the new types
    * @param earlier the columns that it had when the statement was bound
    * @param readers all that depended on it then
+   * @param recounted see {@link RecountedColumns}
    */
-  record WidenColumns(Relation.Source source, List<Column> earlier, List<RelationId> readers)
+  record WidenColumns(
+      Relation.Source source,
+      List<Column> earlier,
+      List<RelationId> readers,
+      List<Integer> recounted)
       implements Ddl {
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
-      return new WidenColumns(source.renumbered(ids), earlier, readers.stream().map(ids).toList());
+      return new WidenColumns(
+          source.renumbered(ids), earlier, readers.stream().map(ids).toList(), recounted);
     }
   }
 

@@ -38,7 +38,7 @@ final class SourcePosition implements AutoCloseable {
   private Places expected = new Places(new long[0], new int[0]);
   private @Nullable SourceReader reader;
   private boolean announces;
-  private boolean metCompaction;
+  private LogHoles ofClosedReaders = LogHoles.NONE;
 
   SourcePosition(Connectors connectors, Relation.Source source, Runnable onArrival) {
     this.onArrival = onArrival;
@@ -154,7 +154,7 @@ final class SourcePosition implements AutoCloseable {
   /** Returns the holes that this reader or an earlier one has found. */
   synchronized LogHoles holes() {
     LogHoles found = reader != null ? reader.holes() : requireNonNullElse(holes, LogHoles.NONE);
-    return metCompaction ? found.plus(LogHoles.COMPACTED) : found;
+    return found.plus(ofClosedReaders);
   }
 
   /** See {@link SourceReader#needsAllBefore}. A reader that has failed for less goes on. */
@@ -234,7 +234,7 @@ final class SourcePosition implements AutoCloseable {
   public synchronized void close() {
     if (reader != null) {
       positions();
-      metCompaction |= reader.holes().compacted();
+      ofClosedReaders = holes().lasting();
       holes = holes == null ? null : holes();
       reader.close();
       reader = null;

@@ -8,6 +8,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RecountedColumns;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
@@ -157,7 +158,11 @@ final class SourceReading implements AutoCloseable {
           fed,
           view -> kindOf(view, catalog),
           (cursor, replay, starts) -> {
-            cursor.connectAs(source);
+            cursor.connectAs(
+                catalog
+                    .buildOf(replay.view())
+                    .map(build -> new RecountedColumns(build).widenedIn(source))
+                    .orElse(source));
             cursor.needs(feed.deletes().forReplay());
             cursor.needsAllBefore(replay.wholeBefore());
             cursor.expectBefore(new Places(feed.starts(), feed.marks()));

@@ -503,6 +503,7 @@ public final class JsonDecoder {
     // Older sources used to pass over a field of another spelling, whatever it held.
     if ((wasCounted && names.isAdded(column))
         || (!values.rules().rejectsAmbiguous() && texts.isRespelled(column))) {
+      values.noteDefaultFor(refusal);
       addDefaultOrNull(column, true);
     } else if (wasCounted) {
       int start = texts.starts[column];

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param added the names of the columns that came by ADD COLUMN
  * @param decimalsAreText whether Debezium is said to send decimals as text, and not in base64
  * @param knowsAnyEnvelope whether an event may be rejected for the columns in an unknown field
+ * @param droppedLargeValue set once {@link #noteDefaultFor} has met one, by any decoder of a reader
  * @param counts how the column at hand reads such a count, or null if the source does not say
  * @param isLenient whether the column at hand takes each value as it stands, as older releases did
  */
@@ -46,6 +48,7 @@ public record ValueParser(
     Set<String> added,
     boolean decimalsAreText,
     boolean knowsAnyEnvelope,
+    AtomicBoolean droppedLargeValue,
     @Nullable TimestampCounts counts,
     boolean isLenient) {
   public static final ValueParser DEFAULT = new ValueParser(null);
@@ -74,7 +77,15 @@ public record ValueParser(
       Set<String> added,
       boolean decimalsAreText,
       boolean knowsAnyEnvelope) {
-    this(rules, defaults, added, decimalsAreText, knowsAnyEnvelope, null, false);
+    this(
+        rules,
+        defaults,
+        added,
+        decimalsAreText,
+        knowsAnyEnvelope,
+        new AtomicBoolean(),
+        null,
+        false);
   }
 
   /**
@@ -89,8 +100,17 @@ public record ValueParser(
         added,
         decimalsAreText,
         knowsAnyEnvelope,
+        droppedLargeValue,
         rules.timestampUnits().countsOf(column),
         (wasCounted && !rules.rejectsAmbiguous()) || rules.isOldKey(column));
+  }
+
+  /** Notes that an added column has got its default in the place of a value that was refused. */
+  public void noteDefaultFor(SqlException refusal) {
+    if (refusal.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE
+        || refusal.state() == SqlState.STRING_DATA_RIGHT_TRUNCATION) {
+      droppedLargeValue.set(true);
+    }
   }
 
   /** Returns whether {@link #parse} takes a value's JSON for this type, with a string's quotes. */

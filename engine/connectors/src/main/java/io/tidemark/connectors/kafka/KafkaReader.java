@@ -10,11 +10,14 @@ import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.runtime.Clock;
+import io.tidemark.types.Batch;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,15 @@ final class KafkaReader implements SourceReader {
   /** A poll ends once it has unpacked this much, however few events that is. */
   private static final int BYTES_PER_POLL = 1 << 20;
 
+  /**
+   * What comes of the widths that columns have, or have had.
+   *
+   * @param cutSpaces see {@link io.tidemark.plan.FormerLengths}
+   * @param droppedLargeValues see {@link LogHoles#droppedLargeValues}
+   */
+  record Widths(UnaryOperator<Batch> cutSpaces, BooleanSupplier droppedLargeValues) {}
+
+  private final Widths widths;
   private final String topic;
   private final Partitions partitions;
   private final Fetcher fetcher;
@@ -42,10 +54,12 @@ final class KafkaReader implements SourceReader {
       TopicLink link,
       Supplier<RecordDecoder> decoders,
       ErrorPolicy errors,
+      Widths widths,
       FetchBudget budget,
       SourceType.Surroundings surroundings) {
     this.decoders = decoders;
     this.errors = errors;
+    this.widths = widths;
     this.budget = budget;
     Clock clock = surroundings.clock();
     topic = link.topic();
@@ -83,7 +97,8 @@ final class KafkaReader implements SourceReader {
 
   @Override
   public LogHoles holes() {
-    return fetcher.holes().all();
+    LogHoles found = fetcher.holes().all();
+    return widths.droppedLargeValues.getAsBoolean() ? found.plus(LogHoles.OF_LARGE_VALUES) : found;
   }
 
   @Override
@@ -117,7 +132,7 @@ final class KafkaReader implements SourceReader {
     try {
       slicer.positions.begin(sink);
       int count = decode(slicer, maxEvents, sink);
-      slicer.decoder().flush(slicer.positions::events);
+      slicer.decoder().flush(rows -> slicer.positions.events(widths.cutSpaces.apply(rows)));
       return count;
     } finally {
       if (slicer.release()) {

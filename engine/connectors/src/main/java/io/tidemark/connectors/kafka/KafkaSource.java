@@ -84,6 +84,7 @@ public record KafkaSource(
             new TopicLink(this, LinkThreads.Job.FETCH, surroundings),
             decoders,
             format.errors,
+            format.widths(wanted),
             FetchBudget.of(surroundings),
             surroundings);
     // A process's first decoder loads hundreds of classes. A lane would do that at low priority,

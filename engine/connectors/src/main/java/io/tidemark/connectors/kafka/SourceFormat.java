@@ -23,6 +23,7 @@ import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.FormerLengths;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.Clock;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** How a source's records become rows. */
 final class SourceFormat {
   final ErrorPolicy errors;
+  private final FormerLengths lengths;
 
   private final List<Column> columns;
   private final Map<Integer, RecordColumns.Part> parts;
@@ -88,6 +90,7 @@ final class SourceFormat {
     }
     this.columns = columns;
     errors = ErrorPolicy.of(options);
+    lengths = FormerLengths.of(options.optionalText(FormerLengths.OPTION).orElse(""), columns);
     parts = RecordColumns.parts(columns, primaryKey, options);
     fields =
         IntStream.range(0, columns.size())
@@ -162,6 +165,14 @@ final class SourceFormat {
     SchemaLanguage<?> language =
         isProtobuf ? new ProtobufLanguage() : new AvroLanguage(aliases, renames, debezium);
     return registry == null ? source : RenamedFields.noteIn(source, firstNew, language, renames);
+  }
+
+  /** An upsert source stores all columns, whichever are wanted. */
+  KafkaReader.Widths widths(WantedColumns wanted) {
+    BitSet filled = (BitSet) wanted.columns().clone();
+    filled.set(0, primaryKey.isEmpty() ? 0 : columns.size());
+    return new KafkaReader.Widths(
+        events -> lengths.cut(events, filled), parser.droppedLargeValue()::get);
   }
 
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */

@@ -270,6 +270,7 @@ public final class MessageRows {
       if (!wasCounted || !parser.added().contains(name)) {
         throw new UnreadableRecord("column \"" + name + "\": " + e.getMessage());
       }
+      parser.noteDefaultFor(e);
       addDefault(column);
     }
   }

@@ -116,6 +116,7 @@ class FetchingTest implements SourceReader.Sink {
               return source.format().decoders(wanted, surroundings.clock()).get();
             },
             source.format().errors,
+            new KafkaReader.Widths(rows -> rows, () -> false),
             budget,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {

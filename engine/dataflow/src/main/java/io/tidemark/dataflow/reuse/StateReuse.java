@@ -21,6 +21,7 @@ import io.tidemark.plan.Defect;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.KeptState.ReuseCondition;
 import io.tidemark.plan.LateEvents;
+import io.tidemark.plan.RecountedColumns;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
@@ -65,6 +66,8 @@ public final class StateReuse {
   /** Whether the new version is the old one over wider types. */
   private final boolean widens;
 
+  private final RecountedColumns recounted;
+
   private boolean tookRisks;
 
   private StateReuse(
@@ -73,8 +76,9 @@ public final class StateReuse {
       Relation.View old,
       List<ViewError> errors,
       boolean cautious,
-      boolean widens) {
-    this.widens = widens;
+      Build build) {
+    widens = StagedWidenings.causeAllReplacementsOf(build);
+    recounted = new RecountedColumns(build);
     this.catalog = catalog;
     this.shardCount = shardCount;
     this.old = old;
@@ -159,14 +163,7 @@ public final class StateReuse {
       RelationId oldId = build.predecessorOf(view.id()).orElse(null);
       if (oldId != null && catalog.runsOperatorsOf(oldId) && !view.isSink()) {
         Relation.View old = (Relation.View) catalog.get(oldId);
-        StateReuse reuse =
-            new StateReuse(
-                catalog,
-                shardCount,
-                old,
-                errors,
-                cautious,
-                StagedWidenings.causeAllReplacementsOf(build));
+        StateReuse reuse = new StateReuse(catalog, shardCount, old, errors, cautious, build);
         Heir heir = reuse.heirOf(view);
         replays += replaysOf(heir.view, heir.graph);
         tookRisks |= reuse.tookRisks;
@@ -358,6 +355,7 @@ public final class StateReuse {
         for (int j = 0; pair == null && j < oldNodes.size(); j++) {
           if (!kept.containsValue(j)
               && stopped.canServe(j, nodes.get(i))
+              && !lacksLargeValues(oldNodes.get(j))
               && !refused.contains(List.of(i, j))
               && !(onlyUnfailed && failures.hasFailed(j))
               && likeness.computeAlike(graph.asWritten(i), oldGraph.asWritten(j))
@@ -385,6 +383,13 @@ public final class StateReuse {
       refused.add(List.of(unfit, requireNonNull(kept.get(unfit))));
       kept.tailMap(unfit).clear();
     }
+  }
+
+  private boolean lacksLargeValues(OperatorNode node) {
+    return node.edges().stream()
+        .anyMatch(edge ->
+            edge.origin() instanceof Edge.Events(RelationId source)
+                && recounted.of(source).intersects(edge.pipeline().columnsRead()));
   }
 
   private List<ReuseCondition> provisos(

@@ -79,7 +79,7 @@ final class WideningBinder {
         seen.removing(dependents.stream().filter(Relation::building).map(Relation::id).toList());
     List<Relation> readers = dependents.stream().filter(each -> !each.building()).toList();
     List<RelationId> ids = readers.stream().map(Relation::id).toList();
-    Statement.Ddl widen = new Statement.WidenColumns(wide, old.columns(), ids);
+    Statement.Ddl widen = new Statement.WidenColumns(wide, old.columns(), ids, List.of());
     if (readers.isEmpty()) {
       return widen;
     }

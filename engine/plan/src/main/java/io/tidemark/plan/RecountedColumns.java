@@ -1,0 +1,73 @@
+package io.tidemark.plan;
+
+import java.util.Optional;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The added columns that widen when a build ends, and whose events have to be read again. A
+ * backfill gave them their default for a value that was too large.
+ */
+public record RecountedColumns(Build build) {
+  /**
+   * Returns a statement that names them.
+   *
+   * @param hasDropped whether a source has done that. Releases before 0.5.0 did not note it.
+   */
+  public static Statement.Ddl namedIn(Statement.Ddl ddl, Predicate<RelationId> hasDropped) {
+    return switch (ddl) {
+      case Statement.Steps all ->
+          all.with(
+              all.steps().stream()
+                  .map(step -> step.with(namedIn(step.ddl(), hasDropped)))
+                  .toList());
+      case Statement.WidenColumns(var wide, var earlier, var readers, _) when !Upserts.feed(wide) ->
+          new Statement.WidenColumns(
+              wide,
+              earlier,
+              readers,
+              wide.defaults().stream()
+                  .filter(each ->
+                      each.earlier() != null
+                          && (!each.leavesKeysAlone() || hasDropped.test(wide.id())))
+                  .map(ColumnDefault::column)
+                  .filter(column -> !wide.columns().get(column).equals(earlier.get(column)))
+                  .toList());
+      default -> ddl;
+    };
+  }
+
+  /** Returns those of one source. */
+  public BitSet of(RelationId source) {
+    BitSet columns = new BitSet();
+    changesOf(source).forEach(change -> change.recounted().forEach(columns::set));
+    return columns;
+  }
+
+  /** Returns a source as the build's replays read it. */
+  public Relation.Source widenedIn(Relation.Source source) {
+    List<Column> columns = new ArrayList<>(source.columns());
+    BitSet recounted = of(source.id()).get(0, columns.size());
+    changesOf(source.id())
+        .forEach(change ->
+            recounted.stream()
+                .filter(column -> column < change.earlier().size())
+                .forEach(column -> columns.set(column, change.source().columns().get(column))));
+    return recounted.isEmpty() ? source : source.widened(columns, source.defaults());
+  }
+
+  private Stream<Statement.WidenColumns> changesOf(RelationId source) {
+    return Optional.ofNullable(build.transaction()).stream()
+        .flatMap(transaction -> transaction.steps().stream())
+        .flatMap(step ->
+            step.ddl() instanceof Statement.WidenColumns change
+                    && change.source().id().equals(source)
+                ? Stream.of(change)
+                : Stream.empty());
+  }
+}
