@@ -9,6 +9,11 @@ public interface SourceMonitor extends AutoCloseable {
   /** Returns the latest finding without blocking. */
   Finding latest();
 
+  /**
+   * Says that the source's first offsets are committed, so that they need not be looked for again.
+   */
+  default void hasBegunAt(long[] offsets) {}
+
   /** Returns the latest word on which log has the source's name, also if it is unreachable now. */
   default @Nullable Sighting sighting() {
     return latest() instanceof Found found

@@ -213,6 +213,29 @@ class KafkaRulesTest {
   }
 
   @Test
+  void neitherAMarkerNorAnAbortedRecordIsWhereASourceBegins() {
+    TestTopic topic = create("copied", 2, Map.of("retention.ms", "-1"));
+    var copier = topic.transactionalProducer("copier");
+    for (long second : List.of(1L, 9L, 2L, 8L)) {
+      copier.beginTransaction();
+      var _ =
+          copier.send(new ProducerRecord<>(topic.name, 0, 1000 * second, "", "x".repeat(700_000)));
+      var _ = copier.send(new ProducerRecord<>(topic.name, 1, second, "", ""));
+      copier.flush();
+      if (second == 9) {
+        copier.abortTransaction();
+      } else {
+        copier.commitTransaction();
+      }
+    }
+    var _ = topic.awaitFound(found -> found.ends()[0] == 8 && found.ends()[1] == 8);
+
+    topics.add(new TestTopic(broker.address(), topic.name, " start_at=1970-01-01T00:00:05Z"));
+
+    assertThat(topics.getLast().awaitFound(_ -> true).chosen().offsets()).containsExactly(6, 8);
+  }
+
+  @Test
   void gapsInACompactedTopicArePassedUnlessAllEventsAreNeeded() {
     TestTopic topic =
         create(

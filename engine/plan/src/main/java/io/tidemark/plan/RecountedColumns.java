@@ -1,11 +1,11 @@
 package io.tidemark.plan;
 
-import java.util.Optional;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 

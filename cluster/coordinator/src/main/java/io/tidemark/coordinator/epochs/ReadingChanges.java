@@ -2,9 +2,11 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ColumnUses;
+import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.ReadingOption;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.ReadingChange;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Column;
@@ -50,10 +52,14 @@ final class ReadingChanges {
       return Optional.empty();
     }
     Set<ColumnUses.Use> uses = ColumnUses.of(new Rel.Scan(view.id(), view.types()), catalog, true);
+    Watermark rule = Watermark.of(source);
+    Column judged =
+        rule != null && LateEvents.areSkippedBy(view) ? source.columns().get(rule.column()) : null;
     for (Column column : source.columns()) {
       for (ReadingOption option : ReadingOption.values()) {
         if (option.hasChangedFor(column, source.options())
-            && uses.contains(new ColumnUses.Use(view.id(), column.name()))) {
+            && (column.equals(judged)
+                || uses.contains(new ColumnUses.Use(view.id(), column.name())))) {
           return Optional.of(
               ("\"%1$s\" would read column \"%2$s\" by another %3$s than source %4$s did, as before offset %5$d of partition %6$d; "
                       + "if the present value is right for those events too, run ALTER SOURCE %4$s SET (%7$s = ''); "

@@ -120,8 +120,31 @@ public final class Resumptions {
         .filter(id -> isResume(step.ddl()) && id.value() < transaction.steps().getFirst().firstId())
         .flatMap(id -> state.history().newestCatalog().find(id).stream())
         .filter(Relation.Source.class::isInstance)
-        .map(Relation.Source.class::cast)
+        .map(source -> asChanged((Relation.Source) source, transaction))
         .findAny();
+  }
+
+  /**
+   * Returns a source as it will read after its transaction, which may remove the cause of a stop.
+   */
+  private static Relation.Source asChanged(Relation.Source committed, Statement.Steps transaction) {
+    Relation.Source source = committed;
+    for (Statement.Step step : transaction.steps()) {
+      Relation.Source changed =
+          switch (step.ddl()) {
+            case Statement.ReconnectSource change -> change.source();
+            case Statement.WidenColumns change -> change.source();
+            case Statement.AddColumns(Relation.Source wider, _) -> wider;
+            default -> source;
+          };
+      if (changed.id().equals(source.id())) {
+        source =
+            source
+                .with(changed.options(), source.paused())
+                .widened(changed.columns(), changed.defaults());
+      }
+    }
+    return source;
   }
 
   private static boolean isResume(Statement.Ddl ddl) {
@@ -165,7 +188,9 @@ public final class Resumptions {
     }
     long[] offsets = source.gaps().past(progress.offsets());
     List<Integer> gone = Offsets.behind(offsets, found.starts());
-    if (resume.skipsGaps()) {
+    SourceFailure stopped = state.failureOf(source.id());
+    // No gap lets a source pass a bad event.
+    if (resume.skipsGaps() && (stopped == null || stopped.event() == null || !gone.isEmpty())) {
       return skipGaps(source, progress, found);
     }
     if (!gone.isEmpty()) {
@@ -173,8 +198,7 @@ public final class Resumptions {
           "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
               .formatted(source.name(), gone));
     }
-    SourceFailure stopped = state.failureOf(source.id());
-    return stopped == null ? GO_ON : tryReading(source, progress, found, stopped.event());
+    return stopped == null ? GO_ON : tryReading(resume, source, progress, found, stopped.event());
   }
 
   /** Makes no trial, which bad events in two partitions would each fail for the other. */
@@ -217,6 +241,7 @@ public final class Resumptions {
   }
 
   private Verdict tryReading(
+      Statement.PauseSource resume,
       Relation.Source source,
       SourceProgress progress,
       SourceMonitor.Found found,
@@ -227,6 +252,9 @@ public final class Resumptions {
       return new Wait();
     }
     SourceFailure failure = trial.failure();
+    if (resume.skipsGaps() && (failure == null || missesRecords(failure))) {
+      return skipGaps(source, progress, found);
+    }
     return failure == null
         ? GO_ON
         : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));

@@ -155,6 +155,11 @@ public final class SourceWatch implements AutoCloseable {
     return watched.containsKey(source) ? settings(source).retentions() : new TreeMap<>();
   }
 
+  /** See {@link SourceMonitor#hasBegunAt}. */
+  void hasBegunAt(RelationId source, long[] offsets) {
+    requireNonNull(watched.get(source)).monitor.hasBegunAt(offsets);
+  }
+
   SettingsWatch settings(RelationId source) {
     return requireNonNull(watched.get(source)).settings;
   }

@@ -2,12 +2,14 @@ package io.tidemark.connectors.decoding;
 
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.ReadingOption;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a source's options say about its events that the events do not say themselves.
@@ -22,6 +24,7 @@ import java.util.stream.Collectors;
  * @param onNullArray what to do at a null that Debezium may have put for an array
  * @param keyColumns the names of the columns that come from a record's key
  * @param apartFromKeys the names of the added columns that have no part in the text of a key
+ * @param readAnew the names of the columns that a former {@link ReadingOption} read differently
  * @param schemasTellRows whether a record's schema, and not its JSON, shows if it is an envelope
  */
 public record DecodingRules(
@@ -33,6 +36,7 @@ public record DecodingRules(
     OnDoubt onNullArray,
     Set<String> keyColumns,
     Set<String> apartFromKeys,
+    Set<String> readAnew,
     boolean schemasTellRows) {
   public static final DecodingRules DEFAULT = new DecodingRules(TimestampUnits.NONE);
 
@@ -45,6 +49,7 @@ public record DecodingRules(
         true,
         OnDoubt.STOP,
         OnDoubt.ACCEPT,
+        Set.of(),
         Set.of(),
         Set.of(),
         false);
@@ -69,6 +74,12 @@ public record DecodingRules(
         source.defaults().stream()
             .filter(ColumnDefault::leavesKeysAlone)
             .map(each -> source.columns().get(each.column()).name())
+            .collect(Collectors.toSet()),
+        source.columns().stream()
+            .filter(column ->
+                Stream.of(ReadingOption.values())
+                    .anyMatch(option -> option.hasChangedFor(column, source.options())))
+            .map(Column::name)
             .collect(Collectors.toSet()),
         options.text("format").equals("protobuf"));
   }

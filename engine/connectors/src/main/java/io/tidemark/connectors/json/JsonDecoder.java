@@ -501,7 +501,7 @@ public final class JsonDecoder {
   /** Throws the refusal of a value, unless the source has accepted such an event before. */
   private void addRefused(int column, SqlException refusal) {
     // Older sources used to pass over a field of another spelling, whatever it held.
-    if ((wasCounted && names.isAdded(column))
+    if ((wasCounted && values.excusesCounted(columns.get(column).name()))
         || (!values.rules().rejectsAmbiguous() && texts.isRespelled(column))) {
       values.noteDefaultFor(refusal);
       addDefaultOrNull(column, true);

@@ -105,6 +105,14 @@ public record ValueParser(
         (wasCounted && !rules.rejectsAmbiguous()) || rules.isOldKey(column));
   }
 
+  /**
+   * Returns whether an event that the source has accepted counts even if a column now refuses its
+   * value. That column was added since, or is read in another way, and then no backfill may use it.
+   */
+  public boolean excusesCounted(String column) {
+    return added.contains(column) || rules.readAnew().contains(column);
+  }
+
   /** Notes that an added column has got its default in the place of a value that was refused. */
   public void noteDefaultFor(SqlException refusal) {
     if (refusal.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE

@@ -11,14 +11,18 @@ import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
@@ -50,13 +54,14 @@ final class KafkaMonitor implements SourceMonitor {
       new Offsets(ListOffsetsRequest.LATEST_TIMESTAMP, IsolationLevel.READ_UNCOMMITTED);
 
   /** A question about where the source begins. A broker may take long over it. */
-  private record LookUp(Node leader, long which, Places answers) {}
+  private record LookUp(Node leader, long which, Places chosen) {}
 
   /** The questions about one layout, and what their answers come to. */
   private static final class Round {
     final Layout layout;
     final long startNanos;
     final Deque<LookUp> unsent = new ArrayDeque<>();
+    final List<StartSearch> toFetch = new ArrayList<>();
     final List<Node> awaited = new ArrayList<>();
     Finding finding;
 
@@ -83,6 +88,7 @@ final class KafkaMonitor implements SourceMonitor {
   private final Clock clock;
   private @Nullable Round round;
   private @Nullable Found lastFound;
+  private volatile @Nullable Places began;
   private long nextRoundNanos;
   private long secondOpinionNanos;
 
@@ -113,6 +119,11 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   @Override
+  public void hasBegunAt(long[] offsets) {
+    began = new Places(offsets, new int[0]);
+  }
+
+  @Override
   public void close() {
     link.close();
   }
@@ -135,10 +146,14 @@ final class KafkaMonitor implements SourceMonitor {
 
   /** Returns whether the round is over. One about leaders that have since changed starts again. */
   private boolean advance(Layout layout) {
-    Round current = round != null && round.isAbout(layout) ? round : start(layout);
+    Round current =
+        round != null && round.isAbout(layout) && (began == null || round.searching.isEmpty())
+            ? round
+            : start(layout);
     round = current;
     if (current.shared == 0) {
       current.unsent.removeIf(lookUp -> trySend(current, lookUp));
+      current.toFetch.removeIf(search -> trySend(current, search));
     }
     if (current.awaited.isEmpty()) {
       publish(current.finding);
@@ -221,6 +236,11 @@ final class KafkaMonitor implements SourceMonitor {
         || !(asking.finding instanceof Found found)) {
       return;
     }
+    Places settled = began;
+    if (settled != null) {
+      asking.finding = found.beginningAt(settled);
+      return;
+    }
     Found before = lastFound;
     if (before != null
         && before.chosen() != null
@@ -233,9 +253,6 @@ final class KafkaMonitor implements SourceMonitor {
     asking.finding = found.beginningAt(chosen);
     for (Node leader : new LinkedHashSet<>(asking.layout.leaders().values())) {
       asking.unsent.add(new LookUp(leader, ListOffsetsRequest.LATEST_TIMESTAMP, chosen));
-      if (startAt != ListOffsetsRequest.LATEST_TIMESTAMP) {
-        asking.unsent.add(new LookUp(leader, startAt, chosen));
-      }
     }
   }
 
@@ -305,41 +322,89 @@ final class KafkaMonitor implements SourceMonitor {
 
   /** Returns whether the look-up is dealt with: sent, or given up. */
   private boolean trySend(Round asking, LookUp lookUp) {
-    Brokers brokers = link.brokers();
     Node leader = lookUp.leader();
-    // Read first, because asking for readiness starts the next attempt to connect.
-    boolean failed = brokers.failed(leader);
-    if (!brokers.ready(leader)) {
-      if (failed) {
-        settle(asking, leader, brokers.trouble(leader));
-      }
-      return failed;
-    }
-    boolean searches = lookUp.which() >= 0;
-    if (searches) {
-      asking.searching.add(leader);
+    boolean byTime = lookUp.which() >= 0;
+    Places answers = byTime ? places(asking.layout) : lookUp.chosen();
+    if (byTime) {
+      Arrays.fill(answers.offsets(), ListOffsetsResponse.UNKNOWN_OFFSET);
     }
     // What is committed ends at the first open transaction, however much has been written since.
     Offsets kind = new Offsets(lookUp.which(), IsolationLevel.READ_UNCOMMITTED);
-    brokers.send(
+    return trySend(
+        asking,
         leader,
         kind.request(List.of(kind.of(link.topic(), asking.layout, leader))),
-        searches ? LOOK_UP_MILLIS : 0,
+        byTime ? LOOK_UP_MILLIS : 0,
         response -> {
-          asking.searching.remove(leader);
           ListOffsetsTopicResponse answer = kind.answers(response).apply(link.topic());
-          settle(
-              asking,
-              leader,
+          String problem =
               answer == null
-                  ? brokers.trouble(leader)
-                  : readOffsets(leader, answer, lookUp.answers()));
+                  ? link.brokers().trouble(leader)
+                  : readOffsets(leader, answer, answers);
+          if (problem != null || startAt < 0 || !(asking.finding instanceof Found found)) {
+            settle(asking, leader, problem);
+          } else if (byTime) {
+            goOn(
+                asking,
+                new StartSearch(
+                    leader,
+                    asking.layout,
+                    startAt,
+                    answers.offsets(),
+                    found.ends(),
+                    lookUp.chosen()),
+                null);
+          } else {
+            asking.searching.add(leader);
+            asking.unsent.add(new LookUp(leader, startAt, lookUp.chosen()));
+          }
         });
-    return true;
+  }
+
+  private boolean trySend(Round asking, StartSearch search) {
+    return trySend(
+        asking,
+        search.leader,
+        search.request(link.topic()),
+        LOOK_UP_MILLIS,
+        response ->
+            goOn(
+                asking,
+                search,
+                response.responseBody() instanceof FetchResponse answer
+                    ? search.take(answer)
+                    : link.brokers().trouble(search.leader)));
+  }
+
+  private boolean trySend(
+      Round asking,
+      Node leader,
+      AbstractRequest.Builder<?> request,
+      int waitMillis,
+      RequestCompletionHandler handler) {
+    Brokers brokers = link.brokers();
+    // Read first, because asking for readiness starts the next attempt to connect.
+    boolean failed = brokers.failed(leader);
+    if (brokers.ready(leader)) {
+      brokers.send(leader, request, waitMillis, handler);
+      return true;
+    } else if (failed) {
+      settle(asking, leader, brokers.trouble(leader));
+    }
+    return failed;
+  }
+
+  private void goOn(Round asking, StartSearch search, @Nullable String problem) {
+    if (problem != null || search.isOver()) {
+      settle(asking, search.leader, problem);
+    } else {
+      asking.toFetch.add(search);
+    }
   }
 
   /** The first problem is the cause, and later ones mostly follow from it. */
   private void settle(Round asking, Node broker, @Nullable String problem) {
+    asking.searching.remove(broker);
     if (asking.awaited.remove(broker) && problem != null && asking.finding instanceof Found) {
       asking.finding = new Unreachable(problem, link.isTopicMissing());
     }

@@ -267,7 +267,7 @@ public final class MessageRows {
       }
     } catch (SqlException e) {
       String name = columns.get(column).name();
-      if (!wasCounted || !parser.added().contains(name)) {
+      if (!wasCounted || !parser.excusesCounted(name)) {
         throw new UnreadableRecord("column \"" + name + "\": " + e.getMessage());
       }
       parser.noteDefaultFor(e);

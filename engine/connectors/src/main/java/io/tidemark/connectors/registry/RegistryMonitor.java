@@ -43,6 +43,11 @@ public final class RegistryMonitor implements SourceMonitor {
   }
 
   @Override
+  public void hasBegunAt(long[] offsets) {
+    brokers.hasBegunAt(offsets);
+  }
+
+  @Override
   public void close() {
     brokers.close();
   }
