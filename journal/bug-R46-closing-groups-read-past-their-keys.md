@@ -16,3 +16,6 @@ from the key itself. For the same reason no stored byte was wrong, so a view tha
 **Test.** `ClosingTest.rowsCloseWhateverTheTypeOfTheirKey` runs groups, joins and frames with five such types, and arrays of them.
 
 **Cost.** None.
+
+**Also found by that test.** With a tiny budget, a slowed view's join never finished in its last shard. The closing operators of the earlier shards paid for their
+look-ups in each epoch, although they had nothing to do. A step without input that writes nothing is now free (`SmallSteps`).

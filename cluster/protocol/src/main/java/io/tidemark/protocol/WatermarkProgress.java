@@ -5,6 +5,7 @@ import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.LongStream;
 
 /**
  * A source's watermark as it is committed with the offsets. Epochs overlap, so a value takes two
@@ -56,6 +57,13 @@ public record WatermarkProgress(
   public long at(RelationId cursor, int partition) {
     long[] known = cursors.get(cursor);
     return known != null && partition < known.length ? known[partition] : Watermark.NONE;
+  }
+
+  /** Returns what is due once the leader has seen that the source has no further partitions. */
+  public long expectedMicros(RelationId source) {
+    return Math.max(
+        dueMicros,
+        LongStream.of(cursors.getOrDefault(source, new long[0])).min().orElse(Watermark.NONE));
   }
 
   public long ofView(RelationId view) {

@@ -101,7 +101,7 @@ final class OffsetWait {
       awaitedNanos = clock.nanos();
     }
     WatermarkProgress watermark = epoch.committed().watermarkOf(read.id());
-    dueMicros = requireNonNullElse(dueMicros, watermark.dueMicros());
+    dueMicros = requireNonNullElse(dueMicros, watermark.expectedMicros(read.id()));
     if (now.sightedMillis() > calledMillis) {
       return watermark.micros() >= dueMicros;
     }

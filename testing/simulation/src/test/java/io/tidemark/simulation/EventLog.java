@@ -32,6 +32,7 @@ final class EventLog {
   private boolean stalled;
   private boolean broken;
   private boolean compacted;
+  private boolean hidden;
 
   private EventLog(EventLog original) {
     this.original = original;
@@ -127,6 +128,15 @@ final class EventLog {
 
   boolean stallsReaders() {
     return stalled;
+  }
+
+  /** Has only its readers get answers, as when they are the first to connect after an outage. */
+  void hideFromMonitors(boolean now) {
+    hidden = now;
+  }
+
+  boolean isHiddenFromMonitors() {
+    return hidden;
   }
 
   /** Has its readers fail for good. */

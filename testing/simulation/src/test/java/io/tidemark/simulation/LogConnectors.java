@@ -41,7 +41,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     return new SourceMonitor() {
       @Override
       public Finding latest() {
-        return log.isReachableBy(clock)
+        return log.isReachableBy(clock) && !log.isHiddenFromMonitors()
             ? new Found(log.identity() + " " + topic, log.starts(), log.ends(), clock.wallMillis())
             : new Unreachable("the log is down");
       }

@@ -65,6 +65,22 @@ class WatermarksTest {
   }
 
   @Test
+  void aPartitionThatTheLeaderCouldNotSeeYetHoldsTheWatermarkBack() {
+    send(0, 20);
+    send(1, 20);
+    log.hideFromMonitors(true);
+    pass(1);
+    log.addPartition();
+    append(2, 50);
+    append(0, 100);
+    append(1, 100);
+    pass(2);
+    log.hideFromMonitors(false);
+    pass(2);
+    assertInTime(20, 20, 50, 100, 100);
+  }
+
+  @Test
   void ifAllAreQuietTheGreatestCountsAndNotTheClock() {
     send(0, 15);
     pass(100);

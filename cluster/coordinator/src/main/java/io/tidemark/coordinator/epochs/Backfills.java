@@ -55,7 +55,7 @@ final class Backfills {
   private final BuildSources buildSources;
   private final Handovers handovers;
   private final PacedViews paced;
-  private final ReuseGuard spoiltState;
+  private final SwitchGuard guard;
 
   /** One view's way through history. */
   private static final class Course {
@@ -87,7 +87,7 @@ final class Backfills {
     this.log = log;
     buildSources = new BuildSources(clock, state, watch);
     handovers = new Handovers(clock, state, watch, this::fail);
-    spoiltState = new ReuseGuard(log);
+    guard = new SwitchGuard(log);
   }
 
   /** Starts the views that can start, and returns the shards that each loads in the next epoch. */
@@ -98,7 +98,7 @@ final class Backfills {
     started.keySet().retainAll(building.stream().map(Relation::id).collect(Collectors.toSet()));
     List<RelationId> builds = catalog.builds().stream().map(Build::id).toList();
     buildSources.retain(builds);
-    handovers.retain(builds);
+    handovers.follow(catalog);
     List<EpochPlan.Load> loads = new ArrayList<>();
     Map<RelationId, Optional<BackfillStarts>> startsByBuild = new HashMap<>();
     startedByInput.clear();
@@ -196,9 +196,9 @@ final class Backfills {
     return handovers.ends(source, epoch);
   }
 
-  /** See {@link ReuseGuard#whyRollBack}. */
+  /** See {@link SwitchGuard#whyRollBack}. */
   Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
-    return spoiltState.whyRollBack(catalog, epoch.errors(), written);
+    return guard.whyRollBack(catalog, epoch, written);
   }
 
   /**
@@ -207,7 +207,7 @@ final class Backfills {
    */
   void review(Catalog catalog, CommittedEpoch epoch) {
 
-    spoiltState.review(catalog, epoch.errors());
+    guard.review(catalog, epoch.errors());
     epoch
         .builds()
         .forEach((view, progress) ->
@@ -235,7 +235,7 @@ final class Backfills {
     for (Build build : catalog.builds()) {
       List<RelationId> views =
           build.adds().stream().filter(id -> catalog.get(id) instanceof Relation.View).toList();
-      if (!Collections.disjoint(views, finished) || spoiltState.hasFailed(build.id())) {
+      if (!Collections.disjoint(views, finished) || guard.hasFailed(build.id())) {
         continue;
       }
       handovers.tick(build, epoch);
@@ -251,7 +251,7 @@ final class Backfills {
           && SinkBuilds.areReady(catalog, build, epoch, this::fail)) {
         finished.addAll(views);
         if (build.transaction() == null || !build.transaction().writes()) {
-          spoiltState.switching(build.id());
+          guard.switching(build.id());
         }
         log.accept(new CommitLogRecord.FinishBuild(build.id(), null));
       }

@@ -7,8 +7,11 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +40,19 @@ final class Handover {
 
   private boolean hasLevelled;
 
+  /** By new source, the watermark that it must reach before the old ones rest again. */
+  private final Map<RelationId, Long> watermarks = new TreeMap<>();
+
   Handover(Clock clock, Set<Move> moves) {
     this.clock = clock;
     this.moves = moves;
+  }
+
+  /** Returns one whose old sources rest from the next epoch on. */
+  static Handover resting(Clock clock, Set<Move> moves) {
+    Handover handover = new Handover(clock, moves);
+    handover.resting = true;
+    return handover;
   }
 
   /** Returns whether a source must not be read in an epoch that is being planned. */
@@ -86,17 +99,41 @@ final class Handover {
   void tick(CommittedEpoch epoch) {
     levelling = levelling == null ? null : epoch;
     if (resting && clock.nanos() - sinceNanos > LONGEST_REST_NANOS) {
-      resting = false;
-      levelling = null;
-
-      goal = null;
+      endRest();
     }
+  }
+
+  private void endRest() {
+    resting = false;
+    levelling = null;
+    goal = null;
+  }
+
+  /**
+   * Puts off a switch that is due until some new sources have the old ones' watermarks. That can
+   * take as long as a partition needs to count as quiet, so the old ones do not rest meanwhile.
+   */
+  void awaitWatermarks(List<Move> unclosed, CommittedEpoch epoch) {
+    unclosed.forEach(
+        move -> watermarks.merge(move.to(), epoch.watermarkOf(move.from()).dueMicros(), Math::max));
+    if (lacksWatermarks(epoch)) {
+      endRest();
+      hasLevelled = false;
+    }
+  }
+
+  private boolean lacksWatermarks(CommittedEpoch epoch) {
+    return watermarks.entrySet().stream()
+        .anyMatch(wanted -> epoch.watermarkOf(wanted.getKey()).dueMicros() < wanted.getValue());
   }
 
   /** Returns whether the new sources have all that the old ones have, from this epoch on. */
   boolean isDue(CommittedEpoch epoch) {
     if (moves.isEmpty()) {
       return true;
+    }
+    if (lacksWatermarks(epoch)) {
+      return false;
     }
     if (levelling != null) {
       return epoch.epoch() >= firstRestingEpoch && isLevel(epoch);

@@ -14,11 +14,11 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,13 +26,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks at the end of each replacement that its new versions have the old ones' events. A view
  * moves to another source only if that has read all that the view has counted, from the same log,
- * with no hole in it and none of it rejected.
+ * with no hole in it, none of it rejected, and all of it with the same meaning.
  */
 final class Handovers {
   private final Clock clock;
@@ -49,8 +49,21 @@ final class Handovers {
     this.fail = fail;
   }
 
-  /** Forgets all other builds. */
-  void retain(List<RelationId> builds) {
+  /**
+   * Forgets the builds that have ended. The old sources of those whose writes an earlier generation
+   * has admitted go on resting.
+   */
+  void follow(Catalog catalog) {
+    for (Build build : catalog.builds()) {
+      if (build.mayBeWritten()) {
+        byBuild.computeIfAbsent(
+            build.id(),
+            _ ->
+                Handover.resting(
+                    clock, new MoveChecks(catalog, build, state.history().latest()).moves()));
+      }
+    }
+    List<RelationId> builds = catalog.builds().stream().map(Build::id).toList();
     byBuild.keySet().retainAll(builds);
     watch.truncations.retain(builds);
   }
@@ -74,7 +87,9 @@ final class Handovers {
 
   /** Notes that an epoch commits while a build is not yet being published. */
   void tick(Build build, CommittedEpoch epoch) {
-    Optional.ofNullable(byBuild.get(build.id())).ifPresent(handover -> handover.tick(epoch));
+    Optional.ofNullable(byBuild.get(build.id()))
+        .filter(_ -> !build.mayBeWritten())
+        .ifPresent(handover -> handover.tick(epoch));
   }
 
   boolean hasBegun(Build build) {
@@ -86,42 +101,39 @@ final class Handovers {
    * it is not going to.
    */
   boolean losesNothing(Catalog catalog, Build build, CommittedEpoch epoch) {
-    Coverage coverage = new Coverage(catalog, epoch.sources(), UnaryOperator.identity());
-    Set<Move> moves = new LinkedHashSet<>();
+    if (build.mayBeWritten()) {
+      return true;
+    }
+    MoveChecks checks = new MoveChecks(catalog, build, epoch);
     boolean awaitsLog = false;
     Set<RelationId> knowingLess = new LinkedHashSet<>();
-    Map<RelationId, RelationId> predecessors = new LinkedHashMap<>();
-    for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
-      RelationId old = build.predecessorOf(view.id()).orElse(null);
-      if (old != null && !build.discards() && !view.isIndex()) {
-        predecessors.put(view.id(), old);
-        List<String> losses = new ArrayList<>(coverage.losses(old, view.id()));
-        for (Move move : coverage.moves(old, view.id())) {
-          moves.add(move);
-          standstill(catalog, move, epoch).ifPresent(losses::add);
-          holes(catalog, move, epoch).ifPresent(losses::add);
-          Verdict verdict = truncation(catalog, build, move, epoch);
-          awaitsLog |= verdict == Answer.PENDING;
-          if (verdict == Answer.TRUNCATED) {
-            losses.add(
-                "the log was truncated, and has lost events that source %s had read"
-                    .formatted(catalog.get(move.from()).name()));
-          } else if (verdict instanceof Unreadable(String cause)) {
-            losses.add(
-                "nothing shows that the log has kept what source %s read, until that source has been resumed and reads again (%s)"
-                    .formatted(catalog.get(move.from()).name(), cause));
-          }
-          if (hasUnknownRows(catalog, view.id(), move.to(), epoch)) {
-            knowingLess.add(view.id());
-          }
+    for (RelationId view : checks.heirs()) {
+      List<String> losses = new ArrayList<>(checks.losses(view));
+      for (Move move : checks.moves(view)) {
+        standstill(catalog, move, epoch).ifPresent(losses::add);
+        holes(catalog, move, epoch).ifPresent(losses::add);
+        Verdict verdict = truncation(catalog, build, move, epoch);
+        awaitsLog |= verdict == Answer.PENDING;
+        if (verdict == Answer.TRUNCATED) {
+          losses.add(
+              "the log was truncated, and has lost events that source %s had read"
+                  .formatted(catalog.get(move.from()).name()));
+        } else if (verdict instanceof Unreadable(String cause)) {
+          losses.add(
+              "nothing shows that the log has kept what source %s read, until that source has been resumed and reads again (%s)"
+                  .formatted(catalog.get(move.from()).name(), cause));
         }
-        if (!losses.isEmpty()) {
-          refuse(catalog, build, Set.of(view.id()), String.join("; ", losses));
-          return false;
+        if (hasUnknownRows(catalog, view, move.to(), epoch)) {
+          knowingLess.add(view);
         }
       }
+      if (!losses.isEmpty()) {
+        refuse(catalog, build, Set.of(view), String.join("; ", losses));
+        return false;
+      }
     }
-    Handover handover = byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, moves));
+    Handover handover =
+        byBuild.computeIfAbsent(build.id(), _ -> new Handover(clock, checks.moves()));
     if (awaitsLog || !handover.isDue(epoch)) {
       return false;
     }
@@ -135,16 +147,25 @@ final class Handovers {
       return false;
     }
 
-    for (Map.Entry<RelationId, RelationId> view : predecessors.entrySet()) {
-      List<String> doubts = coverage.doubts(view.getValue(), view.getKey());
+    for (RelationId view : checks.heirs()) {
+      List<String> doubts = checks.doubts(view);
       if (!doubts.isEmpty()) {
         if (!handover.level(epoch)) {
-          refuse(catalog, build, Set.of(view.getKey()), String.join("; ", doubts));
+          refuse(catalog, build, Set.of(view), String.join("; ", doubts));
         }
         return false;
       }
     }
-    return true;
+    List<Move> unclosed = new ArrayList<>();
+    for (RelationId view : checks.heirs()) {
+      for (Move move : checks.unclosed(view)) {
+        unclosed.add(move);
+        staysOpen(catalog, move, epoch)
+            .ifPresent(cause -> refuse(catalog, build, Set.of(view), cause));
+      }
+    }
+    handover.awaitWatermarks(unclosed, epoch);
+    return unclosed.isEmpty();
   }
 
   private void refuse(Catalog catalog, Build build, Set<RelationId> views, String cause) {
@@ -216,5 +237,19 @@ final class Handovers {
                     isCutShort ? "ends" : source.paused() ? "is paused" : "has stopped",
                     catalog.get(move.from()).name()))
         .filter(_ -> (isCutShort || stands) && Handover.isBehind(move, epoch, epoch));
+  }
+
+  /** Returns why a source that has all the events is not going to close the old one's rows. */
+  private Optional<String> staysOpen(Catalog catalog, Move move, CommittedEpoch epoch) {
+    WatermarkProgress own = epoch.watermarkOf(move.to());
+    long reachable =
+        stands(catalog, move.to())
+            ? own.dueMicros()
+            : LongStream.of(own.cursors().getOrDefault(move.to(), new long[0]))
+                .reduce(own.dueMicros(), Math::max);
+    return Optional.of(
+            "the watermark of source %s stays behind that of source %s, which has closed further rows"
+                .formatted(catalog.get(move.to()).name(), catalog.get(move.from()).name()))
+        .filter(_ -> reachable < epoch.watermarkOf(move.from()).dueMicros());
   }
 }

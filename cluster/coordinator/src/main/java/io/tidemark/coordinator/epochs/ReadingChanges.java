@@ -35,7 +35,7 @@ final class ReadingChanges {
             values, before != null && mayHaveAccepted(before) ? before.offsets() : new long[0]);
   }
 
-  private static boolean mayHaveAccepted(SourceProgress progress) {
+  static boolean mayHaveAccepted(SourceProgress progress) {
     long rejected = progress.rejected() == null ? 0 : progress.rejected().count();
     return Offsets.total(progress.offsets()) - Offsets.total(progress.origins()) != rejected;
   }

@@ -77,7 +77,9 @@ record WatermarkSummary(
             .min()
             .orElseGet(() -> LongStream.of(live).max().orElse(Watermark.NONE));
     return new WatermarkProgress(
-        Math.max(before.dueMicros(), due),
+        hasAllPartitions(offsets.length, wallMillis)
+            ? Math.max(before.dueMicros(), due)
+            : before.dueMicros(),
         plan.floorMicros(),
         plan.committed().floorMicros(),
         quietSince,
@@ -93,6 +95,16 @@ record WatermarkSummary(
                     : new long[0]),
         before.lookback().after(lookbacks, plan.replayableFrom(), offsets),
         lateEvents);
+  }
+
+  /**
+   * After an outage, readers can be far into the backlog before the leader sees a partition that
+   * was added meanwhile. All of that one's events would then be late.
+   */
+  private boolean hasAllPartitions(int known, long wallMillis) {
+    return log != null
+        && log.ends().length <= known
+        && wallMillis - log.askedMillis() < SourceWatch.OUTAGE.toMillis();
   }
 
   /** Returns whether a partition had nothing new in the epoch, although it would have been read. */

@@ -74,7 +74,8 @@ final class SmallSteps implements PendingWork, ShardWriter {
     node.accept(step, this);
     long bytes = Math.max(wiring.madeBytes() - madeBefore, Math.max(readBytes, writtenBytes));
     long nanos = wiring.limits.scheduler().nanos() - nanosBefore;
-    budget.pay(bytes);
+    // A node that only looks for work in each epoch must not use up what later shards need.
+    budget.pay(count == 0 && writtenBytes == 0 ? 0 : bytes);
     takenRecords += count;
 
     firstNanos = firstNanos < 0 ? nanos : firstNanos;

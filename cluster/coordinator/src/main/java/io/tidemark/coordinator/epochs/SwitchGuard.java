@@ -6,6 +6,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -17,17 +18,26 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Keeps a new version from taking over state that a failed row has made wrong for it. The old
- * version runs on in the epochs that are under way at the switch, so those are checked too. It
- * lasts for one generation.
+ * Sees to it that what allowed a replacement still holds at its switch. The old version runs on in
+ * the epochs that are under way when a build is found ready, and while its transaction writes, so
+ * each of those is checked before it commits. It lasts for one generation.
  */
-final class ReuseGuard {
+final class SwitchGuard {
   private final Consumer<CommitLogRecord> log;
   private final Set<RelationId> switched = new HashSet<>();
   private final Set<RelationId> failed = new HashSet<>();
 
-  ReuseGuard(Consumer<CommitLogRecord> log) {
+  SwitchGuard(Consumer<CommitLogRecord> log) {
     this.log = log;
+  }
+
+  /**
+   * Returns why a build must not be published right after an epoch. Every check that a later epoch
+   * can turn belongs here.
+   */
+  private static Optional<String> objection(Catalog catalog, Build build, CommittedEpoch epoch) {
+    return spoiltState(catalog, build, epoch.errors())
+        .or(() -> new MoveChecks(catalog, build, epoch).objection());
   }
 
   /** Notes that the record which publishes a build is in the log, or on its way there. */
@@ -40,17 +50,19 @@ final class ReuseGuard {
   }
 
   /**
-   * Returns why an epoch must be rolled back, if it is too late to just fail a build whose state it
-   * spoils. It then runs again with the new version, or without the build's writes.
+   * Returns why an epoch must be rolled back, if it is too late to just fail a build that it has an
+   * objection to. It then runs again with the new version, or without the build's writes.
    *
    * @param written the builds whose transactions' writes are in the epoch
    */
-  Optional<String> whyRollBack(Catalog catalog, List<ViewError> errors, List<RelationId> written) {
+  Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
     for (Build build : catalog.builds()) {
-      Optional<String> reason = reason(catalog, build, errors);
-      if (reason.isPresent() && (switched.contains(build.id()) || written.contains(build.id()))) {
-        fail(build, reason.get());
-        return reason;
+      if (switched.contains(build.id()) || written.contains(build.id())) {
+        Optional<String> reason = objection(catalog, build, epoch);
+        if (reason.isPresent()) {
+          fail(build, reason.get());
+          return reason;
+        }
       }
     }
     switched.addAll(written);
@@ -66,7 +78,7 @@ final class ReuseGuard {
     switched.retainAll(builds);
     failed.retainAll(builds);
     for (Build build : catalog.builds()) {
-      reason(catalog, build, errors).ifPresent(reason -> fail(build, reason));
+      spoiltState(catalog, build, errors).ifPresent(reason -> fail(build, reason));
     }
   }
 
@@ -78,7 +90,8 @@ final class ReuseGuard {
     }
   }
 
-  private static Optional<String> reason(Catalog catalog, Build build, List<ViewError> errors) {
+  private static Optional<String> spoiltState(
+      Catalog catalog, Build build, List<ViewError> errors) {
     return BackfillStarts.viewsOf(catalog, build).stream()
         .map(Relation.View::inheritance)
         .flatMap(Stream::<KeptState>ofNullable)
