@@ -270,6 +270,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       if (state.format() == StateFormat.RUNNABLE) {
         migration.finish(state).ifPresent(this::append);
       }
+      migration.settle(state).ifPresent(this::append);
     }
     switch (phase) {
       case Running(EpochDriver driver) -> driver.step();

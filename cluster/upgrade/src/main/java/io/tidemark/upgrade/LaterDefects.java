@@ -1,5 +1,6 @@
 package io.tidemark.upgrade;
 
+import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
@@ -7,8 +8,10 @@ import io.tidemark.protocol.CommittedEpoch;
 import java.util.List;
 
 /** Finds the defects that release 0.4.0 did not know of, in what it or an earlier one has left. */
-record LaterDefects(Catalog catalog, CommittedEpoch latest) {
+record LaterDefects(Catalog catalog, CommittedEpoch latest, ViewGraphs graphs) {
   List<Defect> of(Relation relation) {
-    return List.of();
+    return relation instanceof Relation.View view && view.graph() != null
+        ? SplitSums.suspectedIn(graphs.physical(view), latest.epoch() + 1)
+        : List.of();
   }
 }

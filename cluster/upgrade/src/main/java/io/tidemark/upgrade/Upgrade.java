@@ -10,6 +10,7 @@ import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.RelationState;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.CommittedEpoch;
@@ -80,11 +81,25 @@ public final class Upgrade implements Migration {
   public CommitLogRecord.MarkDefects judge(ClusterState state) {
     SortedMap<RelationId, List<Defect>> defects = new TreeMap<>();
     for (Catalog catalog : state.history().catalogs().reversed()) {
-      LaterDefects judge = new LaterDefects(catalog, state.history().latest());
+      LaterDefects judge =
+          new LaterDefects(catalog, state.history().latest(), new ViewGraphs(catalog));
       catalog.relations().forEach(each -> defects.computeIfAbsent(each.id(), _ -> judge.of(each)));
     }
     defects.values().removeIf(List::isEmpty);
     return new CommitLogRecord.MarkDefects(defects);
+  }
+
+  @Override
+  public Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state) {
+    long due = Defect.evidenceEpochOf(state.history().newestCatalog());
+    CommittedEpoch latest = state.history().latest();
+    return due == 0 || latest.epoch() < due
+        ? Optional.empty()
+        : Optional.of(
+            new CommitLogRecord.SettleSuspicions(
+                latest.errors().stream()
+                    .filter(each -> each.kind() == RelationState.DOUBTED)
+                    .toList()));
   }
 
   private static StateFormat reached(Catalog catalog, CommittedEpoch epoch, Provenance provenance) {

@@ -21,7 +21,8 @@ public final class CostlyRetractions {
   static boolean isGroundless(ViewError error, Catalog catalog) {
     return error.kind() == RelationState.DOUBTED
         && !(catalog.find(error.view()).orElse(null) instanceof Relation.View view
-            && view.oldOperators().contains(error.operator()));
+            && (view.oldOperators().contains(error.operator())
+                || view.defects().stream().anyMatch(defect -> defect.isConfirmedBy(error, view))));
   }
 
   /** Returns a view's new version, in which the operators that it keeps are still watched. */

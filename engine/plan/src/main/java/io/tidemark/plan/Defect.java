@@ -4,6 +4,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,15 @@ import org.jspecify.annotations.Nullable;
  *     version may keep. It is 0 for a source.
  * @param column the source's column whose values are in doubt, or null if whole rows are
  * @param coversNulls whether it is also in doubt where that column is NULL
+ * @param evidenceEpoch 0, unless this is only a suspicion. The workers then look at the operator's
+ *     rows in that epoch, and nothing is served until they have confirmed it or not.
  */
-public record Defect(String cause, int operator, @Nullable String column, boolean coversNulls) {
+public record Defect(
+    String cause, int operator, @Nullable String column, boolean coversNulls, long evidenceEpoch) {
+  public Defect(String cause, int operator, @Nullable String column, boolean coversNulls) {
+    this(cause, operator, column, coversNulls, 0);
+  }
+
   public Defect(String cause, int operator, @Nullable String column) {
     this(cause, operator, column, false);
   }
@@ -46,6 +54,37 @@ public record Defect(String cause, int operator, @Nullable String column, boolea
             Stream.concat(relation.defects().stream(), defects.apply(relation.id()))
                 .distinct()
                 .toList()));
+  }
+
+  public boolean isSuspicion() {
+    return evidenceEpoch > 0;
+  }
+
+  /** Returns the epoch that settles a catalog's suspicions, or 0 if it has none. */
+  public static long evidenceEpochOf(Catalog catalog) {
+    return catalog
+        .views()
+        .flatMap(view -> view.defects().stream())
+        .mapToLong(Defect::evidenceEpoch)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the same version of a catalog, in which each suspicion is confirmed or gone. */
+  public static Catalog settleAll(List<ViewError> evidence, Catalog catalog) {
+    return catalog.rewriting(relation ->
+        relation.withDefects(
+            relation.defects().stream()
+                .filter(each ->
+                    !each.isSuspicion()
+                        || evidence.stream().anyMatch(error -> each.isConfirmedBy(error, relation)))
+                .map(each -> new Defect(each.cause, each.operator, each.column, each.coversNulls))
+                .distinct()
+                .toList()));
+  }
+
+  boolean isConfirmedBy(ViewError doubt, Relation holder) {
+    return isSuspicion() && doubt.view().equals(holder.id()) && doubt.operator() == operator;
   }
 
   /** Returns the cause, and the ways on. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.Command;
@@ -245,6 +246,8 @@ public final class ClusterState {
           format = StateFormat.MIGRATED;
         }
       }
+      case CommitLogRecord.SettleSuspicions(var evidence) ->
+          rewriteCatalogs(catalog -> Defect.settleAll(evidence, catalog));
       case CommitLogRecord.MarkDefects(var defects) ->
           mark(id -> defects.getOrDefault(id, List.of()).stream());
       case CommitLogRecord.Restore(RestorePoint origin) -> {
@@ -333,14 +336,18 @@ public final class ClusterState {
   }
 
   private void mark(Function<RelationId, Stream<Defect>> defects) {
-    history.replaceWith(
-        history.rewritten(UnaryOperator.identity(), catalog -> Defect.addAll(defects, catalog)));
+    rewriteCatalogs(catalog -> Defect.addAll(defects, catalog));
+  }
+
+  private void rewriteCatalogs(UnaryOperator<Catalog> change) {
+    history.replaceWith(history.rewritten(UnaryOperator.identity(), change));
   }
 
   /** Returns whether all that earlier releases have left has been judged, and so may be served. */
   public boolean isUpgraded() {
     return format == StateFormat.MIGRATED
-        && history.newestCatalog().clusterVersion() >= ClusterVersion.OLDEST;
+        && history.newestCatalog().clusterVersion() >= ClusterVersion.OLDEST
+        && Defect.evidenceEpochOf(history.newestCatalog()) == 0;
   }
 
   private void place(CommitLogRecord.Place place) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.LastDay;
@@ -90,6 +91,9 @@ public sealed interface CommitLogRecord {
 
   /** Adds the defects that are found as the cluster version is raised to all catalogs. */
   record MarkDefects(SortedMap<RelationId, List<Defect>> defects) implements CommitLogRecord {}
+
+  /** Confirms or drops those of them that were suspicions, by an epoch's errors. */
+  record SettleSuspicions(List<ViewError> evidence) implements CommitLogRecord {}
 
   /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
   record Restore(RestorePoint origin) implements CommitLogRecord {}

@@ -27,6 +27,9 @@ public interface Migration {
   /** Returns the record for a state that epochs can run on, and that this release has never led. */
   CommitLogRecord.MarkDefects judge(ClusterState state);
 
+  /** Returns the record that ends the suspicions among those defects, once it is due. */
+  Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state);
+
   /** Returns the last record for a state that is {@link StateFormat#RUNNABLE}, once it is due. */
   Optional<CommitLogRecord.FinishMigration> finish(ClusterState state);
 }

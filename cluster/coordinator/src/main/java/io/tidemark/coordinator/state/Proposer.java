@@ -70,6 +70,10 @@ public final class Proposer {
           appendResult(keeper ->
               keeper.suspend(
                   suspend.view(), suspend.reason(), suspend.operator(), suspend.holds()));
+      case CommitLogRecord.SettleSuspicions _ -> {
+        append(record);
+        appendResult(CatalogKeeper::renew);
+      }
       default -> append(record);
     }
   }

@@ -13,6 +13,7 @@ import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
@@ -41,6 +42,7 @@ public final class LocalDataflow implements Dataflow {
   private final Catalog catalog;
   private final StageSchedule schedule;
   private final TaskIndex index;
+  private final long evidenceEpoch;
 
   private final BitSet due = new BitSet();
 
@@ -66,6 +68,7 @@ public final class LocalDataflow implements Dataflow {
     this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
+    evidenceEpoch = Defect.evidenceEpochOf(catalog);
     wiring = new Wiring(catalog, schedule, index.commonFilters, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
@@ -195,6 +198,9 @@ public final class LocalDataflow implements Dataflow {
    * whether it has work left.
    */
   private boolean visit(StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
+    if (epoch.number() == evidenceEpoch) {
+      LongGroups.check(task, catalog, state, wiring.errors.at(task));
+    }
     if (schedule.isStopped(task)) {
       if (schedule.follows(task)) {
         throw ViewFailure.because(

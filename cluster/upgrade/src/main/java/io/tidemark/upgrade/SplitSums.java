@@ -1,0 +1,55 @@
+package io.tidemark.upgrade;
+
+import static io.tidemark.plan.AggregateCall.Function.COUNT;
+import static io.tidemark.plan.AggregateCall.Function.MAX;
+import static io.tidemark.plan.AggregateCall.Function.MIN;
+import static io.tidemark.plan.AggregateCall.Function.SUM;
+
+import io.tidemark.dataflow.aggregate.AggregateSpec;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.PhysicalGraph;
+import io.tidemark.plan.AggregateCall;
+import io.tidemark.plan.Defect;
+import io.tidemark.types.SqlType;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the aggregates that release 0.3.0 may have spoiled. Beside megabytes of long groups, it
+ * could give a group a retraction in an earlier pass than its row, and took the group for empty.
+ * Any key of text allows that, so the stored groups have to confirm it.
+ */
+final class SplitSums {
+  private static final Set<AggregateCall.Function> OF_THAT_RELEASE = Set.of(COUNT, SUM, MIN, MAX);
+  private static final String CAUSE =
+      "release 0.3.0 could lose totals beside long keys or values, and it has many of those";
+
+  private SplitSums() {}
+
+  static List<Defect> suspectedIn(PhysicalGraph graph, long nextEpoch) {
+    return IntStream.rangeClosed(1, graph.operators().size())
+        .filter(operator ->
+            graph.operators().get(operator - 1).node() instanceof OperatorNode.Grouping grouping
+                && isAtRisk(grouping.spec()))
+        .mapToObj(operator -> new Defect(CAUSE, operator, null, false, nextEpoch))
+        .toList();
+  }
+
+  /** The first state is the count of rows, which stayed right. */
+  private static boolean isAtRisk(AggregateSpec spec) {
+    return spec.retractable()
+        && spec.states().size() > 1
+        && spec.states().stream().map(AggregateCall::function).allMatch(OF_THAT_RELEASE::contains)
+        && Stream.concat(spec.keyTypes().stream(), spec.states().stream().map(AggregateCall::type))
+            .anyMatch(SplitSums::mayBeLong);
+  }
+
+  private static boolean mayBeLong(SqlType type) {
+    return switch (type.kind()) {
+      case TEXT, VARCHAR, BYTEA, JSON, JSONB, ARRAY -> true;
+      default -> false;
+    };
+  }
+}

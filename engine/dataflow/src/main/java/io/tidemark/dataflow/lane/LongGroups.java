@@ -1,0 +1,50 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.storage.KeyRange;
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.TableId;
+import io.tidemark.types.BytesVector;
+import java.util.List;
+
+/**
+ * Looks for the long groups beside which release 0.3.0 spoiled sums. That took 8 MiB for one shard
+ * in one epoch, in records of over 256 bytes on average, and a group comes once from each lane.
+ */
+final class LongGroups {
+  private static final int LONG_BYTES = 200;
+  private static final int TELLING_BYTES = 256 << 10;
+  private static final int PAGE_ROWS = 4096;
+
+  private LongGroups() {}
+
+  /** Reports the evidence for a suspicion of a task. */
+  static void check(StageSchedule.Task task, Catalog catalog, ShardReader state, ErrorLog errors) {
+    for (Defect defect : catalog.find(task.view()).map(Relation::defects).orElse(List.of())) {
+      if (defect.isSuspicion()
+          && defect.operator() == task.index() + 1
+          && areIn(task.node().ownTable(), state)) {
+        errors.addDoubt(ViewError.confirming(task.view(), defect));
+      }
+    }
+  }
+
+  private static boolean areIn(TableId table, ShardReader state) {
+    BytesVector keys = new BytesVector();
+    BytesVector values = new BytesVector();
+    long found = 0;
+    byte[] after = null;
+    do {
+      after = state.stride(table, KeyRange.ALL, after, PAGE_ROWS, keys, values).lastKey();
+      for (int row = 0; row < keys.size; row++) {
+        int bytes = keys.lengths[row] + values.lengths[row];
+        found += bytes > LONG_BYTES ? bytes : 0;
+      }
+    } while (after != null && found < TELLING_BYTES);
+    return found >= TELLING_BYTES;
+  }
+}

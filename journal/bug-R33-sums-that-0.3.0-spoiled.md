@@ -1,0 +1,22 @@
+# R33: sums that 0.3.0 had spoiled were served unmarked
+
+**Found by** a tester of upgrades.
+
+**How it showed.** 0.3.0 left 3,763 of 6,000 sums at 100 for 1. After the upgrade they were served, and a replacement kept them.
+
+**Cause.** 771d5231 fixed the bug, and left its state alone.
+
+| Option | Why, or why not |
+| --- | --- |
+| Mark by the definition, as other defects are | That is every sum by a text key over a table or a join, for a bug that takes 8 MiB of long groups in one shard and epoch. Nothing says which release filled an operator, so views of 0.4.0 would be marked too. |
+| Compare each view with its query, or build it again | Impossible for views over events that Kafka has lost, and it holds the others' reads up for long. |
+| **Suspect by the definition, and confirm by the stored groups** | Chosen. |
+
+**Fix.** `SplitSums` suspects the aggregates that can have long records. In the first epoch `LongGroups` reads their groups, and the leader then turns each
+suspicion into a mark or drops it. Nothing is served before that. It runs for folders and backups of 0.4.0 too.
+
+**Test.** `StoredLongGroupsTest`.
+
+**Cost.** After the upgrade, a cluster with such an aggregate answers only once an epoch has committed, which reads those groups once. Right views with many long keys are marked too.
+
+**What is left.** If the long groups have all been deleted since, the view has the very shape of one that never had any, and is not marked. Only a comparison with its input could tell.
