@@ -55,16 +55,11 @@ public final class Functions {
     return new Signature(overload.parametersFor(arguments), overload.result());
   }
 
-  /** Tells whether a function takes many types alike, such as {@code concat}. */
-  public static boolean isGeneric(String name) {
-    return Library.isGeneric(name);
-  }
-
-  /** Tells whether a cast leads to the type that wins among the overloads of its category. */
-  public static boolean prefersCast(SqlType from, SqlType to) {
-    return from.kind() != to.kind()
-        && Category.of(from.kind()) == Category.of(to.kind())
-        && Category.isPreferred(to.kind());
+  /** Returns the parameters of each built-in function that a {@link Resolution} has to consider. */
+  public static List<List<SqlType>> declarations(String name, List<SqlType> arguments) {
+    return OF_THE_EPOCH.containsKey(name)
+        ? List.of(List.of())
+        : Library.declarations(name, arguments);
   }
 
   /** Returns a resolved call, with its arguments cast as needed. */

@@ -8,7 +8,6 @@ import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /** All functions and operators, and PostgreSQL's rules for choosing among their overloads. */
@@ -72,8 +71,14 @@ public final class Library {
     return REGISTRY.names();
   }
 
-  static boolean isGeneric(String name) {
-    return REGISTRY.generic(name) != null && REGISTRY.overloads(name).isEmpty();
+  static List<List<SqlType>> declarations(String name, List<SqlType> arguments) {
+    List<List<SqlType>> all =
+        new ArrayList<>(REGISTRY.overloads(name).stream().map(Overload::parameters).toList());
+    FunctionRegistry.Generic generic = REGISTRY.generic(name);
+    if (generic != null) {
+      all.addAll(GenericDeclarations.of(name, generic, arguments));
+    }
+    return all;
   }
 
   public static Overload resolve(String name, List<SqlType> arguments) {
@@ -114,87 +119,27 @@ public final class Library {
     return !Character.isUnicodeIdentifierStart(name.charAt(0)) && name.charAt(0) != '_';
   }
 
-  /** Follows the steps of the chapter "Type Conversion" in PostgreSQL's manual. */
   private static List<Overload> choose(String name, List<SqlType> arguments) {
     List<Kind> kinds = arguments.stream().map(SqlType::kind).toList();
     List<Kind> known = kinds.stream().filter(kind -> kind != Kind.UNKNOWN).distinct().toList();
-    List<Kind> assumed =
-        known.size() == 1 ? Collections.nCopies(kinds.size(), known.getFirst()) : kinds;
-    List<Kind> exact = isOperator(name) ? assumed : kinds;
-    List<Overload> candidates = new ArrayList<>();
+    // An operator's unknown operand is first taken for the type of the other.
+    List<Kind> exact =
+        known.size() == 1 && isOperator(name)
+            ? Collections.nCopies(kinds.size(), known.getFirst())
+            : kinds;
     for (Overload overload : REGISTRY.overloads(name)) {
-      if (overload.parameters().size() == kinds.size()) {
-        if (count(overload, (i, parameter) -> parameter.kind() == exact.get(i)) == kinds.size()) {
-          return List.of(overload);
-        }
-        if (accepts(overload, arguments)) {
-          candidates.add(overload);
-        }
+      if (hasKinds(overload.parameters(), exact)) {
+        return List.of(overload);
       }
     }
-    candidates = keepMost(candidates, (i, parameter) -> parameter.kind() == kinds.get(i));
-    candidates =
-        keepMost(
-            candidates,
-            (i, parameter) ->
-                parameter.kind() == kinds.get(i)
-                    || (Category.of(kinds.get(i)) == Category.of(parameter.kind())
-                        && Category.isPreferred(parameter.kind())));
-    candidates = narrowByUnknowns(candidates, kinds);
-    if (candidates.size() > 1 && known.size() == 1) {
-      List<SqlType> alike = assumed.stream().map(SqlType::of).toList();
-      List<Overload> last =
-          candidates.stream().filter(overload -> accepts(overload, alike)).toList();
-      return last.size() == 1 ? last : candidates;
+    return new Resolution<>(arguments, Overload::parameters).best(REGISTRY.overloads(name));
+  }
+
+  private static boolean hasKinds(List<SqlType> types, List<Kind> kinds) {
+    boolean same = types.size() == kinds.size();
+    for (int i = 0; same && i < kinds.size(); i++) {
+      same = types.get(i).kind() == kinds.get(i);
     }
-    return candidates;
-  }
-
-  /** An unknown argument is taken for text if it can be, or else for the only category on offer. */
-  private static List<Overload> narrowByUnknowns(List<Overload> candidates, List<Kind> kinds) {
-    List<Overload> narrowed = new ArrayList<>(candidates);
-    for (int i = 0; i < kinds.size(); i++) {
-      if (kinds.get(i) != Kind.UNKNOWN) {
-        continue;
-      }
-      int position = i;
-      List<Kind> offered =
-          candidates.stream().map(overload -> overload.parameters().get(position).kind()).toList();
-      if (!offered.contains(Kind.TEXT)
-          && offered.stream().map(Category::of).distinct().count() > 1) {
-        return candidates;
-      }
-      Optional<Kind> preferred =
-          offered.contains(Kind.TEXT)
-              ? Optional.of(Kind.TEXT)
-              : offered.stream().filter(Category::isPreferred).findFirst();
-      preferred.ifPresent(kind ->
-          narrowed.removeIf(overload -> overload.parameters().get(position).kind() != kind));
-    }
-    return narrowed.isEmpty() ? candidates : narrowed;
-  }
-
-  private interface ParameterTest {
-    boolean test(int position, SqlType parameter);
-  }
-
-  private static boolean accepts(Overload overload, List<SqlType> arguments) {
-    return count(
-            overload,
-            (i, parameter) -> Coercions.allows(arguments.get(i), parameter, CastContext.IMPLICIT))
-        == arguments.size();
-  }
-
-  private static List<Overload> keepMost(List<Overload> candidates, ParameterTest test) {
-    int most = candidates.stream().mapToInt(overload -> count(overload, test)).max().orElse(0);
-    return candidates.stream().filter(overload -> count(overload, test) == most).toList();
-  }
-
-  private static int count(Overload overload, ParameterTest test) {
-    int count = 0;
-    for (int i = 0; i < overload.parameters().size(); i++) {
-      count += test.test(i, overload.parameters().get(i)) ? 1 : 0;
-    }
-    return count;
+    return same;
   }
 }

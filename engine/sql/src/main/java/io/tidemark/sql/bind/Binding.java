@@ -2,6 +2,7 @@ package io.tidemark.sql.bind;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -45,6 +47,7 @@ public final class Binding {
   private final Map<QueryContext, String> subqueryNames = new HashMap<>();
   private final Map<RelationId, Relation> named = new TreeMap<>();
   private final List<Expr> namedColumns = new ArrayList<>();
+  private final Set<Expr> written = Sets.newIdentityHashSet();
   private long expressionNodes;
   private int tables;
   private Optional<Rel> replacedPlan = Optional.empty();
@@ -83,6 +86,21 @@ public final class Binding {
   public Expr noteColumn(Expr column) {
     namedColumns.add(column);
     return column;
+  }
+
+  /**
+   * Notes that a value stands in the text, and is not just a part of what something there means.
+   */
+  public Expr noteWritten(Expr value) {
+    if (inputs.hasGroupingSets()) {
+      written.add(value);
+    }
+    return value;
+  }
+
+  /** Tells whether this very object was {@linkplain #noteWritten noted}. */
+  public boolean isWritten(Expr value) {
+    return written.contains(value);
   }
 
   /** Returns each mention of a column so far, also those in subqueries and aggregates. */

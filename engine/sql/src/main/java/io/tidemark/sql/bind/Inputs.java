@@ -11,12 +11,16 @@ import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,9 @@ public final class Inputs {
 
   private final Zone zone;
   private @Nullable Definition earlier;
+  private Zone zoneOfLiterals;
+  private final Set<CallShape> calls = new HashSet<>();
+  private BiPredicate<Relation.SqlFunction, CallShape> revealed = (_, _) -> false;
   private int viewDepth;
   private int callDepth;
   private boolean zoneIsOpen;
@@ -41,6 +48,7 @@ public final class Inputs {
   Inputs(@Nullable Definition earlier, Zone zone) {
     this.earlier = earlier;
     this.zone = zone;
+    zoneOfLiterals = zone;
   }
 
   /** Returns the time zone of the casts and calls that are being bound. */
@@ -60,7 +68,7 @@ public final class Inputs {
 
   /** A plain view's constants keep the meaning that they had when it was created. */
   Zone zoneOfLiterals() {
-    return viewDepth > 0 && earlier != null ? Zone.named(earlier.timeZone()) : zone;
+    return zoneOfLiterals;
   }
 
   /** Returns the user's relation that a name meant when the text being bound was written. */
@@ -96,29 +104,59 @@ public final class Inputs {
 
   /** Binds the text of a plain view that the statement names. */
   public <T> T inside(Relation.Derived view, Supplier<T> binder) {
+    return inside(view, Zone.named(view.definition().timeZone()), binder);
+  }
+
+  private <T> T inside(Relation.Derived view, Zone literals, Supplier<T> binder) {
+    Zone outerLiterals = zoneOfLiterals;
+    zoneOfLiterals = literals;
     Definition outer = earlier;
     earlier = view.definition();
     viewDepth++;
     T bound = binder.get();
     viewDepth--;
     earlier = outer;
+    zoneOfLiterals = outerLiterals;
     return bound;
   }
 
-  /** A text that is bound again knows no function that was created after it. */
-  public boolean mayCall(Relation.SqlFunction function) {
-    return earlier == null || earlier.input(function.id()).isPresent();
+  /** A call, by all that decides which function it means. */
+  public record CallShape(String name, List<SqlType> arguments) {}
+
+  /** In a text that is bound again, a function that was created after it captures no call. */
+  public boolean mayCall(Relation.SqlFunction function, CallShape call) {
+    if (viewDepth == 0) {
+      calls.add(call);
+    }
+    return earlier == null
+        || earlier.input(function.id()).isPresent()
+        || (viewDepth == 0 && revealed.test(function, call));
   }
 
-  /** Binds the body of a function, whose call lies at some depth in the text being bound. */
-  public Expr calling(Relation.SqlFunction function, int depth, Supplier<Expr> binder) {
+  /** Lets some calls of the definition mean functions that it has not called so far. */
+  public void reveal(BiPredicate<Relation.SqlFunction, CallShape> which) {
+    revealed = which;
+  }
+
+  /** Returns the calls in the statement's own text whose name a user's function has. */
+  public Set<CallShape> calls() {
+    return calls;
+  }
+
+  /**
+   * Binds the body of a function, whose call lies at some depth in the text being bound.
+   *
+   * @param isQuoted whether the body is a string, whose constants are read anew for each call
+   */
+  public Expr calling(
+      Relation.SqlFunction function, boolean isQuoted, int depth, Supplier<Expr> binder) {
     if (viewDepth == 0) {
       named.put(function.id(), new Definition.Input(function.id(), function.name(), List.of()));
     }
     hasCalled = true;
     callDepth += depth;
     StatementLimits.checkTreeDepth(callDepth);
-    Expr body = inside(function, binder);
+    Expr body = isQuoted ? inside(function, zone, binder) : inside(function, binder);
     callDepth -= depth;
     return body;
   }

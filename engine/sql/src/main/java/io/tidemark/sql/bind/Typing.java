@@ -61,7 +61,7 @@ public final class Typing {
   }
 
   /** Finds the built-in function that takes some arguments. */
-  public static Signature signatureOf(String name, List<Expr> arguments) {
+  private static Signature signatureOf(String name, List<Expr> arguments) {
     List<SqlType> types = Exprs.types(arguments);
     return SessionFunctions.resolve(name, types).orElseGet(() -> Functions.resolve(name, types));
   }
@@ -82,11 +82,24 @@ public final class Typing {
                 signature.parameters().stream(),
                 (value, type) -> convert(value, type, CastContext.ASSIGNMENT))
             .toList();
-    Expr.Call call = new Expr.Call(name, converted, signature.result());
+    Expr.Call call = asPossibleKey(new Expr.Call(name, converted, signature.result()));
     if (SessionFunctions.hasEffect(name)) {
       effects.add(call);
     }
     return Revisions.latest(Zoning.call(call, inputs.zone()));
+  }
+
+  /**
+   * Only an equality of two values of one kind can be a join's key. A real and a double are the one
+   * mixed pair that has an operator. Beside a constant, a real stays as it is for its index.
+   */
+  private Expr.Call asPossibleKey(Expr.Call call) {
+    boolean equates = call.function().equals("=") || call.function().equals(Exprs.NOT_DISTINCT);
+    return (equates
+            && !Exprs.isEquality(call)
+            && call.arguments().stream().noneMatch(Exprs::isConstant))
+        ? new Expr.Call(call.function(), unify(call.arguments(), call.function()), call.type())
+        : call;
   }
 
   /** Takes a call out of the {@link #effects}. */

@@ -87,7 +87,7 @@ public final class InputOrder {
           case LogicalNode.Sort sort -> sort.dropsRows() && sort.order().isEmpty();
           case LogicalNode.Aggregate group ->
               group.calls().values().stream().anyMatch(Sorts::collects);
-          default -> node instanceof LogicalNode.Window;
+          default -> node instanceof LogicalNode.Window window && window.mark().isEmpty();
         };
     if (!goesByArrival || !Sorts.readsTable(node)) {
       return node;

@@ -9,10 +9,12 @@ import com.google.common.math.LongMath;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.WindowCall;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,20 +55,22 @@ public final class Sorts {
    * Returns a plan that gives the same rows each time it is computed: wherever it chooses among
    * rows that tie, their other columns decide. A place that the outputs do not depend on is left
    * out if its ranking keeps all rows, as for OFFSET 0, since a view cannot number all its input.
+   * Windows are left to {@link WindowTies#ofCopies}.
    */
   public static LogicalNode withoutAnyTies(LogicalNode plan, Set<Expr.ColumnRef> outputs) {
-    return withoutAnyTies(plan, outputs, Set.of());
+    return settledExceptBy(plan, idlePlaces(plan, outputs).collect(Collectors.toSet()));
   }
 
   /**
-   * As {@link #withoutAnyTies(LogicalNode, Set)}, but spare columns decide only if they are read.
+   * As {@link #withoutAnyTies(LogicalNode, Set)}, for copies that have other ids, so that windows
+   * are settled here. Spare columns decide only if they are read.
    */
   public static LogicalNode withoutAnyTies(
       LogicalNode plan, Set<Expr.ColumnRef> outputs, Set<Expr.ColumnRef> spare) {
     Set<Expr.ColumnRef> idle = new HashSet<>(Sets.difference(spare, outputs));
     removeRead(plan, idle);
     idlePlaces(plan, outputs).forEach(idle::add);
-    return settledExceptBy(plan, idle);
+    return settledExceptBy(WindowTies.ofAll(plan, outputs), idle);
   }
 
   private static void removeRead(LogicalNode plan, Set<Expr.ColumnRef> columns) {
@@ -109,6 +114,15 @@ public final class Sorts {
         plan, wanted, node -> node instanceof LogicalNode.Rank || !ownOrder(node).isEmpty());
   }
 
+  /**
+   * As {@link #withoutSortedTies}, for copies that are made too late for {@link
+   * WindowTies#ofCopies}.
+   */
+  public static LogicalNode withoutSortedOrWindowTies(
+      LogicalNode plan, Set<Expr.ColumnRef> wanted) {
+    return withoutSortedTies(WindowTies.ofAll(plan, wanted), wanted);
+  }
+
   private static LogicalNode settled(
       LogicalNode plan, Set<Expr.ColumnRef> wanted, Predicate<LogicalNode> chooses) {
     Set<Expr.ColumnRef> read = inputColumns(plan, wanted);
@@ -148,7 +162,7 @@ public final class Sorts {
   }
 
   /** Returns some columns of an operator together with those of its inputs that decide them. */
-  private static Set<Expr.ColumnRef> inputColumns(LogicalNode node, Set<Expr.ColumnRef> wanted) {
+  static Set<Expr.ColumnRef> inputColumns(LogicalNode node, Set<Expr.ColumnRef> wanted) {
     Stream<? extends Expr> read =
         switch (node) {
           case LogicalNode.Extend extend -> valuesOf(extend.definitions(), wanted);
@@ -161,6 +175,12 @@ public final class Sorts {
                   .flatMap(branch -> valuesOf(Exprs.zip(columns, branch.values()), wanted));
           case LogicalNode.Repeat repeat -> Stream.of(repeat.times());
           case LogicalNode.Ordered _ -> Stream.empty();
+          case LogicalNode.Window window ->
+              Collections.disjoint(window.calls().keySet(), wanted)
+                  ? Stream.<Expr>empty()
+                  : Stream.concat(
+                      valuesOf(window.calls(), wanted).flatMap(WindowCall::expressions),
+                      ownOrder(node).stream().map(LogicalNode.Order::column));
           default ->
               Stream.concat(
                   LogicalNodes.expressions(node),
@@ -193,11 +213,15 @@ public final class Sorts {
               rank.offset(),
               rank.last(),
               rank.place());
+      case LogicalNode.Window window when window.mark().isPresent() -> window;
       case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls) ->
           new LogicalNode.Window(
               input,
               partition,
-              complete(order, InputOrder.of(input), deciding.apply(input)),
+              complete(
+                  order,
+                  InputOrder.of(input),
+                  WindowTies.goByValue(node) ? Set.of() : deciding.apply(input)),
               peerKeys,
               calls);
       case LogicalNode.Aggregate aggregate when readsTable(aggregate) ->
@@ -314,7 +338,7 @@ public final class Sorts {
   }
 
   /** Returns an order whose ties go by the order that the rows have, and then by some columns. */
-  private static List<LogicalNode.Order> complete(
+  static List<LogicalNode.Order> complete(
       List<LogicalNode.Order> order, List<LogicalNode.Order> given, Set<Expr.ColumnRef> others) {
     List<LogicalNode.Order> all = new ArrayList<>(order);
     Set<Expr.ColumnRef> used = new HashSet<>();

@@ -132,7 +132,7 @@ final class Lowering {
     List<Expr> read = Exprs.concat(aggregate.keys(), arguments.toList());
     if (calls.values().stream().anyMatch(DistinctIntervals::areSummedBy)) {
       // Each such sum computes the rows again, and must see the same.
-      LogicalNode rows = Sorts.withoutSortedTies(aggregate.input(), Exprs.columns(read));
+      LogicalNode rows = Sorts.withoutSortedOrWindowTies(aggregate.input(), Exprs.columns(read));
       return new PlanLayout(
           DistinctIntervals.plan(aggregate.keys(), calls, values -> narrowed(rows, values)),
           columns);

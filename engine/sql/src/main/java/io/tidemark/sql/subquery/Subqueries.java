@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The subqueries of a statement's expressions. Until the rows that one belongs to are known, a
@@ -76,9 +77,21 @@ public final class Subqueries {
     return expr instanceof Expr.Call call && call.function().startsWith(PLACEHOLDER);
   }
 
+  /** Returns a subquery over the placeholder's arguments, which a grouping may have replaced. */
   Subquery get(Expr placeholder) {
-    return all.get(
-        Integer.parseInt(((Expr.Call) placeholder).function().substring(PLACEHOLDER.length())));
+    Subquery bound =
+        all.get(
+            Integer.parseInt(((Expr.Call) placeholder).function().substring(PLACEHOLDER.length())));
+    List<ColumnRef> outer = List.copyOf(LogicalNodes.correlations(bound.rows()));
+    List<Expr> given = placeholder.children().stream().skip(bound instanceof Any ? 1 : 0).toList();
+    Map<ColumnRef, Expr> moved = Exprs.zip(outer, given);
+    LogicalNode rows =
+        LogicalNodes.mapExpressions(bound.rows(), value -> Exprs.substitute(value, moved));
+    return switch (bound) {
+      case Scalar scalar -> new Scalar(rows, scalar.value());
+      case Exists _ -> new Exists(rows);
+      case Any any -> new Any(rows, any.operator(), any.value());
+    };
   }
 
   static Expr operandOf(Expr placeholder) {

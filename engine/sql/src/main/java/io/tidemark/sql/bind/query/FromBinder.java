@@ -152,9 +152,11 @@ final class FromBinder {
       }
       case NestedJoinContext nested -> {
         Bound join = bind(nested.from());
-        yield nested.alias() == null
-            ? join
-            : aliased(join.node(), join.names().columns(), nested.alias());
+        if (nested.alias() == null) {
+          yield join;
+        }
+        BoundQuery rows = new BoundQuery(join.node(), join.names().columns()).materialized(binding);
+        yield aliased(rows.node(), rows.outputs(), nested.alias());
       }
       case TableFunctionContext call ->
           TimeWindows.of(call)
@@ -377,6 +379,7 @@ final class FromBinder {
    * is the time.
    */
   private Bound using(String side, Bound left, Bound right, List<String> names, boolean isAsOf) {
+    boolean hasSets = binding.inputs().hasGroupingSets();
     List<Expr> on = new ArrayList<>();
     List<OutputColumn> merged = new ArrayList<>();
     for (String name : names) {
@@ -387,13 +390,23 @@ final class FromBinder {
           switch (side) {
             case "right" -> unified.getLast();
             case "full" -> Exprs.coalesce(unified.getFirst(), unified.getLast());
+            // As in PostgreSQL, it is the same key as the side that needs no conversion.
+            case "inner" ->
+                (hasSets
+                        && !isAsOf
+                        && !pair.contains(unified.getFirst())
+                        && pair.contains(unified.getLast()))
+                    ? unified.getLast()
+                    : unified.getFirst();
             default -> unified.getFirst();
           };
       merged.add(new OutputColumn(name, value));
     }
     Names.requireDistinct(names);
     LogicalNode pairs = isAsOf ? asOf(side, left, right, on) : join(side, left, right, on);
-    BoundQuery joined = new BoundQuery(pairs, merged).materialized(binding);
+    // Grouping sets must see what a merged column is made of, since they can have just its parts.
+    BoundQuery computed = new BoundQuery(pairs, merged);
+    BoundQuery joined = hasSets ? computed : computed.materialized(binding);
     Namespace both = left.names().plus(right.names());
     Stream<OutputColumn> others = both.columns().stream().filter(c -> !names.contains(c.name()));
     return new Bound(

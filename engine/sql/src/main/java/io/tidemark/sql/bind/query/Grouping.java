@@ -69,6 +69,12 @@ final class Grouping {
     if (key != null) {
       return key;
     }
+    if (HiddenParts.isMark(expr)) {
+      Expr part = expr.children().getFirst();
+      return part.children().stream().allMatch(this::isGrouped)
+          ? part.mapChildren(this::rewrite)
+          : rewrite(expr.children().getLast());
+    }
     if (Aggregates.isGrouping(expr)) {
       return missing(expr.children());
     }
@@ -79,6 +85,14 @@ final class Grouping {
           input.nameOf(column).orElseThrow());
     }
     return expr.mapChildren(this::rewrite);
+  }
+
+  private boolean isGrouped(Expr expr) {
+    return keys.containsKey(expr)
+        || HiddenParts.isMark(expr)
+        || (expr instanceof ColumnRef column
+            ? !input.contains(column)
+            : expr.children().stream().allMatch(this::isGrouped));
   }
 
   /** Returns a bit for each key that a group's set lacks, with the last key's as the lowest. */

@@ -81,7 +81,7 @@ final class SelectBinder {
     Scope scope = outer.nest(from.names());
     ExpressionBinder expressions =
         queries.expressions(scope, new Clause("SELECT", aggregates, windows));
-    List<OutputColumn> outputs = targets(scope, expressions);
+    List<OutputColumn> written = targets(scope, expressions);
     node = from.node();
     if (select.where != null) {
       filter(expressions.in(Clause.plain("WHERE")).condition(select.where));
@@ -90,21 +90,30 @@ final class SelectBinder {
         select.having == null
             ? Exprs.TRUE
             : expressions.in(new Clause("HAVING", aggregates, null)).condition(select.having);
-    TargetList targets = new TargetList(outputs, expressions, binding.typing());
-    List<SortItem> order = ordering.items(key -> targets.sortValue(key, "ORDER BY"));
+    TargetList targets = new TargetList(written, expressions, binding.typing());
+    List<SortItem> writtenOrder = ordering.items(key -> targets.sortValue(key, "ORDER BY"));
     GroupingSets sets =
         GroupingSets.of(select.groupBy(), key -> targets.groupValue(key, from.names()));
-    List<Expr> distinctOn = each(select.distinctOn, key -> targets.sortValue(key, "DISTINCT ON"));
+    HiddenParts hidden = HiddenParts.of(sets, binding);
+    List<OutputColumn> outputs =
+        OutputColumn.withValues(written, Expr.map(OutputColumn.values(written), hidden::marked));
+    List<SortItem> order =
+        writtenOrder.stream()
+            .map(item ->
+                new SortItem(hidden.marked(item.value()), item.descending(), item.nullsFirst()))
+            .toList();
+    List<Expr> distinctOn =
+        each(select.distinctOn, key -> hidden.marked(targets.sortValue(key, "DISTINCT ON")));
 
     track(OutputColumn.values(outputs));
     track(SortItem.values(order));
     track(distinctOn);
-    track(windows.values());
+    track(Expr.map(windows.values(), hidden::marked));
     if (select.groupBy() != null || select.having != null || !aggregates.results().isEmpty()) {
-      group(from.names(), sets.withKeys(unnest(sets.keys())), having);
+      group(from.names(), sets.withKeys(unnest(sets.keys())), hidden.marked(having));
     }
     joinSubqueries();
-    node = windows.over(node, List.of(), this::valueOf, inputOrder());
+    node = windows.over(node, List.of(), value -> valueOf(hidden.marked(value)), inputOrder());
     // As in PostgreSQL, a sort puts off the functions that return rows, unless it needs them.
     boolean choosesFirst =
         !distinctOn.isEmpty()

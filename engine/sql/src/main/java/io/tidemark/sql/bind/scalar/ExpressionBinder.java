@@ -115,27 +115,35 @@ public final class ExpressionBinder {
     if (terms.size() == 1) {
       return bind.apply(terms.getFirst());
     }
-    return combine.apply(terms.stream().map(t -> typing.condition(bind.apply(t), name)).toList());
+    return written(
+        combine.apply(terms.stream().map(t -> typing.condition(bind.apply(t), name)).toList()));
+  }
+
+  /** Notes a value that may stand for a key of GROUP BY. No part of a function's body does. */
+  Expr written(Expr value) {
+    return clause.equals(Clause.FUNCTION) ? value : binding.noteWritten(value);
   }
 
   Expr bind(ValueContext value) {
     binding.countNodes(1);
-    return switch (value) {
-      case AtomContext atom -> bind(atom.primary());
-      case TypecastContext cast -> cast(() -> bind(cast.value()), cast.value(), cast.type());
-      case PrefixContext prefix ->
-          Shapes.signedNumber(prefix)
-              .map(this::number)
-              .orElseGet(() -> typing.call(prefix.operator.getText(), bind(prefix.value())));
-      case InfixContext infix ->
-          binding
-              .catalogTerms()
-              .infix(infix.operator.getText(), bind(infix.value(0)), bind(infix.value(1)));
-      case AtTimeZoneContext at ->
-          new CallBinder(this).atTimeZone(bind(at.value(0)), bind(at.value(1)));
-      case CollateContext collate -> collate(collate);
-      default -> throw Errors.unknownRule(value);
-    };
+    Expr bound =
+        switch (value) {
+          case AtomContext atom -> bind(atom.primary());
+          case TypecastContext cast -> cast(() -> bind(cast.value()), cast.value(), cast.type());
+          case PrefixContext prefix ->
+              Shapes.signedNumber(prefix)
+                  .map(this::number)
+                  .orElseGet(() -> typing.call(prefix.operator.getText(), bind(prefix.value())));
+          case InfixContext infix ->
+              binding
+                  .catalogTerms()
+                  .infix(infix.operator.getText(), bind(infix.value(0)), bind(infix.value(1)));
+          case AtTimeZoneContext at ->
+              new CallBinder(this).atTimeZone(bind(at.value(0)), bind(at.value(1)));
+          case CollateContext collate -> collate(collate);
+          default -> throw Errors.unknownRule(value);
+        };
+    return written(bound);
   }
 
   public Expr bind(PrimaryContext primary) {

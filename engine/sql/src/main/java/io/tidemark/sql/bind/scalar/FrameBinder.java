@@ -15,6 +15,7 @@ import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.FrameBoundContext;
 import io.tidemark.sql.grammar.SqlParser.FrameContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -119,8 +120,22 @@ final class FrameBinder {
     }
     // A limit beyond the integers' range is no error.
     Expr wide = offsetType.equals(SqlType.BIGINT) ? typing.implicit(key, SqlType.NUMERIC) : key;
-    Expr limit = typing.call(precedes == order.getFirst().descending() ? "+" : "-", wide, offset);
+    String sign = precedes == order.getFirst().descending() ? "+" : "-";
+    Expr limit = typing.call(sign, wide, offset);
+    if (offsetType.equals(SqlType.DOUBLE) && mayOverflow(offset)) {
+      limit =
+          Exprs.coalesce(
+              Failures.valueOrNull(limit),
+              Exprs.when(
+                  Exprs.and(List.of(Exprs.isNotNull(offset), Exprs.isNotNull(key))),
+                  Typing.literal(sign + "Infinity", SqlType.DOUBLE)));
+    }
     return List.of(limit, typing.implicit(wide, limit.type()));
+  }
+
+  private static boolean mayOverflow(Expr offset) {
+    return !(ConstantFolding.fold(offset) instanceof Expr.Literal(String text, _))
+        || (text != null && Double.isInfinite(Double.MAX_VALUE + Double.parseDouble(text)));
   }
 
   private Expr checked(Expr offset) {

@@ -10,6 +10,7 @@ import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Namespace;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Scope;
+import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.ExpressionContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionDefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionOptionContext;
@@ -28,8 +29,9 @@ import org.antlr.v4.runtime.tree.ParseTree;
  * The one expression that a function in SQL stands for.
  *
  * @param strict whether any NULL argument makes the result NULL
+ * @param isQuoted whether it is written as a string, and not after RETURN
  */
-public record FunctionBody(ExpressionContext expression, boolean strict) {
+public record FunctionBody(ExpressionContext expression, boolean strict, boolean isQuoted) {
   public static FunctionBody of(FunctionDefinitionContext definition) {
     List<FunctionOptionContext> options = definition.functionOption();
     for (FunctionOptionContext option : options) {
@@ -48,7 +50,16 @@ public record FunctionBody(ExpressionContext expression, boolean strict) {
       throw Errors.of(SqlState.INVALID_FUNCTION_DEFINITION, "a function needs exactly one body");
     }
     return new FunctionBody(
-        bodies.getFirst(), options.stream().anyMatch(option -> option.strict != null));
+        bodies.getFirst(),
+        options.stream().anyMatch(option -> option.strict != null),
+        definition.expression() == null);
+  }
+
+  public static FunctionBody of(Relation.SqlFunction function) {
+    return of(
+        ((CreateFunctionContext)
+                ScriptParser.parse(function.definition().sql()).getFirst().definition())
+            .functionDefinition());
   }
 
   private static ExpressionContext selected(String text) {

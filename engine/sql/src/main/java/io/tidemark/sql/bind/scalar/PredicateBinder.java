@@ -42,26 +42,29 @@ final class PredicateBinder {
   }
 
   Expr bind(PredicateContext predicate) {
-    return switch (predicate) {
-      case PlainContext plain -> expressions.bind(plain.value());
-      case NotContext not -> Exprs.not(typing.condition(bind(not.predicate()), "NOT"));
-      case ComparisonContext comparison -> comparison(comparison);
-      case QuantifiedContext quantified -> quantified(quantified);
-      case BetweenContext between -> negatedIf(between.not, between(between));
-      case InContext in -> negatedIf(in.not, in(in));
-      case LikeContext like -> negatedIf(like.not, like(like));
-      case IsContext is ->
-          typing.call(testName(is), PaddedText.withAnyPadding(bind(is.predicate())));
-      case IsDistinctContext is when RowComparisons.isRow(is.predicate(0)) ->
-          negatedIf(
-              is.not, rows().compare(RowComparisons.DISTINCT, is.predicate(0), is.predicate(1)));
-      case IsDistinctContext is ->
-          typing.call(
-              is.not == null ? "is distinct from" : Exprs.NOT_DISTINCT,
-              bind(is.predicate(0)),
-              bind(is.predicate(1)));
-      default -> throw Errors.unknownRule(predicate);
-    };
+    Expr bound =
+        switch (predicate) {
+          case PlainContext plain -> expressions.bind(plain.value());
+          case NotContext not -> Exprs.not(typing.condition(bind(not.predicate()), "NOT"));
+          case ComparisonContext comparison -> comparison(comparison);
+          case QuantifiedContext quantified -> quantified(quantified);
+          case BetweenContext between -> negatedIf(between.not, between(between));
+          case InContext in -> negatedIf(in.not, in(in));
+          case LikeContext like -> negatedIf(like.not, like(like));
+          case IsContext is ->
+              typing.call(testName(is), PaddedText.withAnyPadding(bind(is.predicate())));
+          case IsDistinctContext is when RowComparisons.isRow(is.predicate(0)) ->
+              negatedIf(
+                  is.not,
+                  rows().compare(RowComparisons.DISTINCT, is.predicate(0), is.predicate(1)));
+          case IsDistinctContext is ->
+              typing.call(
+                  is.not == null ? "is distinct from" : Exprs.NOT_DISTINCT,
+                  bind(is.predicate(0)),
+                  bind(is.predicate(1)));
+          default -> throw Errors.unknownRule(predicate);
+        };
+    return expressions.written(bound);
   }
 
   private static Expr negatedIf(@Nullable Token not, Expr test) {
@@ -84,6 +87,10 @@ final class PredicateBinder {
     Expr low = expressions.bind(between.value(0));
     Expr high = expressions.bind(between.value(1));
     Expr within = within(operand, low, high);
+    if (between.not == null) {
+      // PostgreSQL writes BETWEEN out before it looks for the keys of GROUP BY.
+      within.children().forEach(expressions::written);
+    }
     if (between.symmetric == null) {
       binding.countCopies(operand, 1);
       return within;

@@ -1,15 +1,20 @@
 package io.tidemark.sql.bind.statement;
 
+import static java.util.function.Predicate.not;
+
 import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Definition;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Inputs;
 import io.tidemark.sql.bind.Parameters;
+import io.tidemark.sql.bind.scalar.FunctionBody;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
@@ -17,6 +22,7 @@ import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.TerminalNode;
@@ -63,14 +70,19 @@ final class Replacements {
     Relation.Derived before = (Relation.Derived) old;
     boolean sameText = isSameText(before, version);
     boolean samePlan =
-        old instanceof Relation.SqlFunction ? sameText : isSamePlan(before, version, catalog);
+        old instanceof Relation.SqlFunction function
+            ? sameText
+                && resultOf(function, catalog)
+                    .equals(resultOf((Relation.SqlFunction) version, catalog))
+            : isSamePlan(before, version, catalog);
     Catalog after =
         with(
             catalog.removing(replaced),
             sameText || samePlan ? rememberingDiscards(before, version) : version);
     Relation first = after.userRelations().getLast();
     List<Relation> versions = new ArrayList<>(List.of(first));
-    versions.addAll(nextVersions(affected.subList(1, affected.size()), after, old, first.id()));
+    versions.addAll(
+        nextVersions(affected.subList(1, affected.size()), catalog, after, old, first.id()));
     boolean discards = ViewOptions.discardHistory(Options.of(with));
     // The option asks to start afresh, but a script that has it loses nothing when it runs again.
     boolean hasDiscarded =
@@ -99,14 +111,22 @@ final class Replacements {
    * @param changed a catalog without the dependents, and with {@code successor} for {@code old}
    */
   static List<Relation> nextVersions(
-      List<Relation> dependents, Catalog changed, Relation old, RelationId successor) {
+      List<Relation> dependents,
+      Catalog before,
+      Catalog changed,
+      Relation old,
+      RelationId successor) {
     Map<RelationId, RelationId> successors = new HashMap<>(Map.of(old.id(), successor));
     List<Relation> versions = new ArrayList<>();
     Catalog after = changed;
     for (Relation dependent : dependents) {
       Relation.Derived moved =
           (Relation.Derived) dependent.renumbered(id -> successors.getOrDefault(id, id));
-      after = with(after, rememberingDiscards(moved, bindAgain(moved, after, old)));
+      Set<Inputs.CallShape> unchanged = callsOf((Relation.Derived) dependent, before);
+      after =
+          with(
+              after,
+              rememberingDiscards(moved, bindAgain(moved, after, old, not(unchanged::contains))));
       versions.add(after.userRelations().getLast());
       successors.put(dependent.id(), versions.getLast().id());
     }
@@ -124,7 +144,10 @@ final class Replacements {
     Statement.ObjectKind.MATERIALIZED_VIEW.require(old);
     Statement.Replace same =
         (Statement.Replace)
-            of((Relation.Derived) bindAgain((Relation.Derived) old, catalog, old), null, catalog);
+            of(
+                (Relation.Derived) bindAgain((Relation.Derived) old, catalog, old, _ -> false),
+                null,
+                catalog);
     return new Statement.Replace(same.versions(), same.replaced(), false, true, true, false);
   }
 
@@ -214,6 +237,17 @@ final class Replacements {
         statement, new Binding(catalog, new Parameters(List.of()), statement, definition));
   }
 
+  /** Returns what a call means. The times in one text can mean others in another zone. */
+  private static Expr resultOf(Relation.SqlFunction function, Catalog catalog) {
+    Binding binding =
+        new Binding(catalog, new Parameters(List.of()), parse(function.definition()), Zone.UTC);
+    FunctionBody body = FunctionBody.of(function);
+    List<Expr> anything = List.copyOf(binding.ids().next(function.types()));
+    return binding
+        .inputs()
+        .calling(function, body.isQuoted(), 0, () -> body.bind(function, anything, binding));
+  }
+
   private static DefinitionContext parse(Definition definition) {
     return ScriptParser.parse(definition.sql()).getFirst().definition();
   }
@@ -232,7 +266,32 @@ final class Replacements {
     return added.buildOf(added.userRelations().getLast().id()).map(added::publishing).orElse(added);
   }
 
-  private static Relation bindAgain(Relation.Derived dependent, Catalog catalog, Relation cause) {
+  private static Set<Inputs.CallShape> callsOf(Relation.Derived relation, Catalog catalog) {
+    if (relation.isSink()
+        || catalog.userRelations().stream().noneMatch(Relation.SqlFunction.class::isInstance)) {
+      return Set.of();
+    }
+    Definition definition = relation.definition();
+    try {
+      DefinitionContext statement = parse(definition);
+      Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
+      var _ = ViewBinder.bind(statement, definition.sql(), binding);
+      return binding.inputs().calls();
+    } catch (SqlException _) {
+      // Only an earlier release accepted the text over its old inputs.
+      return Set.of();
+    }
+  }
+
+  /**
+   * A call that {@code isNew}, since its arguments have other types now, chooses among all
+   * functions.
+   */
+  private static Relation bindAgain(
+      Relation.Derived dependent,
+      Catalog catalog,
+      Relation cause,
+      Predicate<Inputs.CallShape> isNew) {
     Definition definition = dependent.definition();
     try {
       if (dependent.isSink()) {
@@ -241,6 +300,7 @@ final class Replacements {
       DefinitionContext statement = parse(definition);
       Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
       binding.noteReplaced(dependent);
+      binding.inputs().reveal((_, call) -> isNew.test(call));
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
           .renamed(dependent.name());

@@ -85,7 +85,7 @@ final class WideningBinder {
     }
     Catalog widened = Transactions.applyAtOnce(catalog, widen, List.of());
     List<Relation> versions =
-        Replacements.nextVersions(readers, widened.removing(ids), old, old.id());
+        Replacements.nextVersions(readers, catalog, widened.removing(ids), old, old.id());
     Statement.Ddl replace = new Statement.Replace(versions, ids, false, false, true, true);
     Catalog replaced = Transactions.applyAtOnce(widened, replace, List.of());
     return new Statement.Steps(
