@@ -8,4 +8,6 @@
 
 **Fix.** The trial uses the source as its transaction leaves it, and a bad event fails it with either form.
 
+`wait_for_offset` waited for ever on a source that had stopped before the event. It now gives `55000` and the reason.
+
 **Test.** `resume-at-a-bad-event.case`.

@@ -83,6 +83,7 @@ final class OffsetWait {
   private boolean isOver(EpochSnapshot epoch) {
     placeCall(epoch);
     if (!epoch.contains(source, partition, offset)) {
+      requireRunning(epoch);
       return false;
     }
     Relation.Source read = epoch.source(source);
@@ -112,6 +113,17 @@ final class OffsetWait {
               .formatted(source));
     }
     return false;
+  }
+
+  /** An epoch that began before the call may not know of a RESUME that came before it. */
+  private void requireRunning(EpochSnapshot epoch) {
+    String stopped = epoch.committed().stoppedSources().get(epoch.source(source).id());
+    if (stopped != null && epoch.committed().timeMicros() / 1000 > calledMillis) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "source \"%s\" has stopped before that offset: %s"
+              .formatted(source, SourceFailure.fromStored(stopped).message()));
+    }
   }
 
   /**

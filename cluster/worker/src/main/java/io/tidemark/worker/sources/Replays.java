@@ -137,6 +137,11 @@ final class Replays implements AutoCloseable {
   void join(Group group) {
     behind = behind.stream().filter(other -> !other.equals(group)).toList();
     joined.add(group);
+    noteHolesOf(group);
+  }
+
+  /** A lane may still be decoding a group's last events when another lane has it join. */
+  void noteHolesOf(Group group) {
     earlierHoles = earlierHoles.plus(group.cursor.holes());
   }
 

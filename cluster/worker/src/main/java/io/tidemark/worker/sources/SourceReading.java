@@ -278,6 +278,7 @@ final class SourceReading implements AutoCloseable {
               sink);
       synchronized (this) {
         group.allowance -= read;
+        replays.noteHolesOf(group);
         joinLevelReplays();
       }
       events += read;

@@ -10,6 +10,7 @@ import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
@@ -50,6 +51,7 @@ class WorkerSourcesTest {
   private long end = HISTORY;
   private long epoch;
   private int polls;
+  private IntSupplier duringDecoding;
   private int decoded;
 
   @SuppressWarnings("unchecked")
@@ -123,6 +125,16 @@ class WorkerSourcesTest {
     runEpoch(1, _ -> 0);
 
     assertThat(sources.readings().getFirst().failure()).isNull();
+  }
+
+  @Test
+  void whatAReplayNotesAfterAnotherLaneHasSeenItLevelIsReported() {
+    build(1);
+    duringDecoding = () -> sources.pollReplays(dataflow, HISTORY);
+
+    runEpoch(1, _ -> HISTORY);
+
+    assertThat(sources.readings()).anyMatch(reading -> reading.holes().droppedLargeValues());
   }
 
   @Test
@@ -237,6 +249,7 @@ class WorkerSourcesTest {
     private Runnable listener = () -> {};
     private Optional<String> failure = Optional.empty();
     private long position;
+    private LogHoles holes = LogHoles.NONE;
     private long limit = UNLIMITED;
 
     @Override
@@ -245,6 +258,10 @@ class WorkerSourcesTest {
       polls++;
       decoded += count;
       position += count;
+      if (count > 0 && duringDecoding != null) {
+        var _ = duringDecoding.getAsInt();
+        holes = LogHoles.OF_LARGE_VALUES;
+      }
       sink.events(new Batch(new Vector[0], count));
       return count;
     }
@@ -278,6 +295,11 @@ class WorkerSourcesTest {
     @Override
     public Optional<String> failure() {
       return failure;
+    }
+
+    @Override
+    public LogHoles holes() {
+      return holes;
     }
 
     @Override

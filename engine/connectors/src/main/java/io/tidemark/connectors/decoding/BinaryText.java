@@ -7,7 +7,10 @@ import io.tidemark.types.SqlState;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a string holds the bytes for a {@code bytea}, unless it starts with PostgreSQL's "\x". */
@@ -43,13 +46,37 @@ public enum BinaryText {
   private static final int TELLING_BASE64_CHARS = 16;
 
   static BinaryText of(SourceOptions options) {
-    // Only the coordinators go by the former values.
-    var _ = options.optionalText(ReadingOption.BINARY_HANDLING_MODE.formerOption());
+
     // All but the first two are the words of Debezium's binary.handling.mode.
     String word =
         options.choice(
             "binary_handling_mode", "unknown", "text", "bytes", "base64", "base64-url-safe", "hex");
     return valueOf(word.replace("-url-safe", "").toUpperCase(Locale.ROOT));
+  }
+
+  /** Returns the modes that a source has had before. */
+  static Set<BinaryText> formerOf(SourceOptions options) {
+    String list =
+        options.optionalText(ReadingOption.BINARY_HANDLING_MODE.formerOption()).orElse("");
+    return Stream.of(values())
+        .filter(mode -> list.toUpperCase(Locale.ROOT).contains(mode.name()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Throws if a string plainly has an encoding that the source had before this one. */
+  public void checkIsNotOf(Set<BinaryText> former, String text) {
+    boolean seemsHex =
+        former.contains(HEX) && this != HEX && isHex(text) && text.length() >= TELLING_HEX_CHARS;
+    boolean seemsBase64 =
+        (former.contains(BASE64) || former.contains(BYTES))
+            && this == TEXT
+            && isBase64(text)
+            && (text.endsWith("=") || text.length() >= TELLING_BASE64_CHARS);
+    if ((seemsHex || seemsBase64) && !text.equals(PLACEHOLDER)) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the string seems to be encoded as binary_handling_mode said before it was changed: if it is not, set former_binary_handling_modes = ''");
+    }
   }
 
   /** Returns whether a string is ambiguous, given that its schema could have said "bytes". */

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 public record DecodingRules(
     TimestampUnits timestampUnits,
     BinaryText binaryText,
+    Set<BinaryText> formerBinaryTexts,
     boolean debezium,
     boolean rejectsAmbiguous,
     OnDoubt onDefault,
@@ -45,6 +46,7 @@ public record DecodingRules(
     this(
         timestampUnits,
         BinaryText.UNKNOWN,
+        Set.of(),
         false,
         true,
         OnDoubt.STOP,
@@ -66,6 +68,7 @@ public record DecodingRules(
     return new DecodingRules(
         TimestampUnits.of(options, source.columns()),
         BinaryText.of(options),
+        BinaryText.formerOf(options),
         debezium,
         rejectsAmbiguous,
         OnDoubt.of("on_default_value", options, byDefault),

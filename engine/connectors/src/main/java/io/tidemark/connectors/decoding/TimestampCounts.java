@@ -43,6 +43,8 @@ public record TimestampCounts(TimeUnit unit, boolean isColumnsOwn, List<TimeUnit
   private static final long FIRST_USUAL_MICROS = microsOf(1980, 1);
   private static final long LAST_USUAL_MICROS = microsOf(2100, 1);
 
+  private static final long FIRST_BIRTH_MICROS = microsOf(1900, 1);
+
   private static long microsOf(int year, int month) {
     return DAYS.toMicros(LocalDate.of(year, month, 1).toEpochDay());
   }
@@ -100,9 +102,14 @@ public record TimestampCounts(TimeUnit unit, boolean isColumnsOwn, List<TimeUnit
     for (TimeUnit former : formerUnits) {
       // Any smaller unit puts a usual time early in 1970.
       long then = former.toMicros(count.longValue());
-      if (then >= FIRST_USUAL_MICROS
-          && then <= LAST_USUAL_MICROS
-          && (micros > LAST_MICROS || micros < then)) {
+      boolean wasUsual = then >= FIRST_USUAL_MICROS && then <= LAST_USUAL_MICROS;
+      // It also moves an earlier one, such as a birth, to within weeks of that year's start.
+      boolean wasEarlier =
+          then >= FIRST_BIRTH_MICROS
+              && then < FIRST_USUAL_MICROS
+              && Timestamps.microsOfDay(micros) != 0;
+      if ((wasUsual && micros > LAST_MICROS)
+          || ((wasUsual || wasEarlier) && unit.compareTo(former) < 0)) {
         throw new SqlException(
             SqlState.INVALID_TEXT_REPRESENTATION,
             "the number %s seems to count %s, as timestamp_unit said before it was changed: if it does not, set former_timestamp_units = ''"

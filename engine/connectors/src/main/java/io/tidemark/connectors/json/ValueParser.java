@@ -199,6 +199,7 @@ public record ValueParser(
       return false;
     }
     String written = new String(text, from, length, ISO_8859_1);
+    rules.binaryText().checkIsNotOf(rules.formerBinaryTexts(), written);
     byte[] bytes = rules.binaryText().decode(written);
     if (bytes != null) {
       ((BytesVector) into).add(bytes);
