@@ -61,9 +61,14 @@ public record Placement(
    * of this very generation have got as far is not for a placement to say.
    */
   public boolean follows(KnownHistory known) {
-    Stamp committed = known.committed();
-    return generation >= Math.max(known.generation(), committed.generation())
+    return generation >= known.generation()
         && lineage.mayInclude(known.generation(), known.generationId())
+        && hasKept(known.committed());
+  }
+
+  /** Returns false if a commit's generation has not begun here, or has ended before its epoch. */
+  boolean hasKept(Stamp committed) {
+    return generation >= committed.generation()
         && (lineage.hasForgotten(committed.generation())
             || survivingEpoch(committed) == committed.epoch());
   }

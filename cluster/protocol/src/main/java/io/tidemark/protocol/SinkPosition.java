@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.SinkProgress;
+import io.tidemark.types.Stamp;
 import java.util.Base64;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -11,36 +12,46 @@ import java.util.stream.Stream;
  * changes, as one line of text.
  *
  * @param history see {@link SinkProgress.Identity#history}
- * @param placementVersion under which its sender led the slice's shard
- * @param epoch that of the last change
+ * @param point the epoch of the last change
  * @param key the last key of the outbox that has been sent whole
  * @param copies how many rows after that key have been sent too, which only appending sinks need
  */
-public record SinkPosition(
-    long history, long placementVersion, long epoch, byte[] key, long copies) {
-  private static final String FORMAT = "1";
+public record SinkPosition(long history, HistoryPoint point, byte[] key, long copies) {
+  private static final String FORMAT = "2";
+
+  /** Release 0.4.0 wrote the version of a placement where the generation now stands. */
+  private static final String FORMAT_WITHOUT_GENERATION = "1";
 
   public static SinkPosition parse(String text) {
     String[] words = text.split(" ", -1);
-    if (words.length != 6 || !words[0].equals(FORMAT)) {
+    boolean isOld = words.length == 6 && words[0].equals(FORMAT_WITHOUT_GENERATION);
+    if (!isOld && (words.length != 7 || !words[0].equals(FORMAT))) {
       throw new IllegalArgumentException("the sink's stored position has an unknown format");
     }
     return new SinkPosition(
         Long.parseLong(words[1]),
-        Long.parseLong(words[2]),
-        Long.parseLong(words[3]),
+        new HistoryPoint(
+            new Stamp(
+                isOld ? HistoryPoint.UNKNOWN_GENERATION : Long.parseLong(words[2]),
+                Long.parseLong(words[3])),
+            isOld ? Lineage.NO_ID : Long.parseLong(words[6])),
         Base64.getDecoder().decode(words[4]),
         Long.parseLong(words[5]));
+  }
+
+  public long epoch() {
+    return point.stamp().epoch();
   }
 
   public String text() {
     return Stream.of(
             FORMAT,
             history,
-            placementVersion,
-            epoch,
+            point.stamp().generation(),
+            epoch(),
             Base64.getEncoder().encodeToString(key),
-            copies)
+            copies,
+            point.generationId())
         .map(String::valueOf)
         .collect(Collectors.joining(" "));
   }
@@ -54,10 +65,10 @@ public record SinkPosition(
     if (shared == null) {
       return Optional.of("another cluster, restored from a backup, has taken over its topic");
     }
-    return epoch <= shared
+    return epoch() <= shared
         ? Optional.empty()
         : Optional.of(
             "its topic is ahead: it has epoch %d, and this cluster was restored from epoch %d"
-                .formatted(epoch, shared));
+                .formatted(epoch(), shared));
   }
 }

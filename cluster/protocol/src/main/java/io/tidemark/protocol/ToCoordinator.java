@@ -110,8 +110,17 @@ public sealed interface ToCoordinator {
       long owedBytes,
       @Nullable String error,
       boolean stops,
-      long resumes)
+      long resumes,
+      @Nullable SliceOpening opening)
       implements ToCoordinator {}
+
+  /**
+   * Says that a slice's writer has fenced all others, and waits for leave to send.
+   *
+   * @param number tells it from the slice's other writers
+   * @param sent how far the target has this cluster's changes, if it has any
+   */
+  record SliceOpening(long number, @Nullable HistoryPoint sent) {}
 
   /**
    * Answers a {@link ToWorker.BackUp}. It lacks the shards that the worker could not read.

@@ -86,9 +86,17 @@ public sealed interface ToWorker {
   /**
    * Names all the slices of sinks that a worker is to send, up to an epoch that is served.
    *
-   * @param placementVersion tells a slice's sender from its predecessors
+   * @param generationId that of the served epoch's generation
+   * @param placementVersion tells an order from older ones
+   * @param allSinks the {@linkplain SinkProgress.Identity#sink names} of the cluster's sinks
    */
-  record Ship(Stamp served, long placementVersion, int shardCount, List<Shipment> sinks)
+  record Ship(
+      Stamp served,
+      long generationId,
+      long placementVersion,
+      int shardCount,
+      List<String> allSinks,
+      List<Shipment> sinks)
       implements ToWorker {}
 
   /**
@@ -119,8 +127,13 @@ public sealed interface ToWorker {
   /** How far a backup has one shard. */
   record ShardHead(int shard, Stamp head) {}
 
-  /** A worker's slices of one sink. */
-  record Shipment(Sink sink, SinkProgress progress, List<Integer> slices) {}
+  /**
+   * A worker's slices of one sink.
+   *
+   * @param confirmed by slice, the number of the {@link ToCoordinator.SliceOpening} that may send
+   */
+  record Shipment(
+      Sink sink, SinkProgress progress, List<Integer> slices, SortedMap<Integer, Long> confirmed) {}
 
   /**
    * The latest commit, and what must stay readable.

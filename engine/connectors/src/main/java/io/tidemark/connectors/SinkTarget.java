@@ -4,6 +4,7 @@ import io.tidemark.types.Vector;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -11,8 +12,11 @@ import java.util.concurrent.CompletableFuture;
  * SinkFailure}.
  */
 public interface SinkTarget {
-  /** Checks that the target exists, and reads those positions that some slices have. */
-  CompletableFuture<List<String>> positions(List<String> slices);
+  /**
+   * Checks that the target exists, and reads those positions that some slices have, by their names.
+   * Those of all others that have written to it since are included, and the latest comes last.
+   */
+  CompletableFuture<SequencedMap<String, String>> positions(List<String> slices);
 
   /**
    * Makes a writer for the slice with this name, which is unique among all clusters.
@@ -28,6 +32,17 @@ public interface SinkTarget {
      * position that any of them has committed.
      */
     CompletableFuture<Optional<String>> open();
+
+    /**
+     * Fences the writers that other sinks had at the target when this one opened and found no
+     * position.
+     *
+     * @param sparedSinks the identities of those that still exist
+     */
+    CompletableFuture<?> fenceEarlierSinks(List<String> sparedSinks);
+
+    /** Fails if the target has lost changes of this slice. So do the other calls. */
+    CompletableFuture<?> verify();
 
     /** Writes changes and a position, all or nothing. After a failure it is not known which. */
     CompletableFuture<?> commit(Iterator<Changes> changes, String position);

@@ -114,7 +114,16 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
 
   /** Returns the shard of a slice. This is part of the stored format. */
   public int shardOf(int slice, int shardCount) {
-    return Math.floorMod((long) options.getOrDefault("topic", "").hashCode() + slice, shardCount);
+    return Math.floorMod((long) topicHash() + slice, shardCount);
+  }
+
+  /** Returns what the identities of all sinks of its topic end with, but for those of 0.4.0. */
+  public String identitySuffix() {
+    return "-t" + Integer.toHexString(topicHash());
+  }
+
+  private int topicHash() {
+    return options.getOrDefault("topic", "").hashCode();
   }
 
   public boolean isPaused() {

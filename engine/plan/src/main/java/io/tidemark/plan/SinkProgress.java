@@ -40,9 +40,16 @@ public record SinkProgress(
    * @param earlierHistories each with the last epoch that this one shares with it
    */
   public record Identity(String sink, long history, SortedMap<Long, Long> earlierHistories) {
+    public static final String SLICE_PREFIX = "tidemark-";
+
     /** Returns the name by which a slice is known outside. */
     public String sliceName(int slice) {
-      return "tidemark-" + sink + "-" + slice;
+      return SLICE_PREFIX + sink + "-" + slice;
+    }
+
+    /** Returns the sink that a slice's name has in it. */
+    public static String sinkOf(String sliceName) {
+      return sliceName.replaceAll("^" + SLICE_PREFIX + "|-\\d+$", "");
     }
   }
 

@@ -79,6 +79,16 @@ final class Payments {
         .orElseThrow();
   }
 
+  /** Runs a statement, and gives its sinks a second. */
+  void runAndWait(String sql) {
+    Session session = session(0);
+    CompletableFuture<?> done =
+        sql.matches("(INSERT|UPDATE|DELETE).*") ? session.write(sql, 0) : session.define(sql);
+    simulation.await(sql, Duration.ofSeconds(60), done::isDone);
+    done.join();
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+
   SimulatedNode node(int number) {
     return simulation.node(new NodeId("n" + number));
   }

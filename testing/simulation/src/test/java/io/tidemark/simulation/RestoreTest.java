@@ -149,7 +149,7 @@ class RestoreTest {
   }
 
   /** Starts the cluster anew, with the backup on these nodes. Its views have no rows. */
-  private static void restore(Simulation simulation, RestorePoint origin, int... filled) {
+  static void restore(Simulation simulation, RestorePoint origin, int... filled) {
     restore(simulation, origin, Map.of(), filled);
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.Sink;
+import io.tidemark.plan.SinkProgress;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.Vector;
@@ -12,13 +13,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,13 +32,17 @@ import java.util.stream.Stream;
 final class SinkTopics {
   private final Simulation simulation;
   private final Map<String, List<Change>> topics = new HashMap<>();
-  private final Map<String, String> positions = new HashMap<>();
+  private final SequencedMap<String, String> positions = new LinkedHashMap<>();
+  private final Map<String, String> topicOfSlice = new HashMap<>();
   private final Map<String, Object> writers = new HashMap<>();
 
   /** Whether calls can take seconds, and fail before or after they have had their effect. */
   boolean flaky;
 
   boolean away;
+
+  /** Writers that begin to open wait for this. */
+  CompletableFuture<?> gate = CompletableFuture.completedFuture(true);
 
   /** One record. Its rows are their values with spaces between, or null. */
   record Change(long epoch, boolean isSnapshot, String key, String before, String after) {}
@@ -77,15 +85,27 @@ final class SinkTopics {
     writers.clear();
   }
 
+  void rewritePositions(UnaryOperator<String> change) {
+    positions.replaceAll((_, position) -> change.apply(position));
+    writers.clear();
+  }
+
   SinkTarget target(Sink sink) {
     return new SinkTarget() {
       @Override
-      public CompletableFuture<List<String>> positions(List<String> slices) {
-        return call(() -> slices.stream().map(positions::get).filter(Objects::nonNull).toList());
+      public CompletableFuture<SequencedMap<String, String>> positions(List<String> slices) {
+        return call(() -> {
+          SequencedMap<String, String> found = new LinkedHashMap<>(positions);
+          found
+              .keySet()
+              .removeIf(slice -> !topicOfSlice.get(slice).equals(sink.options().get("topic")));
+          return found;
+        });
       }
 
       @Override
       public SliceWriter writer(String slice, long bufferBytes) {
+        topicOfSlice.put(slice, sink.options().get("topic"));
         return new Writer(sink, slice);
       }
     };
@@ -102,8 +122,23 @@ final class SinkTopics {
 
     @Override
     public CompletableFuture<Optional<String>> open() {
-      return call(() -> writers.put(slice, this))
+      return gate.thenCompose(_ -> call(() -> writers.put(slice, this)))
           .thenCompose(_ -> call(() -> Optional.ofNullable(positions.get(slice))));
+    }
+
+    @Override
+    public CompletableFuture<?> fenceEarlierSinks(List<String> sparedSinks) {
+      return call(() ->
+          writers
+              .keySet()
+              .removeIf(other ->
+                  topicOfSlice.get(other).equals(topicOfSlice.get(slice))
+                      && !sparedSinks.contains(SinkProgress.Identity.sinkOf(other))));
+    }
+
+    @Override
+    public CompletableFuture<?> verify() {
+      return call(() -> slice);
     }
 
     @Override
@@ -116,7 +151,7 @@ final class SinkTopics {
         changes.forEachRemaining(
             some -> IntStream.range(0, some.size()).forEach(i -> records.add(recordOf(some, i))));
         of(sink.options().get("topic")).addAll(records);
-        return positions.put(slice, position);
+        return positions.putLast(slice, position);
       });
     }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.simulation.SinkTopics.Change;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -175,14 +174,8 @@ class SinksTest {
             .formatted(relation, options));
   }
 
-  /** Runs a statement, and gives the sink a second. */
   private void run(String sql) {
-    Session session = nodes.session(0);
-    CompletableFuture<?> done =
-        sql.matches("(INSERT|UPDATE|DELETE).*") ? session.write(sql, 0) : session.define(sql);
-    nodes.simulation.await(sql, Duration.ofSeconds(60), done::isDone);
-    done.join();
-    nodes.simulation.runFor(Duration.ofSeconds(1));
+    nodes.runAndWait(sql);
   }
 
   private String status(String columns) {

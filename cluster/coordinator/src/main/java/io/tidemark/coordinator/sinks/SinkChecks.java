@@ -17,10 +17,12 @@ import io.tidemark.protocol.SinkPosition;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -145,24 +147,46 @@ public final class SinkChecks {
         IntStream.range(0, sink.slices(state.placement().shards().size()))
             .mapToObj(identity::sliceName)
             .toList(),
-        position -> SinkPosition.parse(position).conflictWith(identity).map(lead::concat),
+        positions -> conflictIn(positions, identity).map(lead::concat),
         Optional.of(
             lead + "it was restored, and its brokers do not say how far its topic has got"));
+  }
+
+  /** Takes the positions of all slices that have written a sink's topic, the latest last. */
+  private Optional<String> conflictIn(
+      SequencedMap<String, String> positions, SinkProgress.Identity identity) {
+    List<String> known =
+        state.history().latest().sinks().stream().map(each -> each.identity().sink()).toList();
+    long restoredEpoch = Collections.max(identity.earlierHistories().values());
+    boolean isSucceeded = false;
+    boolean hasGoneOn = false;
+    for (Map.Entry<String, String> each : positions.entrySet()) {
+      String sink = SinkProgress.Identity.sinkOf(each.getKey());
+      SinkPosition position = SinkPosition.parse(each.getValue());
+      if (!sink.equals(identity.sink())) {
+        isSucceeded |= !known.contains(sink) && position.epoch() > restoredEpoch;
+      } else if (position.conflictWith(identity).isPresent()) {
+        return position.conflictWith(identity);
+      } else {
+        isSucceeded = false;
+        hasGoneOn |= position.history() == identity.history();
+      }
+    }
+    return isSucceeded && !hasGoneOn
+        ? Optional.of("its topic is ahead: a sink that the backup lacks has written to it since")
+        : Optional.empty();
   }
 
   private Check ask(
       Sink sink,
       List<String> slices,
-      Function<String, Optional<String>> conflict,
+      Function<SequencedMap<String, String>, Optional<String>> conflict,
       Optional<String> ifSilent) {
     return new Check(
         connectors
             .target(sink)
             .positions(slices)
-            .thenApply(positions ->
-                positions.stream()
-                    .flatMap(position -> conflict.apply(position).stream())
-                    .findFirst())
+            .thenApply(conflict)
             .exceptionally(thrown -> {
               SinkFailure failure = SinkFailure.of(thrown);
               return failure.kind() == SinkFailure.Kind.PASSING

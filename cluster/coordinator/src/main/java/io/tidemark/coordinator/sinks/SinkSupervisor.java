@@ -15,6 +15,7 @@ import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.SinkProgress.Stop;
 import io.tidemark.protocol.ClusterReport.SinkReport;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.SliceStatus;
 import io.tidemark.protocol.ToWorker;
@@ -56,6 +57,7 @@ public final class SinkSupervisor {
   /** By the id of a sink's first version, and then by slice. */
   private final Map<RelationId, SortedMap<Integer, SliceStatus>> statuses = new HashMap<>();
 
+  private final SliceOpenings openings = new SliceOpenings();
   private Map<RelationId, List<NodeId>> senders = Map.of();
   private long shippedEpoch;
   private long shippedNanos;
@@ -102,16 +104,25 @@ public final class SinkSupervisor {
           .forEach((node, slices) ->
               orders
                   .computeIfAbsent(node, _ -> new ArrayList<>())
-                  .add(new ToWorker.Shipment(sink, progress, slices)));
+                  .add(
+                      new ToWorker.Shipment(
+                          sink,
+                          progress,
+                          slices,
+                          openings.confirmed(progress.origin(), served.epoch()))));
     }
     statuses.keySet().retainAll(senders.keySet());
+    openings.retain(senders.keySet());
+    long generationId = placement.lineage().idOf(served.stamp().generation());
+    List<String> all = served.sinks().stream().map(each -> each.identity().sink()).toList();
     orders.forEach((node, sinks) ->
         platform
             .network()
             .send(
                 node,
                 Channel.WORKER,
-                new ToWorker.Ship(served.stamp(), placement.version(), shards, sinks)));
+                new ToWorker.Ship(
+                    served.stamp(), generationId, placement.version(), shards, all, sinks)));
   }
 
   /** Takes a report, unless it comes from a worker that has been deposed. */
@@ -147,6 +158,7 @@ public final class SinkSupervisor {
       if (stop != null && stop.epoch() == epoch.epoch()) {
         LOG.error("Sink {} has stopped: {}", view.name(), stop.reason());
       }
+      statusesOf(progress).forEach(status -> openings.proposing(epoch.epoch(), status));
       boolean readsEpochBefore =
           view.reads().stream()
                   .allMatch(input -> priorEpochs.getOrDefault(input, -1L) == last.epoch())
@@ -180,12 +192,14 @@ public final class SinkSupervisor {
         .filter(Relation::isSink)
         .map(Relation::id)
         .filter(id -> catalog.buildOf(id).flatMap(build -> build.predecessorOf(id)).isEmpty())
-        .forEach(id -> all.computeIfAbsent(id, this::begin));
+        .forEach(id -> all.computeIfAbsent(id, _ -> begin((Relation.View) catalog.get(id))));
     return all;
   }
 
-  private SinkProgress begin(RelationId id) {
-    String name = HexFormat.of().toHexDigits(random) + "-" + id.value();
+  private SinkProgress begin(Relation.View view) {
+    RelationId id = view.id();
+    String name =
+        HexFormat.of().toHexDigits(random) + "-" + id.value() + Sink.of(view).identitySuffix();
     return new SinkProgress(
         id,
         id,
@@ -225,6 +239,16 @@ public final class SinkSupervisor {
         > sink.maxBacklogBytes()) {
       return "its backlog has passed max_backlog, which is %d bytes"
           .formatted(sink.maxBacklogBytes());
+    }
+    Optional<HistoryPoint> abandoned =
+        statusesOf(progress)
+            .flatMap(status -> Stream.ofNullable(status.opening()))
+            .flatMap(opening -> Stream.ofNullable(opening.sent()))
+            .filter(sent -> !sent.leadsTo(state.placement(), state.history().latest().epoch()))
+            .findFirst();
+    if (abandoned.isPresent()) {
+      return "its topic is ahead: it has changes of an epoch %d that this cluster has lost"
+          .formatted(abandoned.get().stamp().epoch());
     }
     // Its sources would otherwise wait for it. A snapshot that is being sent grows no more.
     boolean grows =

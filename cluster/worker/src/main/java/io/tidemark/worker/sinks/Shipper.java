@@ -22,6 +22,7 @@ import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,11 +32,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends one slice of a sink. It fences its predecessors, reads where they have got to, and goes on
- * from there. The target's own position is all that it trusts, so it starts over after any failure.
+ * from there once the leader has confirmed that. The target's own position is all that it goes by,
+ * so it starts over after any failure.
  */
 final class Shipper {
   private static final Logger LOG = LoggerFactory.getLogger(Shipper.class);
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** How often a slice with nothing to send makes sure that its target still has the rest. */
+  private static final long IDLE_CHECK_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Of stored rows. Beyond this a commit's own cost no longer matters. */
   private static final long MAX_TRANSACTION_BYTES = 2 << 20;
@@ -54,6 +59,8 @@ final class Shipper {
   private Map<String, String> writersOptions = Map.of();
   private long writersBytes;
   private boolean isBusy;
+  private long calledNanos;
+  private @Nullable Unconfirmed unconfirmed;
   private @Nullable SinkPosition position;
 
   private final SliceBacklog backlog = new SliceBacklog();
@@ -65,11 +72,19 @@ final class Shipper {
 
   /** What the leader has last said, and this slice's share of the memory. */
   record Order(
-      NodeId leader, ToWorker.Ship ship, Sink sink, SinkProgress progress, long memoryBytes) {
+      NodeId leader,
+      ToWorker.Ship ship,
+      Sink sink,
+      SinkProgress progress,
+      @Nullable Long confirmedOpening,
+      long memoryBytes) {
     boolean maySend() {
       return !sink.isPaused() && progress.stop() == null;
     }
   }
+
+  /** A writer that has opened and found a position, but may not send yet. */
+  private record Unconfirmed(ToCoordinator.SliceOpening opening, @Nullable SinkPosition found) {}
 
   Shipper(
       Platform platform, Loop loop, Connectors connectors, Shippers.Replicas replicas, int slice) {
@@ -123,33 +138,40 @@ final class Shipper {
   }
 
   private void advance(Order now, ShardReader state) {
+    if (unconfirmed != null && Objects.equals(now.confirmedOpening, unconfirmed.opening.number())) {
+      position = unconfirmed.found;
+      unconfirmed = null;
+      if (position == null) {
+        // A sink that was dropped may still have a writer, on a worker that has not heard of that.
+        await(now, requireNonNull(writer).fenceEarlierSinks(now.ship.allSinks()), _ -> {});
+      }
+    }
     SinkProgress progress = now.progress;
     OutboxFormat.Header header = OutboxFormat.Header.read(progress.origin(), state);
     byte[] known = OutboxFormat.endOf(progress.sentEpoch());
-    SinkPosition start =
-        position != null && Arrays.compareUnsigned(position.key(), known) >= 0
-            ? position
-            : new SinkPosition(
-                0,
-                0,
-                progress.sentEpoch(),
-                known,
-                position != null && position.epoch() > progress.sentEpoch()
-                    ? position.copies()
-                    : 0);
+    byte[] sentKey = position == null ? known : later(position.key(), known);
+    long sentCopies =
+        position != null && position.epoch() > progress.sentEpoch() ? position.copies() : 0;
     long finalEpoch = OutboxReader.finalEpoch(now.ship.served().epoch(), progress, header);
     Function<byte[], OutboxReader> readers =
         after -> new OutboxReader(now.sink, progress.origin(), state, after, finalEpoch);
-    OutboxReader outbox = readers.apply(start.key());
+    OutboxReader outbox = readers.apply(sentKey);
     long storedBytes = backlog.storedBytes(header);
     long owedBytes = storedBytes;
     if (finalEpoch < now.ship.served().epoch()) {
       // Counting reads the changes once more, so only a slice that is over its share does it.
       long shareBytes = now.sink.maxBacklogBytes() / now.sink.slices(now.ship.shardCount());
-      owedBytes = storedBytes > shareBytes ? backlog.finalBytes(start.key(), readers) : 0;
+      owedBytes = storedBytes > shareBytes ? backlog.finalBytes(sentKey, readers) : 0;
     }
     report(now, outbox.finishedEpoch(), storedBytes, owedBytes);
-    if (isBusy) {
+    if (unconfirmed != null) {
+      // A cluster at rest would take seconds to commit the epoch that confirms it.
+      platform
+          .network()
+          .send(
+              now.leader, Channel.COORDINATOR, new ToCoordinator.WakeUp(now.ship.served().epoch()));
+      return;
+    } else if (isBusy) {
       return;
     }
     if (writersBytes > now.memoryBytes) {
@@ -158,15 +180,24 @@ final class Shipper {
     }
     if (writer == null) {
       if (mayOpen(now)) {
-        open(now, header.deletedKey());
+        byte[] reported = OutboxFormat.lastKeyUpTo(progress.sentEpoch(), progress.origin(), state);
+        open(now, position == null ? reported : later(position.key(), reported));
       }
     } else if (now.maySend()) {
       send(
           now,
           writer,
           new SinkTransaction(
-              now.sink, outbox, start, Math.min(transactionBytes, now.memoryBytes / GROWTH)));
+              now.sink,
+              outbox,
+              sentKey,
+              sentCopies,
+              Math.min(transactionBytes, now.memoryBytes / GROWTH)));
     }
+  }
+
+  private static byte[] later(byte[] key, byte[] other) {
+    return Arrays.compareUnsigned(key, other) >= 0 ? key : other;
   }
 
   /**
@@ -182,7 +213,8 @@ final class Shipper {
                 && platform.clock().nanos() - failedNanos >= RETRY_NANOS));
   }
 
-  private void open(Order now, byte[] deletedKey) {
+  /** Opens a writer, given the last key that is known to have been sent. */
+  private void open(Order now, byte[] sentKey) {
     writersBytes = now.memoryBytes / 2;
     SinkTarget.SliceWriter opened =
         connectors.target(now.sink).writer(now.progress.identity().sliceName(slice), writersBytes);
@@ -192,8 +224,13 @@ final class Shipper {
         opened.open(),
         stored -> {
           SinkPosition found = stored.map(SinkPosition::parse).orElse(null);
-          check(now, found, deletedKey);
-          position = found;
+          check(now, found, sentKey);
+          boolean isOwn = found != null && found.history() == now.progress.identity().history();
+          unconfirmed =
+              new Unconfirmed(
+                  new ToCoordinator.SliceOpening(
+                      platform.clock().nanos(), isOwn ? requireNonNull(found).point() : null),
+                  found);
           if (transactionBytes == MAX_TRANSACTION_BYTES || !now.maySend()) {
             // Otherwise a commit has failed, and only the next one shows that the cause has gone.
             failure = null;
@@ -202,7 +239,7 @@ final class Shipper {
   }
 
   /** Fails unless the slice can go on from the position that the target has. */
-  private static void check(Order now, @Nullable SinkPosition found, byte[] deletedKey) {
+  private static void check(Order now, @Nullable SinkPosition found, byte[] sentKey) {
     SinkProgress.Identity identity = now.progress.identity();
     if (found != null) {
       found
@@ -210,27 +247,25 @@ final class Shipper {
           .ifPresent(reason -> {
             throw new SinkFailure(SinkFailure.Kind.LASTING, reason);
           });
-      if (found.history() == identity.history()
-          && found.placementVersion() > now.ship.placementVersion()) {
-        throw new SinkFailure(SinkFailure.Kind.PASSING, "another worker has taken over");
-      }
     }
-    if (OutboxFormat.epochOf(deletedKey) > now.progress.skippedEpoch()
-        && (found == null || Arrays.compareUnsigned(found.key(), deletedKey) < 0)) {
+    if (OutboxFormat.epochOf(sentKey) > now.progress.skippedEpoch()
+        && (found == null || Arrays.compareUnsigned(found.key(), sentKey) < 0)) {
       throw new SinkFailure(
           SinkFailure.Kind.LASTING,
-          "the brokers no longer know that epoch %d was sent: they have lost it, or are other brokers, or the progress topic was deleted"
-              .formatted(OutboxFormat.epochOf(deletedKey)));
+          "the brokers no longer know that epoch %d was sent: they have lost it, or are other brokers, or the progress topic was deleted; unless that can be undone, drop the sink and create it again"
+              .formatted(OutboxFormat.epochOf(sentKey)));
     }
   }
 
   private void send(Order now, SinkTarget.SliceWriter to, SinkTransaction transaction) {
     if (transaction.isEmpty()) {
       failure = null;
+      if (platform.clock().nanos() - calledNanos >= IDLE_CHECK_NANOS) {
+        await(now, to.verify(), _ -> {});
+      }
       return;
     }
-    SinkPosition end =
-        transaction.end(now.progress.identity().history(), now.ship.placementVersion());
+    SinkPosition end = transaction.end(now.progress.identity().history(), now.ship);
     // If this fails the next is smaller, since over a slow link only that ends in time.
     transactionBytes = Math.max(1, transactionBytes / 2);
     await(
@@ -247,6 +282,7 @@ final class Shipper {
   private <T> void await(Order now, CompletableFuture<T> call, Consumer<T> then) {
     SinkTarget.SliceWriter caller = requireNonNull(writer);
     isBusy = true;
+    calledNanos = platform.clock().nanos();
     var _ =
         call.whenComplete((_, _) ->
             loop.execute(() -> {
@@ -277,6 +313,7 @@ final class Shipper {
       writer.close();
     }
     writer = null;
+    unconfirmed = null;
     isBusy = false;
   }
 
@@ -294,6 +331,7 @@ final class Shipper {
                 owedBytes,
                 failure == null ? null : failure.getMessage(),
                 failure != null && failure.kind() == SinkFailure.Kind.LASTING,
-                resumes));
+                resumes,
+                unconfirmed == null ? null : unconfirmed.opening));
   }
 }

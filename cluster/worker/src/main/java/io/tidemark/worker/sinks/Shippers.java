@@ -79,6 +79,7 @@ public final class Shippers {
                 next,
                 sink.sink(),
                 sink.progress(),
+                sink.confirmed().get(slice),
                 platform.memory().sinkBytes() / slices));
       }
     }

@@ -8,11 +8,14 @@ import io.tidemark.dataflow.sink.OutboxReader;
 import io.tidemark.dataflow.sink.OutboxReader.Page;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SortKey;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.SinkPosition;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.Stamp;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
 import java.util.ArrayList;
@@ -45,12 +48,12 @@ final class SinkTransaction {
    */
   private record Part(Page page, long from, long to) {}
 
-  /** Takes about so many bytes from an outbox that stands at a position. */
-  SinkTransaction(Sink sink, OutboxReader outbox, SinkPosition start, long maxBytes) {
+  /** Takes about so many bytes from an outbox that stands after a key, and so many copies. */
+  SinkTransaction(Sink sink, OutboxReader outbox, byte[] sentKey, long sentCopies, long maxBytes) {
     this.sink = sink;
     appends = sink.envelope() == Sink.Envelope.APPEND;
-    key = start.key();
-    copies = start.copies();
+    key = sentKey;
+    copies = sentCopies;
     for (long left = Math.max(1, maxBytes); left > 0; ) {
       Page page = outbox.next();
       if (page == null) {
@@ -85,8 +88,9 @@ final class SinkTransaction {
     return parts.isEmpty();
   }
 
-  SinkPosition end(long history, long placementVersion) {
-    return new SinkPosition(history, placementVersion, parts.getLast().page.epoch(), key, copies);
+  SinkPosition end(long history, ToWorker.Ship order) {
+    Stamp stamp = new Stamp(order.served().generation(), parts.getLast().page.epoch());
+    return new SinkPosition(history, new HistoryPoint(stamp, order.generationId()), key, copies);
   }
 
   /** Adds what it takes of the outbox, by the epochs of the keys there. */

@@ -14,11 +14,13 @@ import java.util.function.Supplier;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Writes Avro in Confluent's framing, with schemas under the subjects of the topic's name. */
 final class AvroEncoder extends RecordEncoder {
   private final AvroRows keyFormat;
   private final AvroRows rowFormat;
+  private final @Nullable Integer keySchemaId;
   private final byte[] keyHeader;
   private final byte[] valueHeader;
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -32,6 +34,7 @@ final class AvroEncoder extends RecordEncoder {
     super(sink);
     this.keyFormat = keyFormat;
     this.rowFormat = rowFormat;
+    keySchemaId = sink.envelope() == Sink.Envelope.APPEND ? null : keyId;
     keyHeader = headerOf(keyId);
     valueHeader = headerOf(valueId);
   }
@@ -65,6 +68,11 @@ final class AvroEncoder extends RecordEncoder {
   @Override
   byte[] key(Vector[] keys, int row) {
     return framed(keyHeader, () -> keyFormat.write(keys, row, out));
+  }
+
+  @Override
+  @Nullable Integer keySchemaId() {
+    return keySchemaId;
   }
 
   @Override

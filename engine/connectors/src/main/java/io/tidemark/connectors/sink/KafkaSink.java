@@ -8,8 +8,10 @@ import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.plan.Sink;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,7 +22,6 @@ import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -36,6 +37,7 @@ public final class KafkaSink implements SinkTarget {
 
   final String topic;
   final String progressTopic;
+  final String identitySuffix;
   private final String brokers;
   private final BrokerLogin login;
   private final String compression;
@@ -45,6 +47,7 @@ public final class KafkaSink implements SinkTarget {
   /** Throws a {@link SqlException} if an option is wrong. */
   public KafkaSink(Sink sink, Consumer<SliceWriter> onNewWriter) {
     this.onNewWriter = onNewWriter;
+    identitySuffix = sink.identitySuffix();
     SourceOptions options = new SourceOptions(sink.writtenOptions());
     for (String common : Sink.COMMON_OPTIONS) {
       var _ = options.optionalText(common);
@@ -75,14 +78,21 @@ public final class KafkaSink implements SinkTarget {
   }
 
   @Override
-  public CompletableFuture<List<String>> positions(List<String> slices) {
+  public CompletableFuture<SequencedMap<String, String>> positions(List<String> slices) {
     return run(
         () -> {
-          try (ProgressTopic progress = new ProgressTopic(this)) {
-            Uuid target = progress.awaitTarget().topicId();
-            return slices.isEmpty() || !progress.exists()
-                ? List.of()
-                : progress.read(slices, target);
+          try (SinkBrokers asked = new SinkBrokers(this)) {
+            String topicId = asked.awaitTarget().topicId().toString();
+            ProgressTopic progress = new ProgressTopic(this, asked);
+            progress.requireKeptForGood();
+            SequencedMap<String, String> positions = new LinkedHashMap<>();
+            if (!slices.isEmpty() && progress.exists()) {
+              progress
+                  .read(slices, topicId, progress.claimedEnd())
+                  .progress()
+                  .forEach((slice, found) -> positions.put(slice, found.position()));
+            }
+            return positions;
           }
         },
         Thread.ofPlatform().name("sink-check").daemon()::start);
@@ -141,13 +151,21 @@ public final class KafkaSink implements SinkTarget {
           try {
             return call.call();
           } catch (Exception e) {
-            throw failureOf(e);
+            throw failureOf(e, topic);
           }
         },
         thread);
   }
 
-  private SinkFailure failureOf(Exception thrown) {
+  SinkFailure recreated() {
+    return new SinkFailure(
+        SinkFailure.Kind.LASTING,
+        "topic %s was deleted and created again; drop the sink and create it again"
+            .formatted(topic));
+  }
+
+  /** Sorts the failure of a call that was about one of the two topics. */
+  SinkFailure failureOf(Exception thrown, String topic) {
     Throwable cause = thrown;
     while (cause.getCause() instanceof KafkaException inner) {
       cause = inner;
@@ -166,10 +184,11 @@ public final class KafkaSink implements SinkTarget {
           new SinkFailure(
               SinkFailure.Kind.PASSING,
               "the brokers at %s do not answer: %s".formatted(brokers, cause.getMessage()));
-      case KafkaException _ ->
+      // The second is how a producer refuses calls once one has failed.
+      case KafkaException _, IllegalStateException _ ->
           new SinkFailure(
               SinkFailure.Kind.PASSING,
-              "cannot write to topic %s: %s".formatted(topic, cause.getMessage()));
+              "cannot use topic %s: %s".formatted(topic, cause.getMessage()));
       default -> SinkFailure.of(cause);
     };
   }

@@ -6,25 +6,21 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
+import io.tidemark.plan.SinkProgress.Identity;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Consumer;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -42,10 +38,12 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("sink-writer").daemon().factory());
   private @Nullable KafkaProducer<byte[], byte[]> producer;
   private @Nullable RecordEncoder encoder;
-  private Uuid topicId = Uuid.ZERO_UUID;
-  private @Nullable ProgressTopic progress;
-  private int partitions;
+  private @Nullable SinkBrokers brokers;
+  private @Nullable TargetTopic target;
   private long checkedNanos;
+
+  /** The slices of any sinks that had written to the topic before this one. */
+  private final Set<String> neighbours = new TreeSet<>();
 
   KafkaSliceWriter(KafkaSink sink, String slice, long bufferBytes) {
     this.sink = sink;
@@ -57,106 +55,148 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   public CompletableFuture<Optional<String>> open() {
     return sink.run(
         () -> {
-          ProgressTopic topics = new ProgressTopic(sink);
-          progress = topics;
-          TopicDescription target = topics.describeTarget();
-          topicId = target.topicId();
-          partitions = target.partitions().size();
-          checkedNanos = System.nanoTime();
-          topics.createLike(target);
+          brokers = new SinkBrokers(sink);
+          target = new TargetTopic(sink, brokers);
           encoder = sink.newEncoder();
-          if (thread.isShutdown()) {
-            throw new SinkFailure(
-                SinkFailure.Kind.PASSING, "the writer was closed, and would fence its successor");
+          ProgressTopic.Contents found = takeOver(new ProgressTopic(sink, brokers), target);
+          requireSameKeys(found);
+          SliceProgress own = found.progress().get(slice);
+          if (own == null) {
+            neighbours.addAll(found.slices());
+            // These may have had another progress topic.
+            brokers.knownSlices().stream()
+                .filter(name -> Identity.sinkOf(name).endsWith(sink.identitySuffix))
+                .forEach(neighbours::add);
+          } else if (own.keySchemaId() == null && encoder.keySchemaId() != null) {
+            // Release 0.4.0 did not note it, and the registry may change before the next record.
+            try (KafkaTransaction transaction = begin()) {
+              finish(transaction, own.marks(), own.position());
+            }
+          } else {
+            target.committed(own.marks());
           }
-          producer =
-              new KafkaProducer<>(
-                  sink.producerSettings(slice, bufferBytes / partitions),
-                  new ByteArraySerializer(),
-                  new ByteArraySerializer());
-          producer.initTransactions();
-          return topics.read(List.of(slice), topicId).stream().findFirst();
+          verifyTarget();
+          return Optional.ofNullable(own).map(SliceProgress::position);
         },
         thread);
+  }
+
+  /** Fences the slice's earlier writers, and reads what they have committed. */
+  private ProgressTopic.Contents takeOver(ProgressTopic progress, TargetTopic topic)
+      throws ExecutionException, InterruptedException {
+    if (progress.exists()) {
+      progress.requireKeptForGood();
+    } else {
+      progress.create(topic.replicas());
+    }
+    if (thread.isShutdown()) {
+      throw new SinkFailure(
+          SinkFailure.Kind.PASSING, "the writer was closed, and would fence its successor");
+    }
+    producer =
+        new KafkaProducer<>(
+            sink.producerSettings(slice, bufferBytes / topic.partitions()),
+            new ByteArraySerializer(),
+            new ByteArraySerializer());
+    producer.initTransactions();
+    // Any broker may claim to lead, but only the true leader can have a record acknowledged.
+    long end;
+    try (KafkaTransaction transaction = begin()) {
+      end = transaction.commit(ProgressTopic.noteOfOpening(sink, slice, topic.id()));
+    }
+    try {
+      return progress.read(List.of(slice), topic.id(), end);
+    } catch (KafkaException e) {
+      throw sink.failureOf(e, sink.progressTopic);
+    }
+  }
+
+  /** A key with other bytes is another key to Kafka, and goes to another partition. */
+  private void requireSameKeys(ProgressTopic.Contents found) {
+    Integer id = requireNonNull(encoder).keySchemaId();
+    found
+        .progress()
+        .forEach((name, progress) -> {
+          if (Identity.sinkOf(name).equals(Identity.sinkOf(slice))
+              && progress.keySchemaId() != null
+              && !progress.keySchemaId().equals(id)) {
+            throw new SinkFailure(
+                SinkFailure.Kind.LASTING,
+                "the keys in topic %s have the schema id %d, but the registry now gives their schema %d; resume the sink with a registry that has the old id, or create it again on an empty topic"
+                    .formatted(sink.topic, progress.keySchemaId(), id));
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<?> fenceEarlierSinks(List<String> sparedSinks) {
+    return sink.run(
+        () -> {
+          neighbours.removeIf(
+              name -> name.equals(slice) || sparedSinks.contains(Identity.sinkOf(name)));
+          requireNonNull(brokers).fence(neighbours);
+          return slice;
+        },
+        thread);
+  }
+
+  @Override
+  public CompletableFuture<?> verify() {
+    return sink.run(
+        () -> {
+          verifyTarget();
+          return slice;
+        },
+        thread);
+  }
+
+  private void verifyTarget() throws ExecutionException, InterruptedException {
+    requireNonNull(target).verify();
+    checkedNanos = System.nanoTime();
   }
 
   @Override
   public CompletableFuture<?> commit(Iterator<Changes> changes, String position) {
     return sink.run(
         () -> {
-          // A producer goes by the name, and would carry on in a topic that lacks all before.
           if (System.nanoTime() - checkedNanos >= CHECK_NANOS) {
-            requireNonNull(progress).requireTarget(topicId);
-            checkedNanos = System.nanoTime();
+            verifyTarget();
           }
-          transact(requireNonNull(producer), changes, position);
+          try (KafkaTransaction transaction = begin()) {
+            while (changes.hasNext()) {
+              encode(changes.next(), transaction);
+            }
+            finish(transaction, requireNonNull(target).marksWith(transaction.flush()), position);
+          }
           return position;
         },
         thread);
   }
 
-  void transact(Producer<byte[], byte[]> out, Iterator<Changes> changes, String position) {
-    try {
-      out.beginTransaction();
-      send(out, changes);
-      // An open transaction in the progress topic holds up all slices that are starting.
-      out.flush();
-      var _ = out.send(ProgressTopic.record(sink, slice, topicId, position));
-      // Left to the commit, a record can be overtaken by it, and so miss its transaction.
-      out.flush();
-      // This fails if any record has.
-      out.commitTransaction();
-    } catch (TimeoutException e) {
-      // The commit may yet succeed. The next writer settles it.
-      throw e;
-    } catch (RuntimeException e) {
-      try {
-        out.abortTransaction();
-      } catch (RuntimeException failed) {
-        e.addSuppressed(new KafkaException("the transaction could not be aborted: " + failed));
-      }
-      // That is how a producer refuses calls once one has failed.
-      throw e instanceof IllegalStateException
-          ? new KafkaException(e.getMessage(), e.getCause())
-          : e;
-    }
+  private KafkaTransaction begin() {
+    return new KafkaTransaction(
+        sink, requireNonNull(producer), requireNonNull(target).partitions(), bufferBytes);
   }
 
-  /** Goes through the partitions in rounds, if there is no room to fill a batch for each. */
-  private void send(Producer<byte[], byte[]> out, Iterator<Changes> changes) {
-    long perRound = sink.openBatches(bufferBytes);
-    Map<Long, List<ProducerRecord<byte[], byte[]>>> rounds = new HashMap<>();
-    Consumer<ProducerRecord<byte[], byte[]>> send =
-        record -> {
-          var _ = out.send(record);
-        };
-    changes.forEachRemaining(some ->
-        encode(
-            some,
-            record -> {
-              // Records without keys fill one batch at a time.
-              if (partitions <= perRound || record.key() == null) {
-                send.accept(record);
-              } else {
-                long round =
-                    BuiltInPartitioner.partitionForKey(record.key(), partitions) / perRound;
-                rounds.computeIfAbsent(round, _ -> new ArrayList<>()).add(record);
-              }
-            }));
-    for (var records : rounds.values()) {
-      records.forEach(send);
-      out.flush();
-    }
+  private void finish(
+      KafkaTransaction transaction, Map<Integer, SliceProgress.Mark> marks, String position)
+      throws ExecutionException, InterruptedException {
+    SliceProgress progress =
+        new SliceProgress(
+            requireNonNull(target).id(), requireNonNull(encoder).keySchemaId(), marks, position);
+    var _ = transaction.commit(ProgressTopic.record(sink, slice, progress.text()));
+    target.committed(marks);
   }
 
-  private void encode(Changes changes, Consumer<ProducerRecord<byte[], byte[]>> out) {
+  private void encode(Changes changes, KafkaTransaction out)
+      throws ExecutionException, InterruptedException {
     RecordEncoder format = requireNonNull(encoder);
     List<Header> headers =
         List.of(new RecordHeader(EPOCH_HEADER, Long.toString(changes.epoch()).getBytes(UTF_8)));
     for (int i = 0; i < changes.size(); i++) {
       int row = Math.max(changes.before()[i], changes.after()[i]);
       byte[] key = changes.keys().length == 0 ? null : format.key(changes.keys(), row);
-      out.accept(new ProducerRecord<>(sink.topic, null, key, format.value(changes, i), headers));
+      out.add(new ProducerRecord<>(sink.topic, null, key, format.value(changes, i), headers));
     }
   }
 
@@ -164,8 +204,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   public synchronized void close() {
     if (!thread.isShutdown()) {
       thread.execute(() -> {
-        if (progress != null) {
-          progress.close();
+        if (brokers != null) {
+          brokers.close();
         }
         if (producer != null) {
           producer.close(Duration.ZERO);

@@ -3,96 +3,79 @@ package io.tidemark.connectors.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.SinkFailure;
+import io.tidemark.plan.SinkProgress;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.StringDeserializer;
 
 /**
- * The compacted topic that holds the position of each slice, under its name. A value starts with
- * the id of the topic that the slice writes. All calls block.
+ * The compacted topic that holds the {@link SliceProgress} of each slice, under its name. Beside it
+ * lies a note that the slice has had a writer, with the id of its topic. All calls block.
  */
-final class ProgressTopic implements AutoCloseable {
+final class ProgressTopic {
   /** Compaction leaves the newest segment alone, and a new sink has to read all of that. */
   private static final int SEGMENT_BYTES = 16 << 20;
 
   private static final int FIRST_WINDOW = 1024;
+  private static final String OPENED = "/opened";
+  private static final Duration POLL = Duration.ofMillis(20);
+
+  /** A writer that is alive has a transaction open here for just one round trip. */
+  private static final long PATIENCE_NANOS = KafkaSink.TIMEOUT.toNanos() / 3;
 
   private final KafkaSink sink;
+  private final SinkBrokers brokers;
   private final TopicPartition partition;
-  private final Admin admin;
 
-  ProgressTopic(KafkaSink sink) {
+  /**
+   * What was read of the slices that write one topic.
+   *
+   * @param progress the latest comes last
+   * @param slices also those that have opened, but sent nothing
+   */
+  record Contents(SequencedMap<String, SliceProgress> progress, Set<String> slices) {}
+
+  ProgressTopic(KafkaSink sink, SinkBrokers brokers) {
     this.sink = sink;
+    this.brokers = brokers;
     partition = new TopicPartition(sink.progressTopic, 0);
-    admin = Admin.create(sink.clientSettings());
   }
 
-  static ProducerRecord<byte[], byte[]> record(
-      KafkaSink sink, String slice, Uuid target, String position) {
-    return new ProducerRecord<>(
-        sink.progressTopic, 0, slice.getBytes(UTF_8), (target + " " + position).getBytes(UTF_8));
+  static ProducerRecord<byte[], byte[]> record(KafkaSink sink, String key, String value) {
+    return new ProducerRecord<>(sink.progressTopic, 0, key.getBytes(UTF_8), value.getBytes(UTF_8));
   }
 
-  /** Asks for the sink's own topic, which a producer's question might create. */
-  TopicDescription describeTarget() throws ExecutionException, InterruptedException {
-    return describe(sink.topic)
-        .orElseThrow(() ->
-            new SinkFailure(SinkFailure.Kind.MISSING, "topic " + sink.topic + " does not exist"));
-  }
-
-  /** Allows for a topic that has just been created, of which brokers learn a moment later. */
-  TopicDescription awaitTarget() throws ExecutionException, InterruptedException {
-    long deadline = System.nanoTime() + KafkaSink.TIMEOUT.toNanos() / 3;
-    while (describe(sink.topic).isEmpty() && System.nanoTime() - deadline < 0) {
-      Thread.sleep(100);
-    }
-    return describeTarget();
-  }
-
-  /** Fails unless the sink's topic is still the one with this id. */
-  void requireTarget(Uuid id) throws ExecutionException, InterruptedException {
-    if (!describeTarget().topicId().equals(id)) {
-      throw recreated();
-    }
-  }
-
-  private SinkFailure recreated() {
-    return new SinkFailure(
-        SinkFailure.Kind.LASTING,
-        "topic %s was deleted and created again; drop the sink and create it again"
-            .formatted(sink.topic));
+  static ProducerRecord<byte[], byte[]> noteOfOpening(
+      KafkaSink sink, String slice, String topicId) {
+    return record(sink, slice + OPENED, topicId);
   }
 
   boolean exists() throws ExecutionException, InterruptedException {
-    return describe(partition.topic()).isPresent();
+    return brokers.describe(partition.topic()).isPresent();
   }
 
-  /** Creates the progress topic if need be, with as many replicas as the sink's own has. */
-  void createLike(TopicDescription target) throws ExecutionException, InterruptedException {
-    if (exists()) {
-      return;
-    }
+  void create(int replicas) throws ExecutionException, InterruptedException {
     NewTopic topic =
-        new NewTopic(partition.topic(), 1, (short) target.partitions().getFirst().replicas().size())
+        new NewTopic(partition.topic(), 1, (short) replicas)
             .configs(
                 Map.of(
                     TopicConfig.CLEANUP_POLICY_CONFIG,
@@ -100,91 +83,137 @@ final class ProgressTopic implements AutoCloseable {
                     TopicConfig.SEGMENT_BYTES_CONFIG,
                     Integer.toString(SEGMENT_BYTES)));
     var _ =
-        unless(
-            TopicExistsException.class, admin.createTopics(List.of(topic)).topicId(topic.name()));
+        SinkBrokers.unless(
+            brokers.admin.createTopics(List.of(topic)).topicId(topic.name()),
+            TopicExistsException.class);
   }
 
-  /** Returns the last committed position of those slices that have one. */
-  List<String> read(List<String> slices, Uuid target)
-      throws ExecutionException, InterruptedException {
+  /**
+   * Fails if retention would remove the position of a quiet slice, as far as this login can see.
+   */
+  void requireKeptForGood() throws ExecutionException, InterruptedException {
+    ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, partition.topic());
+    if (SinkBrokers.unless(
+            brokers.admin.describeConfigs(List.of(topic)).all(),
+            AuthorizationException.class,
+            UnknownTopicOrPartitionException.class)
+        .map(configs -> configs.get(topic))
+        .filter(ProgressTopic::expires)
+        .isPresent()) {
+      throw new SinkFailure(
+          SinkFailure.Kind.LASTING,
+          "the progress topic %s would delete the sink's position; give it cleanup.policy = compact, and then create or resume the sink"
+              .formatted(partition.topic()));
+    }
+  }
 
-    // This includes open transactions, since another slice's may lie before the last record of
-    // ours.
-    long end =
-        admin
-            .listOffsets(Map.of(partition, OffsetSpec.latest()))
-            .partitionResult(partition)
-            .get()
-            .offset();
-    Map<String, Object> settings = sink.clientSettings();
-    settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-    settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
-    settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20);
-    Map<String, String> found = new HashMap<>();
-    try (var consumer =
-        new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
-      for (long window = FIRST_WINDOW; end > 0 && found.size() < slices.size(); window *= 16) {
+  private static boolean expires(Config config) {
+    return setting(config, TopicConfig.CLEANUP_POLICY_CONFIG)
+            .contains(TopicConfig.CLEANUP_POLICY_DELETE)
+        && !(setting(config, TopicConfig.RETENTION_MS_CONFIG).startsWith("-")
+            && setting(config, TopicConfig.RETENTION_BYTES_CONFIG).startsWith("-"));
+  }
+
+  private static String setting(Config config, String name) {
+    ConfigEntry entry = config.get(name);
+    return entry == null ? "" : String.valueOf(entry.value());
+  }
+
+  /** Asks where it ends. A broker that has lost the lead without knowing it names too little. */
+  long claimedEnd() throws ExecutionException, InterruptedException {
+    return brokers
+        .admin
+        .listOffsets(Map.of(partition, OffsetSpec.latest()))
+        .partitionResult(partition)
+        .get()
+        .offset();
+  }
+
+  /**
+   * Reads back from an offset, until it has the committed progress of some slices or all there is.
+   */
+  Contents read(List<String> slices, String topicId, long endOffset)
+      throws ExecutionException, InterruptedException {
+    SequencedMap<String, String> latestFirst = new LinkedHashMap<>();
+    try (var consumer = brokers.newConsumer(IsolationLevel.READ_COMMITTED, "earliest")) {
+      consumer.assign(List.of(partition));
+      long end = endOffset;
+      for (long window = FIRST_WINDOW;
+          end > 0 && !latestFirst.keySet().containsAll(slices);
+          window *= 16) {
         long start = Math.max(0, end - window);
-        lastValues(consumer, slices, start, end).forEach(found::putIfAbsent);
+        lastValues(consumer, start, end).reversed().forEach(latestFirst::putIfAbsent);
         end = start;
       }
     }
-    return found.values().stream().map(value -> positionIn(value, target)).toList();
+    Contents contents = new Contents(new LinkedHashMap<>(), new HashSet<>());
+    latestFirst
+        .reversed()
+        .forEach((key, value) -> {
+          if (value.startsWith(topicId)) {
+            contents.slices.add(sliceOf(key));
+            if (!key.endsWith(OPENED)) {
+              contents.progress.put(key, SliceProgress.parse(value));
+            }
+          } else if (slices.contains(key)) {
+            throw sink.recreated();
+          }
+        });
+    return contents;
   }
 
-  private Map<String, String> lastValues(
-      KafkaConsumer<String, String> consumer, List<String> slices, long start, long end) {
-    Map<String, String> values = new HashMap<>();
-    consumer.assign(List.of(partition));
+  private SequencedMap<String, String> lastValues(
+      KafkaConsumer<String, String> consumer, long start, long end)
+      throws ExecutionException, InterruptedException {
+    SequencedMap<String, String> values = new LinkedHashMap<>();
     consumer.seek(partition, start);
     long movedNanos = System.nanoTime();
+    long freedOffset = -1;
     for (long offset = start; offset < end; offset = consumer.position(partition)) {
-      for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(20))) {
-        if (record.key() != null && slices.contains(record.key())) {
-          values.put(record.key(), String.valueOf(record.value()));
+      for (ConsumerRecord<String, String> record : consumer.poll(POLL)) {
+        if (isOfASlice(record)) {
+          var _ = values.putLast(record.key(), String.valueOf(record.value()));
         }
       }
+      long waitedNanos = System.nanoTime() - movedNanos;
       if (consumer.position(partition) > offset) {
         movedNanos = System.nanoTime();
-      } else if (System.nanoTime() - movedNanos > KafkaSink.TIMEOUT.toNanos()) {
-        throw new TimeoutException(
-            "topic %s cannot be read past offset %d".formatted(partition.topic(), offset));
+      } else if (waitedNanos > PATIENCE_NANOS) {
+        long stable = consumer.endOffsets(List.of(partition)).getOrDefault(partition, end);
+        if (stable < end && stable > freedOffset) {
+          endTransactionAt(stable);
+          freedOffset = stable;
+          movedNanos = System.nanoTime();
+        } else if (waitedNanos > KafkaSink.TIMEOUT.toNanos()) {
+          throw new SinkFailure(
+              SinkFailure.Kind.PASSING,
+              "the progress topic %s cannot be read past offset %d: a transaction is open there, or its broker is behind"
+                  .formatted(partition.topic(), Math.min(offset, stable)));
+        }
       }
     }
     return values;
   }
 
-  private String positionIn(String value, Uuid target) {
-    String prefix = target + " ";
-    if (!value.startsWith(prefix)) {
-      throw recreated();
-    }
-    return value.substring(prefix.length());
-  }
-
-  private Optional<TopicDescription> describe(String topic)
-      throws ExecutionException, InterruptedException {
-    return unless(
-            UnknownTopicOrPartitionException.class,
-            admin.describeTopics(List.of(topic)).allTopicNames())
-        .map(topics -> topics.get(topic));
-  }
-
-  private static <T> Optional<T> unless(Class<? extends Exception> expected, Future<T> answer)
-      throws ExecutionException, InterruptedException {
-    try {
-      return Optional.of(answer.get());
-    } catch (ExecutionException e) {
-      if (expected.isInstance(e.getCause())) {
-        return Optional.empty();
+  /** Otherwise the writer of a sink that is gone would hold up all others until its timeout. */
+  private void endTransactionAt(long offset) throws ExecutionException, InterruptedException {
+    try (var consumer = brokers.newConsumer(IsolationLevel.READ_UNCOMMITTED, "earliest")) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, offset);
+      for (ConsumerRecord<String, String> record :
+          consumer.poll(Duration.ofNanos(PATIENCE_NANOS))) {
+        if (record.offset() == offset && isOfASlice(record)) {
+          brokers.fence(List.of(sliceOf(record.key())));
+        }
       }
-      throw e;
     }
   }
 
-  @Override
-  public void close() {
-    admin.close(Duration.ZERO);
+  private static boolean isOfASlice(ConsumerRecord<String, String> record) {
+    return record.key() != null && record.key().startsWith(SinkProgress.Identity.SLICE_PREFIX);
+  }
+
+  private static String sliceOf(String key) {
+    return key.replace(OPENED, "");
   }
 }

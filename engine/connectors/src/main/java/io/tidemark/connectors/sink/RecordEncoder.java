@@ -16,6 +16,11 @@ abstract class RecordEncoder {
   /** A key's bytes pick its partition, so no release may change them. */
   abstract byte[] key(Vector[] keys, int row);
 
+  /** Returns the id that keys start with, if they have one and can come again. */
+  @Nullable Integer keySchemaId() {
+    return null;
+  }
+
   abstract byte[] row(Vector[] rows, int row);
 
   /** Returns Debezium's event for a change. */

@@ -4,6 +4,7 @@ import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.SinkProgress;
+import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -33,6 +34,7 @@ public final class OutboxFormat {
   static final int PREFIX_BYTES = Long.BYTES + 1;
 
   private static final byte[] HEADER_KEY = {0};
+  private static final int ENTRIES_PER_SCAN = 64;
 
   private OutboxFormat() {}
 
@@ -95,6 +97,18 @@ public final class OutboxFormat {
 
   public static long epochOf(byte[] key) {
     return ByteBuffer.wrap(key).getLong();
+  }
+
+  /** Returns the last key up to an epoch that an outbox has, or has had. */
+  public static byte[] lastKeyUpTo(long epoch, RelationId origin, ShardReader state) {
+    byte[] last = Header.read(origin, state).deletedKey();
+    KeyRange range = new KeyRange(last, endOf(epoch));
+    Records page = new Records();
+    for (boolean more = true; more; ) {
+      more = state.scanPage(table(origin), range, last, ENTRIES_PER_SCAN, page.keys, page.values);
+      last = page.size() == 0 ? last : page.keys.bytes(page.size() - 1);
+    }
+    return last;
   }
 
   static void writeMarker(RelationId origin, SinkProgress.Span span, ShardWriter state) {

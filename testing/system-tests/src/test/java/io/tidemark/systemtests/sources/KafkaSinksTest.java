@@ -183,6 +183,34 @@ class KafkaSinksTest {
   }
 
   @Test
+  void aSinkStopsWhileItsRegistryGivesItsKeysAnotherSchemaId() throws Exception {
+    try (SinkTopic topic = new SinkTopic(all.kafka, "rekeyed", Map.of());
+        FakeRegistry first = new FakeRegistry();
+        FakeRegistry other = new FakeRegistry()) {
+      other.register("\"string\"");
+      all.run("CREATE TABLE rekeyed (id INT PRIMARY KEY); INSERT INTO rekeyed VALUES (1)");
+      all.run(
+          "CREATE SINK rekeyed_out FROM rekeyed WITH (%s, envelope = 'upsert', key = 'id', parallelism = 2)"
+              .formatted(options("rekeyed", "avro").replace(registry.url(), first.url())));
+      KafkaCluster.await(() -> topic.read().size(), 1);
+
+      all.run("ALTER SINK rekeyed_out SET (registry = '%s')".formatted(other.url()));
+      all.run("DELETE FROM rekeyed");
+      all.run("INSERT INTO rekeyed SELECT generate_series(2, 21)");
+      all.await(
+          "SELECT state, error LIKE '%schema id%' FROM tidemark.sinks WHERE name = 'rekeyed_out'",
+          "stopped|t");
+      all.run("ALTER SINK rekeyed_out SET (registry = '%s')".formatted(first.url()));
+      all.run("ALTER SINK rekeyed_out RESUME");
+
+      KafkaCluster.await(() -> topic.read().size(), 22);
+      assertThat(topic.read().stream().map(sent -> sent.key().substring(0, 5)).distinct())
+          .hasSize(1);
+      all.run("DROP TABLE rekeyed CASCADE");
+    }
+  }
+
+  @Test
   void manySlicesWriteManyPartitionsWithinTheirMemory() throws Exception {
     all.kafka.createTopic("wide", 500);
     try (LocalCluster node =

@@ -1,0 +1,22 @@
+package io.tidemark.protocol;
+
+import io.tidemark.types.Stamp;
+
+/**
+ * Names a committed epoch in what is stored outside the cluster. Its number is not enough: a
+ * cluster that has lost commits, with its coordinators or their disks, uses their numbers again.
+ *
+ * @param stamp the epoch, with a generation that had it
+ * @param generationId see {@link Lineage#ids}
+ */
+public record HistoryPoint(Stamp stamp, long generationId) {
+  /** Stands in what release 0.4.0 has stored, which only its epoch can give away. */
+  static final long UNKNOWN_GENERATION = -1;
+
+  /** Returns whether it lies on the way to a cluster's latest placement and commit. */
+  public boolean leadsTo(Placement placement, long latestEpoch) {
+    return stamp.epoch() <= latestEpoch
+        && placement.lineage().mayInclude(stamp.generation(), generationId)
+        && (stamp.generation() == UNKNOWN_GENERATION || placement.hasKept(stamp));
+  }
+}

@@ -1,0 +1,139 @@
+package io.tidemark.connectors.sink;
+
+import io.tidemark.connectors.SinkFailure;
+import io.tidemark.plan.SinkProgress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTransactionsResult;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** Asks a sink's brokers about topics and writers. All calls block. */
+final class SinkBrokers implements AutoCloseable {
+  final Admin admin;
+  private final KafkaSink sink;
+
+  SinkBrokers(KafkaSink sink) {
+    this.sink = sink;
+    admin = Admin.create(sink.clientSettings());
+  }
+
+  /** Asks for the sink's own topic, which a producer's question might create. */
+  TopicDescription describeTarget() throws ExecutionException, InterruptedException {
+    return describe(sink.topic)
+        .orElseThrow(() ->
+            new SinkFailure(SinkFailure.Kind.MISSING, "topic " + sink.topic + " does not exist"));
+  }
+
+  /** Allows for a topic that has just been created, of which brokers learn a moment later. */
+  TopicDescription awaitTarget() throws ExecutionException, InterruptedException {
+    long deadline = System.nanoTime() + KafkaSink.TIMEOUT.toNanos() / 3;
+    while (describe(sink.topic).isEmpty() && System.nanoTime() - deadline < 0) {
+      Thread.sleep(100);
+    }
+    return describeTarget();
+  }
+
+  Optional<TopicDescription> describe(String topic)
+      throws ExecutionException, InterruptedException {
+    return unless(
+            admin.describeTopics(List.of(topic)).allTopicNames(),
+            UnknownTopicOrPartitionException.class)
+        .map(topics -> topics.get(topic));
+  }
+
+  /** Returns the names of all slices that have lately had a writer. That takes Kafka 3.0. */
+  List<String> knownSlices() throws ExecutionException, InterruptedException {
+    return unless(admin.listTransactions().all(), UnsupportedVersionException.class).stream()
+        .flatMap(Collection::stream)
+        .map(TransactionListing::transactionalId)
+        .filter(id -> id.startsWith(SinkProgress.Identity.SLICE_PREFIX))
+        .toList();
+  }
+
+  /**
+   * Ends the transactions of other slices' writers, as far as this login may. One that is still
+   * wanted opens again, and loses nothing.
+   */
+  void fence(Collection<String> slices) throws ExecutionException, InterruptedException {
+    // All slices of a new sink do this at once, and would hold each other up over the same one.
+    List<String> left = new ArrayList<>(slices);
+    Collections.shuffle(left);
+    for (left = unfenced(left); !left.isEmpty(); left = unfenced(left)) {
+      String next = left.removeLast();
+      var _ =
+          unless(
+              admin.fenceProducers(List.of(next)).producerId(next), AuthorizationException.class);
+    }
+  }
+
+  /**
+   * A writer commits as it opens, so an id that has had no transaction since it was fenced has
+   * none.
+   */
+  private List<String> unfenced(List<String> slices)
+      throws ExecutionException, InterruptedException {
+    DescribeTransactionsResult answers = admin.describeTransactions(slices);
+    List<String> found = new ArrayList<>();
+    for (String slice : slices) {
+      try {
+        unless(
+                answers.description(slice),
+                TransactionalIdNotFoundException.class,
+                AuthorizationException.class)
+            .filter(description -> description.state() != TransactionState.EMPTY)
+            .ifPresent(_ -> found.add(slice));
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof UnsupportedVersionException)) {
+          throw e;
+        }
+        found.add(slice);
+      }
+    }
+    return found;
+  }
+
+  KafkaConsumer<String, String> newConsumer(IsolationLevel isolation, String offsetReset) {
+    Map<String, Object> settings = sink.clientSettings();
+    settings.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
+    settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, offsetReset);
+    settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20);
+    return new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer());
+  }
+
+  /** Waits for an answer, and returns nothing if it is one of the expected errors. */
+  static <T> Optional<T> unless(Future<T> answer, Class<?>... expected)
+      throws ExecutionException, InterruptedException {
+    try {
+      return Optional.of(answer.get());
+    } catch (ExecutionException e) {
+      if (List.of(expected).stream().anyMatch(kind -> kind.isInstance(e.getCause()))) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    admin.close(Duration.ZERO);
+  }
+}

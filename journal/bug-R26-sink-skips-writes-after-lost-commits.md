@@ -1,0 +1,17 @@
+# R26: a sink skipped new writes after the cluster had lost commits
+
+**Found by** a tester of the sinks.
+
+**How it showed.** After `--lost-coordinators`, a sink was `running` but sent nothing until the epochs had passed its old position.
+
+**Cause.** A cluster that goes back uses epoch numbers again. Only a restore gave sinks a new history, although old disks and lost coordinators begin one too.
+
+**Fix.** An epoch that is stored outside is a `HistoryPoint`, with its generation and that generation's random id. The lineage tells whether it is ours, however the
+cluster went back, and even if nobody knows that it did. The leader checks each writer's position before it may send, and stops the sink for good if the topic is ahead.
+A sink that sent nothing of the lost commits goes on. Positions of release 0.4.0 have no generation, and are judged by their epoch alone until their slice sends again.
+
+`RESUME` after a restore had a like gap. It looked only at the sink's own positions, and missed a sink that had been created in its place after the backup. It now refuses that too.
+
+**Test.** `SinkHistoriesTest`.
+
+**Cost.** Positions have a new format, which 0.4.0 cannot read.

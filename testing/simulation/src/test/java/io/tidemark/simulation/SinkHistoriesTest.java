@@ -1,0 +1,119 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.protocol.RestorePoint;
+import io.tidemark.protocol.ToWorker;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Topics outlive sinks, and commits that the cluster has lost. */
+class SinkHistoriesTest {
+  private static final String CREATE =
+      "CREATE SINK out FROM stock WITH (connector = 'simulated', topic = 'out', envelope = 'upsert', key = 'id', parallelism = 1)";
+
+  private final Payments nodes = new Payments(SimulatedCluster.Shape.small(3));
+  private final SinkTopics topics = nodes.cluster.topics;
+
+  SinkHistoriesTest() {
+    run("CREATE TABLE stock (id BIGINT PRIMARY KEY)");
+    run(CREATE);
+    run("INSERT INTO stock VALUES (1)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void aSinkStopsIfItsTopicHasCommitsThatTheClusterHasLost(
+      boolean inLaterGeneration, boolean epochsPassThemFirst) {
+    List<SimulatedDisk.Image> old = copyDisks();
+    if (inLaterGeneration) {
+      startOn(old);
+    }
+    IntStream.range(2, 6).forEach(id -> run("INSERT INTO stock VALUES (%d)".formatted(id)));
+    topics.away = epochsPassThemFirst;
+    startOn(old);
+    run("INSERT INTO stock VALUES (9)");
+    assertThat(nodes.pay(0, 200)).isTrue();
+    topics.away = false;
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(status()).startsWith("stopped its topic is ahead").contains("create it again");
+  }
+
+  @Test
+  void aSinkGoesOnIfTheLostCommitsHadNothingForIt() {
+    List<SimulatedDisk.Image> old = copyDisks();
+    assertThat(nodes.pay(0, 20)).isTrue();
+    startOn(old);
+
+    assertThatItSendsTheNextRow();
+  }
+
+  @Test
+  void aSinkGoesOnFromAPositionOfRelease040() {
+    topics.rewritePositions(text -> text.replaceAll("2 (\\S+) \\S+ (.*) \\S+", "1 $1 77 $2"));
+
+    assertThatItSendsTheNextRow();
+  }
+
+  @Test
+  void aWriterThatOpensAfterItsSinkWasDroppedSendsNothing() {
+    run("ALTER SINK out PAUSE");
+    run("INSERT INTO stock VALUES (2)");
+    CompletableFuture<Boolean> gate = new CompletableFuture<>();
+    topics.gate = gate;
+    run("ALTER SINK out RESUME");
+    nodes.simulation.network().dropIf(sent -> sent.message() instanceof ToWorker.Ship);
+    var _ = nodes.outcome(nodes.session(0).define("DROP SINK out"));
+
+    gate.complete(true);
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).containsExactly("1");
+  }
+
+  @Test
+  void aRestoredSinkIsNotResumedIfItsSuccessorHasWrittenToItsTopic() {
+    RestorePoint backup =
+        RestoreTest.originOf(nodes.outcome(nodes.session(0).latest()).orElseThrow());
+    run("DROP SINK out");
+    run(CREATE);
+    run("INSERT INTO stock VALUES (2)");
+    RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
+
+    assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("topic is ahead");
+  }
+
+  private void assertThatItSendsTheNextRow() {
+    run("INSERT INTO stock VALUES (9)");
+    nodes.simulation.runFor(Duration.ofSeconds(1));
+    assertThat(status()).isEqualTo("running null");
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).containsExactly("1", "9");
+  }
+
+  private List<SimulatedDisk.Image> copyDisks() {
+    return IntStream.range(0, 3).mapToObj(node -> nodes.disk(node).copy()).toList();
+  }
+
+  private void startOn(List<SimulatedDisk.Image> disks) {
+    nodes.kill(0, 1, 2);
+    IntStream.range(0, 3).forEach(node -> nodes.disk(node).restore(disks.get(node)));
+    nodes.start(0, 1, 2);
+    assertThat(nodes.count(0)).isPresent();
+  }
+
+  private void run(String sql) {
+    nodes.runAndWait(sql);
+  }
+
+  private String status() {
+    return nodes.query("SELECT state, error FROM tidemark.sinks").getFirst();
+  }
+}
