@@ -36,7 +36,7 @@ class ManyCopiesTest {
       strings = {
         "SELECT k FROM %s",
         "SELECT k FROM %s ORDER BY k LIMIT 1",
-        "SELECT k FROM (SELECT k, row_number() OVER (PARTITION BY k) r FROM %s) x WHERE r = 1",
+        "SELECT k FROM (SELECT k, row_number() OVER (PARTITION BY k ORDER BY -k) r FROM %s) x WHERE r = 1",
         "SELECT k FROM (SELECT k, rank() OVER (ORDER BY k) r FROM %s) x WHERE r = 1",
         "SELECT k FROM items WHERE k IN (SELECT k FROM %s)"
       })

@@ -83,6 +83,7 @@ class AggregateMemoryTest {
 
     assertRefused(count.formatted(1000));
     client.spillTo(new SpillDisk(new SimulatedDisk(1).root()), MEGABYTE / 2);
+    assertThat(client.query(count.formatted(500))).containsExactly("250000");
     assertThat(client.query(count.formatted(1000))).containsExactly("500000");
   }
 

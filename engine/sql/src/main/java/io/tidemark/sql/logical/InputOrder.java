@@ -47,16 +47,11 @@ public final class InputOrder {
     WINDOWED_VIEW
   }
 
-  /**
-   * The orders that count, each with those before it. A view takes only those that its query can be
-   * relying on, since it stores the keys, and a ranking with other keys needs history.
-   */
+  /** The orders that count. */
   private enum Reach {
     /** Those of an ORDER BY. */
     SORTS,
-    /** Those of arrays, VALUES and LATERAL items. */
-    POSITIONS,
-    /** Those that windows, UNION ALL and joins happen to leave. */
+    /** Also those of arrays, VALUES and LATERAL, and those that windows, unions and joins leave. */
     ALL
   }
 
@@ -147,15 +142,28 @@ public final class InputOrder {
         Rows rows = continued(input, partition, order);
         yield new LogicalNode.Window(rows.node(), partition, rows.order(), peerKeys, calls);
       }
-      case LogicalNode.Aggregate(var input, var keys, var calls)
-          when calls.values().stream().anyMatch(Sorts::collects) && !arrivesInOrder(input) -> {
-        Rows rows = continued(input, keys, List.of());
-        Map<ColumnRef, LogicalNode.Aggregation> sorted = new LinkedHashMap<>(calls);
-        sorted.replaceAll((_, call) -> Sorts.collects(call) ? sortedBy(call, rows.order()) : call);
-        yield new LogicalNode.Aggregate(rows.node(), keys, sorted);
-      }
+      case LogicalNode.Aggregate groups when !arrivesInOrder(groups.input()) -> spelledOut(groups);
       default -> node;
     };
+  }
+
+  /** Returns an aggregate whose collections have its input's order, however the rows arrive. */
+  public LogicalNode.Aggregate spelledOut(LogicalNode.Aggregate groups) {
+    if (groups.calls().values().stream().noneMatch(InputOrder::goesByOrder)) {
+      return groups;
+    }
+    Rows rows = continued(groups.input(), groups.keys(), List.of());
+    Map<ColumnRef, LogicalNode.Aggregation> sorted = new LinkedHashMap<>(groups.calls());
+    sorted.replaceAll((_, call) -> goesByOrder(call) ? sortedBy(call, rows.order()) : call);
+    return new LogicalNode.Aggregate(rows.node(), groups.keys(), sorted);
+  }
+
+  /** A view finds a collection's first element as the least of its items. */
+  private static boolean goesByOrder(LogicalNode.Aggregation call) {
+    return Sorts.collects(call)
+        || (call.function() == AggregateCall.Function.MIN
+            && call.argument() instanceof Expr.Call item
+            && item.arguments().stream().anyMatch(Sorts::isSortKey));
   }
 
   /** The keys go before the element, which is the last part of a collection's argument. */
@@ -166,7 +174,7 @@ public final class InputOrder {
         parts.size() - 1,
         order.stream().map(Sorts::sortKey).filter(key -> !parts.contains(key)).toList());
     return new LogicalNode.Aggregation(
-        AggregateCall.Function.COLLECT,
+        call.function(),
         new Expr.Call(item.function(), List.copyOf(parts), item.type()),
         false,
         call.filter());
@@ -209,11 +217,7 @@ public final class InputOrder {
         deciding(order, partition).stream()
             .filter(key -> !isConstant(key.column(), input))
             .toList();
-    Reach reach = Reach.ALL;
-    if (sparesKeys && !(own.isEmpty() && partition.isEmpty())) {
-      reach = own.isEmpty() ? Reach.POSITIONS : Reach.SORTS;
-    }
-    Rows rows = given(input, reach);
+    Rows rows = given(input, Reach.ALL);
     List<Order> given = deciding(rows.order(), partition);
     return given.size() > own.size() && given.subList(0, own.size()).equals(own)
         ? new Rows(rows.node(), joined(order, given.subList(own.size(), given.size())))
@@ -275,12 +279,7 @@ public final class InputOrder {
   private Rows paired(LogicalNode.Join join, Reach reach) {
     Rows left = given(join.left(), reach);
     boolean lateral = join.right() instanceof LogicalNode.Ordered note && note.lateral();
-    boolean counts =
-        switch (reach) {
-          case SORTS -> false;
-          case POSITIONS -> lateral || !LogicalNodes.correlations(join.right()).isEmpty();
-          case ALL -> true;
-        };
+    boolean counts = reach == Reach.ALL;
     if (join.kind() == Rel.JoinKind.FULL && ids != null && !left.order().isEmpty()) {
       // The rows that have no left side come last.
       ColumnRef matched = ids.next(SqlType.BOOLEAN);
@@ -332,7 +331,7 @@ public final class InputOrder {
 
   /** Adds the number of each row's branch, and the keys of all branches, NULL in the others. */
   private Rows numbered(LogicalNode.Union union, Reach reach) {
-    if (ids == null || reach == Reach.SORTS || (reach != Reach.ALL && Sorts.readsTable(union))) {
+    if (ids == null || reach == Reach.SORTS) {
       return new Rows(union, List.of());
     }
     List<Rows> inputs = union.branches().stream().map(b -> given(b.input(), reach)).toList();

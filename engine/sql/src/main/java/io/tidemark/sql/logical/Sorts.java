@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites of ORDER BY and LIMIT. */
 public final class Sorts {
+  private static final String SORT_KEY = "(sort key)";
+
   private Sorts() {}
 
   /**
@@ -306,13 +308,17 @@ public final class Sorts {
     return columns.stream().map(column -> new LogicalNode.Order(column, false, false)).toList();
   }
 
+  static boolean isSortKey(Expr value) {
+    return value instanceof Expr.Call call && call.function().equals(SORT_KEY);
+  }
+
   static Expr sortKey(LogicalNode.Order key) {
     return sortKey(key.column(), key.descending(), key.nullsFirst());
   }
 
   private static Expr sortKey(Expr value, boolean descending, boolean nullsFirst) {
     return new Expr.Call(
-        "(sort key)", List.of(value, Exprs.bool(descending), Exprs.bool(nullsFirst)), SqlType.TEXT);
+        SORT_KEY, List.of(value, Exprs.bool(descending), Exprs.bool(nullsFirst)), SqlType.TEXT);
   }
 
   /** A computed column settles no tie that its arguments leave, and must not fail for trying. */

@@ -180,10 +180,16 @@ final class AggregatedRows {
   LogicalNode aggregated() {
     List<ColumnRef> groups = keys.stream().distinct().toList();
     InputOrder given = binding.inputOrder(expressions());
+    var grouped = new LogicalNode.Aggregate(node, groups, calls);
+    if (aggregates.beforeGrouping().columns().isEmpty()) {
+      return given.keptBy(grouped);
+    }
+    // The windows sort the rows by their own values.
+    LogicalNode.Aggregate ordered = given.spelledOut(grouped);
     LogicalNode rows =
         aggregates
             .beforeGrouping()
-            .over(node, groups, value -> requireNonNull(sorted.get(value)), given);
-    return given.keptBy(new LogicalNode.Aggregate(rows, groups, calls));
+            .over(ordered.input(), groups, value -> requireNonNull(sorted.get(value)), given);
+    return new LogicalNode.Aggregate(rows, groups, ordered.calls());
   }
 }
