@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.faults;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
@@ -16,19 +17,28 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultsUnderLoadTest {
   @Test
   void everyPromiseIsKept(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    check(dir, 5, "--kinds=kill-leader,isolate-leader,pause,old-disk,kill-all", "--rate=4000", "--keys=2000");
+  }
+
+  @Test
+  void sinksAndServingNodesKeepThemInTheMiddleOfAnUpgrade(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    Commands.run(Commands.home() + "/testing/next-release/build", dir + "/next").checkedOutput();
+
+    check(dir, 3, "--kinds=kill-leader,pause,kill", "--rate=1000", "--keys=2000", "--sinks", "--serving=1", "--next-release=" + dir.resolve("next"));
+  }
+
+  @Test
+  void largeWritesAndDdlKeepThem(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    check(dir, 3, "--kinds=kill-leader,pause,isolate", "--rate=1000", "--keys=2000", "--changes");
+  }
+
+  private static void check(Path dir, int faults, String... options) {
     ProcessBuilder check =
-        Commands.tidemark(
-            "check",
-            "local",
-            "--dir=" + dir.resolve("run"),
-            "--kinds=kill-leader,isolate-leader,pause,old-disk,kill-all",
-            "--faults=5",
-            "--seed=1",
-            "--rate=4000",
-            "--keys=2000");
+        Commands.tidemark("check", "local", "--dir=" + dir.resolve("run"), "--faults=" + faults, "--seed=1");
+    check.command().addAll(List.of(options));
 
     assertThat(Commands.run(check).checkedOutput())
-        .contains("5 faults")
+        .contains(faults + " faults")
         .doesNotContain("not tested");
   }
 }
