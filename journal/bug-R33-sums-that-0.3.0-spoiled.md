@@ -15,7 +15,10 @@
 **Fix.** `SplitSums` suspects the aggregates that can have long records. In the first epoch `LongGroups` reads their groups, and the leader then turns each
 suspicion into a mark or drops it. Nothing is served before that. It runs for folders and backups of 0.4.0 too.
 
-**Test.** `StoredLongGroupsTest`.
+A tester of the fix found two faults in its first form. It overlooked the long values of `DISTINCT`, which lie in side tables. And it never settled the suspicion of a view that
+only a pin still had, so that pin gave `55000`. Such views are no longer suspected.
+
+**Test.** `StoredLongGroupsTest`, and `UpgradeTest.aViewThatOnlyAnEarlierCatalogHasIsNotSuspected`.
 
 **Cost.** After the upgrade, a cluster with such an aggregate answers only once an epoch has committed, which reads those groups once. Right views with many long keys are marked too.
 

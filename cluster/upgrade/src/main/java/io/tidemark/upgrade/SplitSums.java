@@ -42,7 +42,11 @@ final class SplitSums {
     return spec.retractable()
         && spec.states().size() > 1
         && spec.states().stream().map(AggregateCall::function).allMatch(OF_THAT_RELEASE::contains)
-        && Stream.concat(spec.keyTypes().stream(), spec.states().stream().map(AggregateCall::type))
+        && Stream.concat(
+                spec.keyTypes().stream(),
+                spec.states().stream()
+                    .filter(call -> call.argument() != AggregateCall.NONE)
+                    .map(call -> spec.inputTypes().get(call.argument())))
             .anyMatch(SplitSums::mayBeLong);
   }
 

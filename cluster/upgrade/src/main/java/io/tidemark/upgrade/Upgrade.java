@@ -79,14 +79,23 @@ public final class Upgrade implements Migration {
 
   @Override
   public CommitLogRecord.MarkDefects judge(ClusterState state) {
+    return new CommitLogRecord.MarkDefects(
+        laterDefects(state.history().catalogs(), state.history().latest()));
+  }
+
+  static SortedMap<RelationId, List<Defect>> laterDefects(
+      List<Catalog> catalogs, CommittedEpoch latest) {
     SortedMap<RelationId, List<Defect>> defects = new TreeMap<>();
-    for (Catalog catalog : state.history().catalogs().reversed()) {
-      LaterDefects judge =
-          new LaterDefects(catalog, state.history().latest(), new ViewGraphs(catalog));
+    for (Catalog catalog : catalogs.reversed()) {
+      LaterDefects judge = new LaterDefects(catalog, latest, new ViewGraphs(catalog));
       catalog.relations().forEach(each -> defects.computeIfAbsent(each.id(), _ -> judge.of(each)));
     }
+    // No epoch will look at what only a pin still has.
+    Catalog newest = catalogs.getLast();
+    defects.replaceAll((id, all) ->
+        all.stream().filter(each -> !each.isSuspicion() || newest.find(id).isPresent()).toList());
     defects.values().removeIf(List::isEmpty);
-    return new CommitLogRecord.MarkDefects(defects);
+    return defects;
   }
 
   @Override

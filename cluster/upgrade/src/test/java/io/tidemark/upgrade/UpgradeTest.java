@@ -80,6 +80,21 @@ class UpgradeTest {
   }
 
   @Test
+  void aViewThatOnlyAnEarlierCatalogHasIsNotSuspected() {
+    cluster.under(3).run("CREATE TABLE t (name text, n int)");
+    cluster.run("CREATE MATERIALIZED VIEW sums AS SELECT name, sum(n) FROM t GROUP BY name");
+    ClusterState state = stateOf(new Upgrade().begin(cluster.backup()));
+    Catalog catalog = state.history().newestCatalog();
+    RelationId sums = catalog.find("sums").orElseThrow().id();
+
+    assertThat(Upgrade.laterDefects(List.of(catalog), state.history().latest())).containsKey(sums);
+    assertThat(
+            Upgrade.laterDefects(
+                List.of(catalog, catalog.removing(List.of(sums))), state.history().latest()))
+        .doesNotContainKey(sums);
+  }
+
+  @Test
   void aBackupWithAcceptedStateIsNotJudgedAgain() {
     Catalog accepted = cluster.upgraded().rewriting(relation -> relation.withDefects(List.of()));
     RestorePoint backup = new RestorePoint(2, cluster.backup().epoch(), accepted).restored();

@@ -45,23 +45,28 @@ public record Freeing(Finality keys, Fate rows) {
 
   /** Returns the tables from which a node's final keys are deleted. Some may never be used. */
   public List<TableId> tablesOf(OperatorNode node) {
-    Stream<TableId> tables =
-        switch (node) {
-          case OperatorNode.Grouping groups ->
-              Stream.concat(
-                  Stream.of(groups.table()),
-                  parts(groups.table(), groups.firstSidePart(), groups.spec().sideTableCount()));
-          case OperatorNode.Joining join ->
-              IntStream.range(0, 2)
-                  .filter(side -> side != join.sharedSide())
-                  .mapToObj(join.tables()::get)
-                  .flatMap(side -> Stream.concat(Stream.of(side), parts(side, side.part() + 1, 1)));
-          case OperatorNode.Bounding bounding ->
-              Stream.of(bounding.tables().rows(), bounding.tables().cuts());
-          case OperatorNode.SmallTopN lists -> Stream.of(lists.table(), lists.reserve());
-          default -> Stream.of(node.ownTable(), ViewGraph.shortlistTable(node.ownTable()));
-        };
-    return tables.filter(table -> rows == Fate.DELETED || !table.equals(node.ownTable())).toList();
+    return allTablesOf(node)
+        .filter(table -> rows == Fate.DELETED || !table.equals(node.ownTable()))
+        .toList();
+  }
+
+  /** Returns those, and the one whose rows may be kept. */
+  public static Stream<TableId> allTablesOf(OperatorNode node) {
+    return switch (node) {
+      case OperatorNode.Grouping groups ->
+          Stream.concat(
+              Stream.of(groups.table()),
+              parts(groups.table(), groups.firstSidePart(), groups.spec().sideTableCount()));
+      case OperatorNode.Joining join ->
+          IntStream.range(0, 2)
+              .filter(side -> side != join.sharedSide())
+              .mapToObj(join.tables()::get)
+              .flatMap(side -> Stream.concat(Stream.of(side), parts(side, side.part() + 1, 1)));
+      case OperatorNode.Bounding bounding ->
+          Stream.of(bounding.tables().rows(), bounding.tables().cuts());
+      case OperatorNode.SmallTopN lists -> Stream.of(lists.table(), lists.reserve());
+      default -> Stream.of(node.ownTable(), ViewGraph.shortlistTable(node.ownTable()));
+    };
   }
 
   /** Whether such a part is ordered is up to the accumulator or the side that has it. */

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.graph.Freeing;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
@@ -27,13 +29,15 @@ final class LongGroups {
     for (Defect defect : catalog.find(task.view()).map(Relation::defects).orElse(List.of())) {
       if (defect.isSuspicion()
           && defect.operator() == task.index() + 1
-          && areIn(task.node().ownTable(), state)) {
+          && task.node() instanceof OperatorNode.Grouping groups
+          && Freeing.allTablesOf(groups).mapToLong(table -> longBytesIn(table, state)).sum()
+              >= TELLING_BYTES) {
         errors.addDoubt(ViewError.confirming(task.view(), defect));
       }
     }
   }
 
-  private static boolean areIn(TableId table, ShardReader state) {
+  private static long longBytesIn(TableId table, ShardReader state) {
     BytesVector keys = new BytesVector();
     BytesVector values = new BytesVector();
     long found = 0;
@@ -45,6 +49,6 @@ final class LongGroups {
         found += bytes > LONG_BYTES ? bytes : 0;
       }
     } while (after != null && found < TELLING_BYTES);
-    return found >= TELLING_BYTES;
+    return found;
   }
 }

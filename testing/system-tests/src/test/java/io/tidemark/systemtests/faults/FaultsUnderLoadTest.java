@@ -1,10 +1,10 @@
 package io.tidemark.systemtests.faults;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -17,14 +17,28 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultsUnderLoadTest {
   @Test
   void everyPromiseIsKept(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-    check(dir, 5, "--kinds=kill-leader,isolate-leader,pause,old-disk,kill-all", "--rate=4000", "--keys=2000");
+    check(
+        dir,
+        5,
+        "--kinds=kill-leader,isolate-leader,pause,old-disk,kill-all",
+        "--rate=4000",
+        "--keys=2000");
   }
 
   @Test
-  void sinksAndServingNodesKeepThemInTheMiddleOfAnUpgrade(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+  void sinksAndServingNodesKeepThemInTheMiddleOfAnUpgrade(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
     Commands.run(Commands.home() + "/testing/next-release/build", dir + "/next").checkedOutput();
 
-    check(dir, 3, "--kinds=kill-leader,pause,kill", "--rate=1000", "--keys=2000", "--sinks", "--serving=1", "--next-release=" + dir.resolve("next"));
+    check(
+        dir,
+        3,
+        "--kinds=kill-leader,pause,kill",
+        "--rate=1000",
+        "--keys=2000",
+        "--sinks",
+        "--serving=1",
+        "--next-release=" + dir.resolve("next"));
   }
 
   @Test
@@ -34,7 +48,8 @@ class FaultsUnderLoadTest {
 
   private static void check(Path dir, int faults, String... options) {
     ProcessBuilder check =
-        Commands.tidemark("check", "local", "--dir=" + dir.resolve("run"), "--faults=" + faults, "--seed=1");
+        Commands.tidemark(
+            "check", "local", "--dir=" + dir.resolve("run"), "--faults=" + faults, "--seed=1");
     check.command().addAll(List.of(options));
 
     assertThat(Commands.run(check).checkedOutput())
