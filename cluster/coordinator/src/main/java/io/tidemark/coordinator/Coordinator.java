@@ -298,6 +298,11 @@ public final class Coordinator {
       }
       case ToCoordinator.StorageStatus status ->
           reporter.accept(from, status, state.history().newestCatalog());
+      case ToCoordinator.Unreached answer -> {
+        if (leader != null) {
+          leader.surveyed(from, answer);
+        }
+      }
       case ToCoordinator.ViewFailed report -> {
         if (leader != null) {
           leader.viewFailed(report);

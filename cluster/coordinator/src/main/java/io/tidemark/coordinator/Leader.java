@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.placement.CutSurvey;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -102,6 +103,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final EpochSizer pacing = new EpochSizer();
   private final PartitionAssigner readers;
   private final StallDetector stalls;
+  private final CutSurvey cuts;
   private final WorkerReach reach;
   private final EarlyWarmUps rehearsals;
   private final Migration migration;
@@ -170,6 +172,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     readers = new PartitionAssigner(clock);
     readers.inherit(state.history());
     stalls = new StallDetector(clock);
+    cuts = new CutSurvey(platform.network(), clock, workers);
     reach = new WorkerReach(clock, workers, register);
     rehearsals = new EarlyWarmUps(platform.network(), state, workers);
     proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
@@ -468,6 +471,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       stalls.excuse(driver.overdueNanos());
       return Optional.empty();
     }
+    if (!state.placement().grid().isDirect()) {
+      cuts.consider(driver.holdup(), timings());
+    }
     StallDetector.Verdict verdict =
         stalls
             .judge(
@@ -521,6 +527,17 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     phase = new Placing(phase);
     append(
         new CommitLogRecord.Place(PlacementChange.between(state.placement(), placement), author));
+  }
+
+  /** Goes on without one side of a cut, if a worker's answer shows one. */
+  void surveyed(NodeId worker, ToCoordinator.Unreached answer) {
+    cuts.accept(worker, answer)
+        .ifPresent(cut -> {
+          placementManager.trust().takeSides(cut);
+          if (phase instanceof Running) {
+            recover("%s are cut off from %d other workers".formatted(cut.smaller(), cut.larger().size()));
+          }
+        });
   }
 
   /** Rolls back at once, and without the view if it keeps failing. */

@@ -89,6 +89,9 @@ public sealed interface ToCoordinator {
     }
   }
 
+  /** The outcome of a {@link ToWorker.RollCall}. */
+  record Unreached(long id, List<NodeId> workers) implements ToCoordinator {}
+
   /** Says, until the next generation begins, that a view or upsert source has ended this one. */
   record ViewFailed(
       long generation, RelationId view, String reason, int operator, FailureCause cause)

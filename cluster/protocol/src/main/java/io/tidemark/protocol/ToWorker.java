@@ -53,6 +53,12 @@ public sealed interface ToWorker {
   /** Asks a worker whose reports are late for one, without a relay. */
   record Probe() implements ToWorker {}
 
+  /** Has a worker call these others, and report those that have not answered after some time. */
+  record RollCall(long id, List<NodeId> workers, Duration patience) implements ToWorker {}
+
+  /** A worker's call to another in a {@link RollCall}, or the answer. */
+  record Hail(long id, boolean isAnswer) implements ToWorker {}
+
   /**
    * Gives a worker whose code is cold a plan, with its catalog, to warm up on.
    *

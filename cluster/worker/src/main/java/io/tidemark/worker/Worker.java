@@ -1,5 +1,6 @@
 package io.tidemark.worker;
 
+import io.tidemark.worker.status.RollCalls;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -91,6 +92,7 @@ public final class Worker {
   private final StatusReports reports;
   private final WorkTotals totals = new WorkTotals();
   private final Shippers shippers;
+  private final RollCalls rollCalls;
   private final BackupUploads backups;
   private final Feeds feeds;
   private final ShardRequests requests;
@@ -139,6 +141,7 @@ public final class Worker {
                     workerSources,
                     overruns))
             .toList();
+    rollCalls = new RollCalls(platform.network(), control);
     shippers =
         new Shippers(
             platform,
@@ -281,6 +284,8 @@ public final class Worker {
         uplink.bypassRelay();
         reports.changed();
       }
+      case ToWorker.RollCall order -> rollCalls.start(from, order);
+      case ToWorker.Hail hail -> rollCalls.receive(from, hail);
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.WarmUpPipelines(EpochPlan plan, boolean early) -> warmUp(plan, early);
       case ToWorker.Barrier barrier -> {

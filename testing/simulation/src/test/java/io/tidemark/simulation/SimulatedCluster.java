@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import java.util.function.IntFunction;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.fakes.SimulatedNode;
@@ -46,17 +47,21 @@ final class SimulatedCluster {
    * @param serving how many serving nodes there are beside the others
    */
   record Shape(
-      int nodes, int shards, int groupedFrom, int perMachine, int coordinators, int serving) {
+      int nodes, int shards, int groupedFrom, int perMachine, int coordinators, int serving, IntFunction<String> zone) {
     Shape(int nodes, int shards, int groupedFrom, int perMachine) {
-      this(nodes, shards, groupedFrom, perMachine, COORDINATORS, 0);
+      this(nodes, shards, groupedFrom, perMachine, COORDINATORS, 0, _ -> "");
     }
 
     Shape withCoordinators(int count) {
-      return new Shape(nodes, shards, groupedFrom, perMachine, count, serving);
+      return new Shape(nodes, shards, groupedFrom, perMachine, count, serving, zone);
     }
 
     Shape withServing(int count) {
-      return new Shape(nodes, shards, groupedFrom, perMachine, coordinators, count);
+      return new Shape(nodes, shards, groupedFrom, perMachine, coordinators, count, zone);
+    }
+
+    Shape inZones(IntFunction<String> ofNode) {
+      return new Shape(nodes, shards, groupedFrom, perMachine, coordinators, serving, ofNode);
     }
 
     static Shape small(int nodes) {
@@ -106,7 +111,7 @@ final class SimulatedCluster {
               coordinators,
               Loss.NONE,
               shape.machine(names.indexOf(name)),
-              "",
+              shape.zone().apply(names.indexOf(name)),
               2,
               1 << 28,
               shape.shards(),

@@ -37,6 +37,10 @@ public final class Probation<K> {
     }
   }
 
+  void pardon(K offender) {
+    terms.remove(offender);
+  }
+
   public boolean applies(K offender) {
     return term(offender).isPositive();
   }

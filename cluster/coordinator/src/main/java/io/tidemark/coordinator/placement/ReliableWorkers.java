@@ -28,6 +28,12 @@ public final class ReliableWorkers {
     }
   }
 
+  /** Leaves out one side of a cut. The other is needed whole, whoever of it has been blamed. */
+  public void takeSides(CutSurvey.Sides cut) {
+    cut.larger().stream().filter(workers::isUp).map(this::life).forEach(probation::pardon);
+    cut.smaller().forEach(this::withdraw);
+  }
+
   /** A node that is about to stop is relied on as little as one that has held commits back. */
   public boolean isTrusted(NodeId node) {
     return workers.isUp(node) && !leavers.isStopping(node) && !probation.applies(life(node));
