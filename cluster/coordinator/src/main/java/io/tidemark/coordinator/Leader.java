@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.placement.CutSurvey;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -15,6 +14,7 @@ import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
+import io.tidemark.coordinator.placement.CutSurvey;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.coordinator.placement.PlacementManager;
 import io.tidemark.coordinator.placement.ReplicaIndex;
@@ -535,7 +535,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         .ifPresent(cut -> {
           placementManager.trust().takeSides(cut);
           if (phase instanceof Running) {
-            recover("%s are cut off from %d other workers".formatted(cut.smaller(), cut.larger().size()));
+            recover(
+                "%s are cut off from %d other workers"
+                    .formatted(cut.smaller(), cut.larger().size()));
           }
         });
   }

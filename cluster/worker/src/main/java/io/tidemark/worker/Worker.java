@@ -1,6 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.worker.status.RollCalls;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -48,6 +47,7 @@ import io.tidemark.worker.replicas.Transfers;
 import io.tidemark.worker.sinks.Shippers;
 import io.tidemark.worker.sources.SharedSources;
 import io.tidemark.worker.status.CoordinatorLink;
+import io.tidemark.worker.status.RollCalls;
 import io.tidemark.worker.status.StatusReports;
 import io.tidemark.worker.status.Utilisation;
 import io.tidemark.worker.status.WorkerSettings;

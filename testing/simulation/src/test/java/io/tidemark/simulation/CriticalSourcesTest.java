@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two sources get the same load, on a node so slow that their epochs are full. */
 class CriticalSourcesTest {
@@ -24,8 +24,8 @@ class CriticalSourcesTest {
   private int sent;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void theCriticalSourceGoesFirstAndTheOtherGoesOn(boolean sourcesMeet) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void theCriticalSourceGoesFirstAndTheOtherGoesOn(boolean sourcesMeet, boolean afterAnOutage) {
     simulation.runFor(Duration.ofSeconds(3));
     String source =
         "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
@@ -40,6 +40,10 @@ class CriticalSourcesTest {
     }
     load(2);
     simulation.nodes().forEach(node -> node.slowLoops("worker"::equals, Duration.ofMillis(100)));
+    if (afterAnOutage) {
+      load(10);
+      simulation.nodes().forEach(SimulatedNode::restart);
+    }
     load(15);
 
     long sold = count("sold");

@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import java.util.function.IntFunction;
 import io.tidemark.consensus.ReplicatedLogs;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.fakes.SimulatedNode;
@@ -26,6 +25,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Nodes of production code in a simulation. The first three coordinate, and all work and serve. */
@@ -47,7 +47,13 @@ final class SimulatedCluster {
    * @param serving how many serving nodes there are beside the others
    */
   record Shape(
-      int nodes, int shards, int groupedFrom, int perMachine, int coordinators, int serving, IntFunction<String> zone) {
+      int nodes,
+      int shards,
+      int groupedFrom,
+      int perMachine,
+      int coordinators,
+      int serving,
+      IntFunction<String> zone) {
     Shape(int nodes, int shards, int groupedFrom, int perMachine) {
       this(nodes, shards, groupedFrom, perMachine, COORDINATORS, 0, _ -> "");
     }

@@ -23,18 +23,19 @@ class ZoneCutTest {
       for (int to = 0; to < NODES; to++) {
         int origin = zone.applyAsInt(from);
         int target = zone.applyAsInt(to);
-        if (origin != leader && target != leader && (bothWays ? origin != target : origin < target)) {
+        if (origin != leader
+            && target != leader
+            && (bothWays ? origin != target : origin < target)) {
           payments.simulation.network().cut(payments.node(from).id(), payments.node(to).id());
         }
       }
     }
 
-    // The zone that was left out is tried again several times meanwhile.
+    // The probation of the zone that was left out ends meanwhile.
     Duration end = payments.simulation.now().plusSeconds(80);
     while (payments.simulation.now().compareTo(end) < 0) {
       Duration sent = payments.simulation.now();
       assertThat(payments.pay(leader, 1)).isTrue();
-      System.out.println("PAID " + sent + " " + payments.simulation.now().minus(sent));
       assertThat(payments.simulation.now().minus(sent)).isLessThan(Duration.ofSeconds(15));
       payments.simulation.runFor(Duration.ofSeconds(2));
     }

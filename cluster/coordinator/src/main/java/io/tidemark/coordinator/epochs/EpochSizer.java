@@ -32,6 +32,7 @@ public final class EpochSizer {
   private static final double LEAST_USEFUL_SHARE = 0.1;
 
   private final IngestTrend ingest = new IngestTrend();
+  private final WorthwhileSize worthwhile = new WorthwhileSize();
   private final ViewFailures failures = new ViewFailures();
   private final PacedViews paced = new PacedViews();
   private final DiskPacing liveOnDisk = new DiskPacing();
@@ -205,6 +206,8 @@ public final class EpochSizer {
               workNanos < aimNanos / 3 ? eventsPerLane * 3 : eventsPerLane * 3 / 2);
     }
     wasSlow = workNanos > aimNanos;
+    worthwhile.observe(mostEvents, workNanos, aimNanos, ingest, bystandersNanos.isPresent());
+    eventsPerLane = Math.max(eventsPerLane, worthwhile.leastEvents());
     return workNanos;
   }
 

@@ -147,7 +147,7 @@ final class SourceAlignment {
     }
 
     void cut(SortedSet<RelationId> group) {
-      RelationId last = Collections.min(group, Comparator.comparingLong(this::oldestOf));
+      RelationId last = paceSetter(group);
       long horizon = horizon(group, oldestOf(last));
       group.forEach(id -> horizons.put(id, horizon));
       if (horizon == SourceReader.UNLIMITED
@@ -171,8 +171,21 @@ final class SourceAlignment {
     }
 
     /**
+     * Returns the source that is furthest behind. Critical ones do not count beside another's
+     * lasting backlog, or they would share the lanes with it until they happened to be ahead.
+     */
+    private RelationId paceSetter(SortedSet<RelationId> group) {
+      Comparator<RelationId> byAge = Comparator.comparingLong(this::oldestOf);
+      return group.stream()
+          .filter(id -> !catalog.hasCriticalReader(id))
+          .min(byAge)
+          .filter(id -> backlogs.lasts(id) && oldestOf(id) != SourceReader.UNLIMITED)
+          .orElseGet(() -> Collections.min(group, byAge));
+    }
+
+    /**
      * Returns whether a source does not share another's backlog: it has been read far past the
-     * horizon, or was keeping up until the horizon held back its few or critical events.
+     * horizon, has critical events, or was keeping up until the horizon held back its few.
      */
     private boolean hasNoPartIn(RelationId source, RelationId last, long horizon) {
       long readMillis = Math.min(oldestOf(source), completeMillis(source));
@@ -182,9 +195,7 @@ final class SourceAlignment {
     }
 
     private boolean outranks(RelationId source, RelationId other) {
-      return backlogs.hasKeptUp(source)
-          && catalog.hasCriticalReader(source)
-          && !catalog.hasCriticalReader(other);
+      return catalog.hasCriticalReader(source) && !catalog.hasCriticalReader(other);
     }
 
     /** Returns the sources of the views that need none of those held, and have events to gain. */

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.SharedInputs;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
@@ -14,13 +16,16 @@ import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tells how the backlog of each source came about, and how it develops. It lasts a generation. */
 final class SourceBacklogs {
@@ -34,6 +39,9 @@ final class SourceBacklogs {
   private final Map<RelationId, Deque<Sample>> late = new TreeMap<>();
 
   private final Map<RelationId, Advance> advances = new TreeMap<>();
+
+  /** For each table, whether its changes wait: in a large write, or in a view that is not paced. */
+  private final Map<RelationId, Boolean> tables = new HashMap<>();
 
   private record Sample(long nanos, long events) {}
 
@@ -72,6 +80,21 @@ final class SourceBacklogs {
     }
   }
 
+  /** Learns the same of tables. They have no log in which a backlog could gather. */
+  void observeTables(Catalog catalog, List<ViewError> errors, Set<RelationId> paced) {
+    tables.clear();
+    catalog.userRelations().stream()
+        .filter(Relation.Table.class::isInstance)
+        .forEach(table -> tables.put(table.id(), false));
+    errors.stream()
+        .filter(error -> error.passes() && !paced.contains(error.view()))
+        .flatMap(error -> catalog.find(error.view()).stream())
+        .filter(relation -> !relation.building() && !catalog.suspended().containsKey(relation.id()))
+        .map(Relation::id)
+        .flatMap(id -> Stream.concat(Stream.of(id), catalog.inputs().rootsOf(id).stream()))
+        .forEach(root -> tables.replace(root, true));
+  }
+
   void keepsUp(RelationId source) {
     settled.add(source);
     late.remove(source);
@@ -95,6 +118,9 @@ final class SourceBacklogs {
 
   /** Returns whether a source is getting late while it is read, and not by an outage or a pause. */
   boolean fallsBehind(RelationId source, boolean epochsAreSlow) {
+    if (tables.containsKey(source)) {
+      return epochsAreSlow || tables.get(source);
+    }
     return (epochsAreSlow || late.containsKey(source)) && settled.contains(source);
   }
 
@@ -104,11 +130,6 @@ final class SourceBacklogs {
     Advance advance = advances.get(source);
     return (advance == null ? 0 : advance.events)
         + (samples == null ? 0 : samples.getLast().events);
-  }
-
-  /** Returns whether a source has kept up at some time since the last outage or pause. */
-  boolean hasKeptUp(RelationId source) {
-    return settled.contains(source);
   }
 
   /** Returns whether a source keeps up, or would have but for another's far heavier load. */

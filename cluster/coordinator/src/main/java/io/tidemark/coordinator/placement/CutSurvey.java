@@ -51,7 +51,8 @@ public final class CutSurvey {
           askedNanos = clock.nanos();
           unreached.clear();
           List<NodeId> all = workers.up().stream().sorted().toList();
-          network.sendToAll(ends, Channel.WORKER, new ToWorker.RollCall(askedNanos, all, timings.silence()));
+          network.sendToAll(
+              ends, Channel.WORKER, new ToWorker.RollCall(askedNanos, all, timings.silence()));
         });
   }
 

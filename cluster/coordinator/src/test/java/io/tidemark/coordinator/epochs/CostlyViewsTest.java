@@ -6,6 +6,7 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -38,6 +39,18 @@ class CostlyViewsTest {
 
     backlogs.trails(SOURCE, 1000, 0);
     assertThat(verdict()).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void aCostlyViewOverATableIsLeftBehindOnceAnotherHasToWait() {
+    relations.set(0, new Relation.Table(SOURCE, "t", List.of(), List.of(), List.of()));
+    views("critical", 5);
+    views("normal", 500);
+    backlogs.observeTables(catalog(), List.of(), Set.of());
+    assertThat(verdict()).isEmpty();
+
+    backlogs.observeTables(catalog(), List.of(ViewError.bursts(FIRST, 1)), Set.of());
+    assertThat(verdict()).containsExactly(SECOND);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.Stamp;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class EpochSizerTest {
   private final EpochSizer sizer = new EpochSizer();
+  private final List<Long> epochMillis = new ArrayList<>();
+  private long nowNanos;
 
   @Test
   void aBacklogMakesEpochsLongOnlyWhileTheyHaveRoomForMore() {
@@ -45,10 +48,39 @@ class EpochSizerTest {
     assertThat(eventsPerLane()).isEqualTo(5000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"390, false", "1000, false", "1000, true"})
+  void epochsThatAreSlowWhateverTheirSizeStillTakeInTheLoad(long fixedMillis, boolean bystanders) {
+    assertThat(lagMillisAfterLoad(fixedMillis, 100, bystanders)).isLessThan(5 * fixedMillis);
+  }
+
+  @Test
+  void epochsThatAreSlowForTheirEventsStayShortUnderOverload() {
+    assertThat(lagMillisAfterLoad(10, 10, false)).isGreaterThan(60_000);
+    assertThat(epochMillis.subList(20, epochMillis.size())).allMatch(millis -> millis < 1100);
+  }
+
+  /** Offers a lane 20 events a millisecond for five minutes. */
+  private long lagMillisAfterLoad(long fixedMillis, int eventsPerMilli, boolean bystanders) {
+    long waiting = 0;
+    while (nowNanos < Duration.ofMinutes(5).toNanos()) {
+      int events = (int) Math.min(waiting, eventsPerLane());
+      long millis = fixedMillis + events / eventsPerMilli;
+      sizer.bystanders(bystanders, 1, nowNanos);
+      seal(events, millis);
+      waiting += 20 * millis - events;
+      sizer.trailing(waiting / 20, Timings.DIRECT, nowNanos);
+    }
+    return waiting / 20;
+  }
+
   private void seal(int events, long millis) {
+    long closedNanos = nowNanos;
+    nowNanos += Duration.ofMillis(millis).toNanos();
+    epochMillis.add(millis);
     sizer.observe(
-        0,
-        Duration.ofMillis(millis).toNanos(),
+        closedNanos,
+        nowNanos,
         List.of(
             new EpochResult(
                 1,

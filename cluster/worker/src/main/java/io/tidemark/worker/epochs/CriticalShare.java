@@ -12,6 +12,10 @@ final class CriticalShare {
   private long kept;
   private long critical;
   private long others;
+  private boolean hasRunDry;
+
+  /** Whether critical events waited all through the last epoch, so that its use says too little. */
+  private boolean hasBacklog;
 
   /**
    * Begins an epoch, and keeps a quarter more than the last one used, so that the part can grow. It
@@ -19,8 +23,16 @@ final class CriticalShare {
    */
   void turn() {
     kept = Math.max(critical * 5 / 4, kept * 3 / 4);
+    hasBacklog = critical > 0 && !hasRunDry;
+    hasRunDry = false;
     critical = 0;
     others = 0;
+  }
+
+  /** Notes that the critical sources have no event just now. */
+  void ranDry() {
+    hasRunDry = true;
+    hasBacklog = false;
   }
 
   void add(boolean isCritical, long used) {
@@ -32,7 +44,7 @@ final class CriticalShare {
   }
 
   long limitOfOthers(long whole) {
-    return Math.max(whole - kept, Math.ceilDiv(whole, PARTS));
+    return Math.max(hasBacklog ? 0 : whole - kept, Math.ceilDiv(whole, PARTS));
   }
 
   long leftForOthers(long whole) {

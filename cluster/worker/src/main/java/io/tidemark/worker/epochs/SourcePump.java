@@ -285,6 +285,10 @@ final class SourcePump {
     long bytesBefore = dataflow.pendingBytes();
     int read = workerSources.poll(isCritical, dataflow, budget, room);
     events += read;
+    if (isCritical && read == 0) {
+      eventShare.ranDry();
+      byteShare.ranDry();
+    }
     eventShare.add(isCritical, read);
     byteShare.add(isCritical, read == 0 ? 0 : dataflow.pendingBytes() - bytesBefore);
     return read;

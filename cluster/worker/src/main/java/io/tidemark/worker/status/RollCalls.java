@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Finds out for the leader which workers this one cannot talk to. It belongs to the control loop. */
+/**
+ * Finds out for the leader which workers this one cannot talk to. It belongs to the control loop.
+ */
 public final class RollCalls {
   /** One lost message must not pass for a cut. */
   private static final int TRIES = 5;
@@ -45,7 +47,8 @@ public final class RollCalls {
       return;
     }
     if (triesLeft == 0 || silent.isEmpty()) {
-      network.send(leader, Channel.COORDINATOR, new ToCoordinator.Unreached(id, List.copyOf(silent)));
+      network.send(
+          leader, Channel.COORDINATOR, new ToCoordinator.Unreached(id, List.copyOf(silent)));
       return;
     }
     network.sendToAll(List.copyOf(silent), Channel.WORKER, new ToWorker.Hail(id, false));
