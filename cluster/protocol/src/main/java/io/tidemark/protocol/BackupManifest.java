@@ -37,9 +37,27 @@ public record BackupManifest(
    * @param takeovers how often the prefix has passed to a restored cluster
    * @param address how the writing backup spells the prefix
    * @param backup that backup's name, which release 0.4.0 did not record
+   * @param lastingId see {@link Lineage#lastingId}
    */
   public record Author(
-      long generation, long generationId, int takeovers, String address, @Nullable String backup) {}
+      long generation,
+      long generationId,
+      int takeovers,
+      String address,
+      @Nullable String backup,
+      long lastingId) {
+    /**
+     * Returns whether it is a cluster with this lineage, though maybe in commits that it has lost.
+     */
+    public boolean isOf(Lineage lineage) {
+      return isRememberedBy(lineage)
+          || (lastingId != Lineage.NO_ID && lastingId == lineage.lastingId());
+    }
+
+    public boolean isRememberedBy(Lineage lineage) {
+      return lineage.idOf(generation) == generationId;
+    }
+  }
 
   /** Says that the store has lost an object, which the points up to this one may need. */
   public record Loss(Point upTo, String cause) {}
@@ -66,6 +84,15 @@ public record BackupManifest(
    * What the coordinators need of an epoch. Its catalog is stored apart, since it seldom changes.
    */
   public record Contents(CommittedEpoch epoch, BackupExtent catalog) {}
+
+  /** Returns the last commit of which the backup holds anything. */
+  public HistoryPoint reach() {
+    long epoch = newest == null ? 0 : newest.epoch;
+    for (Chain chain : chains) {
+      epoch = Math.max(epoch, chain.head.epoch());
+    }
+    return new HistoryPoint(new Stamp(author.generation, epoch), author.generationId);
+  }
 
   /** Returns a text that changes when the prefix gets a new point or a new owner. */
   public String standing() {

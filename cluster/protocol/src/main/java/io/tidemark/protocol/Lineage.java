@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param starts each generation that began at a later epoch than its predecessor, with that epoch
  * @param ids a random number for each of the latest generations. A log that goes on from an old
  *     copy uses the same generation numbers as the history that it has lost, but not these.
+ * @param lastingId stays the same for good, but a restored copy has another. Release 0.4.0 had
+ *     none.
  */
-public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids) {
-  public static final Lineage NONE = new Lineage(List.of(), Collections.emptySortedMap());
+public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids, long lastingId) {
+  public static final Lineage NONE =
+      new Lineage(List.of(), Collections.emptySortedMap(), Lineage.NO_ID);
 
   /** The id of a generation that has none, or whose id is not known. */
   public static final long NO_ID = 0;
@@ -33,7 +36,7 @@ public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids) {
     List<Stamp> longer =
         new ArrayList<>(starts.subList(starts.size() < REMEMBERED ? 0 : 1, starts.size()));
     longer.add(new Stamp(generation, baseEpoch));
-    return new Lineage(longer, ids);
+    return new Lineage(longer, ids, lastingId);
   }
 
   /** Records the id of the newest generation. */
@@ -46,7 +49,14 @@ public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids) {
     if (more.size() > REMEMBERED) {
       more.pollFirstEntry();
     }
-    return new Lineage(starts, more);
+    return new Lineage(starts, more, lastingId);
+  }
+
+  /** Takes the newest generation's id as the lasting one, unless it has one. */
+  public Lineage withLastingId() {
+    return lastingId != NO_ID || ids.isEmpty()
+        ? this
+        : new Lineage(starts, ids, idOf(ids.lastKey()));
   }
 
   /**

@@ -76,7 +76,10 @@ public final class SourceOptions {
   public SqlException invalid(String name, String expected) {
     String value = String.valueOf(values.get(name));
     // A login is sometimes written into an address, or a whole JAAS entry into another option.
-    String shown = MAY_HOLD_LOGIN.matcher(value).find() ? "" : "\"" + value + "\" ";
+    String shown =
+        name.startsWith("sasl_") || MAY_HOLD_LOGIN.matcher(value).find()
+            ? ""
+            : "\"" + value + "\" ";
     return error("invalid value %sfor option \"%s\": expected %s".formatted(shown, name, expected));
   }
 

@@ -41,7 +41,10 @@ final class Payments {
 
   /** Returns the number of rows, or nothing if the gateway gives no answer in several tries. */
   Optional<Integer> count(int gateway) {
-    Session session = session(gateway);
+    return count(session(gateway));
+  }
+
+  Optional<Integer> count(Session session) {
     Optional<List<String>> rows = Optional.empty();
     for (int attempt = 0; attempt < 5 && rows.isEmpty(); attempt++) {
       rows =

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Topics outlive sinks, and commits that the cluster has lost. */
+/** Topics and backups outlive their writers, and commits that the cluster has lost. */
 class SinkHistoriesTest {
   private static final String CREATE =
       "CREATE SINK out FROM stock WITH (connector = 'simulated', topic = 'out', envelope = 'upsert', key = 'id', parallelism = 1)";
@@ -89,6 +89,22 @@ class SinkHistoriesTest {
     RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
 
     assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("topic is ahead");
+  }
+
+  @Test
+  void aBackupStopsIfItHasCommitsThatTheClusterHasLost() {
+    run(Backups.create("1 day"));
+    List<SimulatedDisk.Image> old = copyDisks();
+    assertThat(nodes.pay(0, 50)).isTrue();
+    nodes.simulation.runFor(Duration.ofSeconds(10));
+
+    startOn(old);
+    assertThat(nodes.pay(0, 200)).isTrue();
+    nodes.simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(nodes.query("SELECT state, error FROM tidemark.backups").getFirst())
+        .startsWith("stopped")
+        .contains("commits that this cluster has lost");
   }
 
   private void assertThatItSendsTheNextRow() {

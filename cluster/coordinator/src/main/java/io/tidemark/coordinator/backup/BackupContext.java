@@ -45,13 +45,18 @@ record BackupContext(
   }
 
   boolean hasWritten(BackupManifest manifest) {
-    return state.placement().lineage().idOf(manifest.author().generation())
-        == manifest.author().generationId();
+    return manifest.author().isOf(state.placement().lineage());
   }
 
   /** Says why a backup may not write the manifest after this one, unless it may. */
   Optional<String> refusal(BackupDefinition backup, BackupManifest newest) {
     if (hasWritten(newest)) {
+      if (!newest.reach().leadsTo(state.placement(), state.history().latest().epoch())) {
+        // They may be the only copy, so they are neither built on nor collected.
+        return Optional.of(
+            "%s holds commits that this cluster has lost; restore it to get them back, or create a backup with a new url"
+                .formatted(backup.url()));
+      }
       // The backup with the shorter keep would delete the other's points.
       return state.history().newestCatalog().backups().stream()
           .filter(other -> !other.name().equals(backup.name()))
@@ -86,7 +91,12 @@ record BackupContext(
 
   BackupManifest.Author author(BackupDefinition backup, int takeovers) {
     return new BackupManifest.Author(
-        state.placement().generation(), generationId(), takeovers, backup.address(), backup.name());
+        state.placement().generation(),
+        generationId(),
+        takeovers,
+        backup.address(),
+        backup.name(),
+        state.placement().lineage().lastingId());
   }
 
   long generationId() {

@@ -127,7 +127,7 @@ final class BackupWriter {
       error = null;
     } else if (tip != null
         && unrecorded == null
-        && context.hasWritten(tip.manifest())
+        && tip.manifest().author().isRememberedBy(context.state().placement().lineage())
         && tip.manifest().number() == tip.lastNumber()) {
       rounds = new BackupRounds(context, backup, tip.manifest());
     } else {

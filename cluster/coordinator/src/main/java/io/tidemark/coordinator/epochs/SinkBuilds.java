@@ -5,7 +5,6 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.Sink;
-import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.Optional;
@@ -19,23 +18,13 @@ final class SinkBuilds {
   static boolean areReady(
       Catalog catalog, Build build, CommittedEpoch epoch, BiConsumer<RelationId, String> fail) {
     for (Relation.View view : BackfillStarts.viewsOf(catalog, build)) {
-      if (!view.isSink()) {
-        continue;
-      }
-      Sink sink = Sink.of(view);
-      if (build.predecessorOf(view.id()).isPresent()) {
-        Optional<ViewError> loss =
-            epoch.errors().stream()
-                .filter(error -> error.view().equals(view.id()) && error.isOfRows())
-                .findFirst();
-        if (sink.envelope() == Sink.Envelope.APPEND && loss.isPresent()) {
-          fail.accept(
-              view.id(),
-              "cannot replace \"%s\" because sink \"%s\" would lose rows: %s"
-                  .formatted(catalog.get(build.id()).name(), view.name(), loss.get().message()));
-          return false;
-        }
-      } else if (!sink.hasSnapshot()) {
+      Optional<String> loss = lostRows(catalog, build, view, epoch);
+      if (loss.isPresent()) {
+        fail.accept(view.id(), loss.get());
+        return false;
+      } else if (view.isSink()
+          && build.predecessorOf(view.id()).isEmpty()
+          && !Sink.of(view).hasSnapshot()) {
         // What it leaves out must be a whole state of its input.
         RelationState state = epoch.storedStates(catalog).of(view.id());
         if (state != RelationState.LIVE) {
@@ -50,5 +39,27 @@ final class SinkBuilds {
       }
     }
     return true;
+  }
+
+  /** Returns why a replacement must not be published, if an appending sink would lose rows. */
+  static Optional<String> objection(Catalog catalog, Build build, CommittedEpoch epoch) {
+    return BackfillStarts.viewsOf(catalog, build).stream()
+        .flatMap(view -> lostRows(catalog, build, view, epoch).stream())
+        .findFirst();
+  }
+
+  private static Optional<String> lostRows(
+      Catalog catalog, Build build, Relation.View view, CommittedEpoch epoch) {
+    if (!view.isSink()
+        || build.predecessorOf(view.id()).isEmpty()
+        || Sink.of(view).envelope() != Sink.Envelope.APPEND) {
+      return Optional.empty();
+    }
+    return epoch.errors().stream()
+        .filter(error -> error.view().equals(view.id()) && error.isOfRows())
+        .findFirst()
+        .map(loss ->
+            "cannot replace \"%s\" because sink \"%s\" would lose rows: %s"
+                .formatted(catalog.get(build.id()).name(), view.name(), loss.message()));
   }
 }

@@ -37,7 +37,8 @@ final class SwitchGuard {
    */
   private static Optional<String> objection(Catalog catalog, Build build, CommittedEpoch epoch) {
     return spoiltState(catalog, build, epoch.errors())
-        .or(() -> new MoveChecks(catalog, build, epoch).objection());
+        .or(() -> new MoveChecks(catalog, build, epoch).objection())
+        .or(() -> SinkBuilds.objection(catalog, build, epoch));
   }
 
   /** Notes that the record which publishes a build is in the log, or on its way there. */

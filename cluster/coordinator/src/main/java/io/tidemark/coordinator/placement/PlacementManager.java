@@ -346,7 +346,10 @@ public final class PlacementManager {
     hasStartedGeneration = true;
     long generation = old.generation() + 1;
     Lineage lineage =
-        old.lineage().then(generation, base.epoch()).naming(generation, random.nextLong());
+        old.lineage()
+            .then(generation, base.epoch())
+            .naming(generation, random.nextLong())
+            .withLastingId();
     return next(old, generation, base, lineage, shards, addresses(old));
   }
 

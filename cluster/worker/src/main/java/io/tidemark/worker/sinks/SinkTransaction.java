@@ -77,9 +77,6 @@ final class SinkTransaction {
     }
   }
 
-  /**
-   * A row is negative only if it came for a replaced view after that had been checked for losses.
-   */
   private static long copiesOf(Page page, int row) {
     return Math.max(0, Counts.read(page.rows().values, row));
   }
@@ -126,6 +123,13 @@ final class SinkTransaction {
     int[] after = new int[(int) (part.to - part.from)];
     long next = -part.from;
     for (int row = 0; row < part.page.rows().size(); row++) {
+      if (Counts.read(part.page.rows().values, row) < 0) {
+        // Release 0.4.0 could let such a replacement pass.
+        throw new SinkFailure(
+            SinkFailure.Kind.LASTING,
+            "a row that was appended has left the view at epoch %d; drop the sink and create it again on an empty topic"
+                .formatted(part.page.epoch()));
+      }
       int first = Math.clamp(next, 0, after.length);
       next += copiesOf(part.page, row);
       Arrays.fill(after, first, Math.clamp(next, 0, after.length), row);

@@ -56,6 +56,24 @@ class TokenEndpointTest {
     assertThat(tokenAfter(6)).isEqualTo("2");
   }
 
+  @Test
+  void invalidExtensionsAreNotQuoted() {
+    Map<String, String> options =
+        Map.of(
+            "sasl_username",
+            "ann",
+            "sasl_password",
+            "x",
+            "sasl_token_url",
+            "http://127.0.0.1:" + server.getAddress().getPort(),
+            "sasl_extensions",
+            "pool:s3cret");
+
+    assertThatThrownBy(() -> new TokenEndpoint(new SourceOptions(options)))
+        .hasMessageContaining("sasl_extensions")
+        .hasMessageNotContaining("s3cret");
+  }
+
   private String tokenAfter(int minutes) throws IOException {
     return endpoint.token(System.nanoTime() + TimeUnit.MINUTES.toNanos(minutes));
   }

@@ -1,0 +1,13 @@
+# R55: a backup stopped for good after 256 recoveries without an upload
+
+**Found by** a reviewer of the backups, by reading.
+
+**How it showed.** In the simulation, after 260 restarts beside a paused backup, `RESUME` said that the prefix held another cluster's backup.
+
+**Cause.** A manifest named its cluster by a generation's id, and the lineage keeps only the last 256.
+
+**Fix.** The lineage also has one id for good, which the leader chooses and manifests carry. If their generation is forgotten, the backup takes new bases.
+
+**Test.** `BackupManifestTest`. The simulation passed with the fix too, but it takes three minutes and 8 GB, so it was not kept.
+
+**What is left.** A manifest of release 0.4.0 has no such id. So this can still happen to a backup that has uploaded nothing since the upgrade.
