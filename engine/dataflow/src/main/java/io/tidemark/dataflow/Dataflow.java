@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import java.util.Set;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
@@ -53,6 +54,9 @@ public interface Dataflow {
 
   /** Returns the most that its views' first step can make of a row of a source or a table. */
   RowCost costOf(RelationId input);
+
+  /** Does the same for the events that only some of a source's views get. */
+  RowCost costOf(RelationId source, Set<RelationId> views);
 
   /** Returns the columns of a table that views other than its indexes read. */
   BitSet columnsReadByViews(RelationId table);

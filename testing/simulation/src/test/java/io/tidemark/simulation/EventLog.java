@@ -33,6 +33,7 @@ final class EventLog {
   private boolean broken;
   private boolean compacted;
   private boolean hidden;
+ private boolean stallsReplays;
 
   private EventLog(EventLog original) {
     this.original = original;
@@ -137,6 +138,15 @@ final class EventLog {
 
   boolean isHiddenFromMonitors() {
     return hidden;
+  }
+
+  /** Has only its replays get no events. */
+  void stallReplays(boolean now) {
+    stallsReplays = now;
+  }
+
+  boolean stallsReplays() {
+    return stallsReplays;
   }
 
   /** Has its readers fail for good. */

@@ -88,7 +88,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
 
     @Override
     public int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
-      if (!log.isReachable() || log.stallsReaders()) {
+      if (!log.isReachable() || log.stallsReaders() || (sink.isReplay() && log.stallsReplays())) {
         return 0;
       }
       Vector[] columns = Batch.vectorsOf(types);

@@ -100,6 +100,24 @@ class WholeVersionsTest {
   }
 
   @Test
+  void aBackfillFailsOnlyIfItKeepsLosingGround() {
+    define(SEEN + "count(*) FROM wires");
+    wires.stallReplays(true);
+    CompletableFuture<?> replaced = session().define(SEEN + "count(*), sum(amount) FROM wires");
+    simulation.runFor(Duration.ofSeconds(70));
+    assertThat(replaced).isNotDone();
+
+    for (int second = 0; second < 60; second++) {
+      append(5);
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(replaced).isCompletedExceptionally();
+    assertThat(replaced.exceptionNow()).hasMessageContaining("keeps losing ground");
+    assertThat(seen()).isEqualTo(readable());
+  }
+
+  @Test
   void theFirstViewOfAnUpsertSourceFailsIfTheSourceStops() {
     define(
         "CREATE SOURCE again (payer BIGINT PRIMARY KEY, payee BIGINT, amount BIGINT) WITH (connector = 'simulated', envelope = 'upsert')");

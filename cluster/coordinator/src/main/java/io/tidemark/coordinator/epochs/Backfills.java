@@ -63,13 +63,15 @@ final class Backfills {
     final SortedMap<RelationId, long[]> countedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
     final FirstRead firstRead;
+ final BackfillRace race;
     final SortedMap<RelationId, Long> watermarks = new TreeMap<>();
     int loadedShards;
 
     /** Whether its starts are only where an earlier leader or attempt left off. */
     boolean isResumed;
 
-    Course(FirstRead firstRead) {
+    Course(FirstRead firstRead, BackfillRace race) {
+ this.race = race;
       this.firstRead = firstRead;
     }
   }
@@ -186,6 +188,23 @@ final class Backfills {
         .toList();
   }
 
+  /** Fails the builds that would never end. See {@link BackfillRace#isLost}. */
+  void endLostRaces(Catalog catalog, CommittedEpoch epoch, boolean mayRead) {
+    epoch
+        .builds()
+        .forEach((view, progress) -> {
+          Course course = started.get(view);
+          boolean inputGrows = isLevel(view, epoch) && paced.losesGround(view, epoch, clock.nanos());
+          if (course != null && course.race.isLost(progress, epoch, mayRead, inputGrows, clock.nanos())) {
+            fail(
+                view,
+                SqlState.PROGRAM_LIMIT_EXCEEDED,
+                "\"%s\" is slower than its input and keeps losing ground, so it would never be ready; make its query cheaper, add cores, or try again when fewer events come"
+                    .formatted(catalog.get(view).name()));
+          }
+        });
+  }
+
   /** Returns whether a source must rest in an epoch, so that another can take over from it. */
   boolean holds(RelationId source, long epoch) {
     return handovers.holds(source, epoch);
@@ -226,7 +245,7 @@ final class Backfills {
     for (RelationId view : epoch.builds().keySet()) {
       Relation.View relation = (Relation.View) catalog.get(view);
       checks
-          .misreading(relation, source -> firstOffsets(relation, source))
+          .misreading(relation, isLevel(view, epoch), source -> firstOffsets(relation, source))
           .ifPresent(reason -> fail(view, reason));
       if (isLevel(view, epoch)) {
         checks.misjudgement(view).ifPresent(reason -> fail(view, reason));
@@ -316,7 +335,7 @@ final class Backfills {
 
   private @Nullable Course start(
       Catalog catalog, Relation.View view, Function<Build, Optional<BackfillStarts>> startsOf) {
-    Course course = new Course(new FirstRead(clock, watch, buildSources));
+    Course course = new Course(new FirstRead(clock, watch, buildSources), new BackfillRace(watch));
     BackfillProgress resumed = state.history().latest().builds().get(view.id());
     if (resumed != null) {
       // It must not sit an epoch out, or it would miss the changes of the shards that it has

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.EventNotes;
@@ -41,12 +42,19 @@ record Ingestion(
 
   /** Returns how many of the events that are wanted certainly fit the room. */
   int maxEvents(long wanted) {
-    return (int) Math.min(wanted, dataflow.costOf(source.id()).rowsIn(roomBytes));
+    return (int) Math.min(wanted, cost().rowsIn(roomBytes));
   }
 
   @Override
   public int maxBytes() {
-    return dataflow.costOf(source.id()).bytesIn(roomBytes);
+    return cost().bytesIn(roomBytes);
+  }
+
+  /** A replay's batches must not shrink for what the live views could make of them. */
+  private RowCost cost() {
+    return role instanceof Replaying replay
+        ? dataflow.costOf(source.id(), replay.readers())
+        : dataflow.costOf(source.id());
   }
 
   @Override

@@ -51,6 +51,7 @@ class WorkerSourcesTest {
   private long end = HISTORY;
   private long epoch;
   private int polls;
+ private RowCost costOfAllViews = RowCost.NONE;
   private IntSupplier duringDecoding;
   private int decoded;
 
@@ -62,7 +63,7 @@ class WorkerSourcesTest {
               new Class<?>[] {Dataflow.class},
               (_, method, arguments) ->
                   switch (method.getName()) {
-                    case "costOf" -> RowCost.NONE;
+                    case "costOf" -> arguments.length == 1 ? costOfAllViews : RowCost.NONE;
                     case "read" -> ((IntSupplier) arguments[1]).getAsInt();
                     default -> {
                       views()
@@ -83,6 +84,17 @@ class WorkerSourcesTest {
 
     assertThat(delivered.values()).hasSize(4).containsOnly(HISTORY);
     assertThat(decoded).isEqualTo(2 * HISTORY);
+  }
+
+  @Test
+  void aReplaysBatchesDoNotShrinkForOtherViews() {
+    costOfAllViews = new RowCost(1 << 20, 0);
+    build(1);
+
+    runEpoch(1, _ -> HISTORY);
+
+    assertThat(delivered.values()).containsExactly(HISTORY);
+    assertThat(polls).isLessThan(HISTORY / 10);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.Set;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.dataflow.compiler.StoredLayouts;
@@ -89,6 +90,11 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public RowCost costOf(RelationId input) {
     return index.costOf(input);
+  }
+
+  @Override
+  public RowCost costOf(RelationId source, Set<RelationId> views) {
+    return index.costOf(source, views);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.Set;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -38,6 +39,7 @@ public final class TaskIndex {
 
   private volatile @Nullable Backfilling backfilling;
   private final Map<RelationId, RowCost> costs = new ConcurrentHashMap<>();
+  private final Map<Map.Entry<RelationId, Set<RelationId>>, RowCost> costsOfSome = new ConcurrentHashMap<>();
   private final Map<RelationId, Boolean> inflating = new ConcurrentHashMap<>();
 
   /** The last run of a stage in a shard, and the tasks that it left with work. */
@@ -71,6 +73,15 @@ public final class TaskIndex {
         restless[route.task().stage()].set(route.task().number());
       }
     }
+  }
+
+  RowCost costOf(RelationId source, Set<RelationId> views) {
+    return costsOfSome.computeIfAbsent(
+        Map.entry(source, Set.copyOf(views)),
+        _ ->
+            Route.costOf(
+                schedule.routesFrom(new Edge.Events(source)).stream()
+                    .filter(route -> views.contains(route.view()))));
   }
 
   RowCost costOf(RelationId input) {
