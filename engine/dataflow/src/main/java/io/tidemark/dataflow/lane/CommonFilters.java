@@ -91,6 +91,6 @@ final class CommonFilters {
   /** Returns the filters of one lane, by their numbers. */
   ScratchPool<SharedFilter> newPool(ScratchBudget budget) {
     return new ScratchPool<>(
-        budget, owners, number -> new SharedFilter(terms.get(number)), _ -> {});
+        budget, owners, _ -> 1, number -> new SharedFilter(terms.get(number)), _ -> {});
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.scratch;
 
+import java.util.function.IntUnaryOperator;
 import io.tidemark.dataflow.ViewFailure;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,14 +16,15 @@ import org.jspecify.annotations.Nullable;
  * reach it, and is kept for the next rows only if the budget covers it.
  */
 public final class ScratchPool<T> {
-  /** Tools cannot tell their size, so it is estimated from the most rows that they have held. */
+  /** Tools cannot tell their size, so it is estimated from their weight and the most rows that they have held. */
   private static final int EMPTY_TOOL_BYTES = 8 << 10;
 
   private static final int ROW_BYTES = 160;
 
   private final ScratchBudget budget;
   private final List<ViewFailure.Culprit> owners;
-  private final IntFunction<T> maker;
+  private final IntUnaryOperator weights;
+ private final IntFunction<T> maker;
   private final Consumer<T> beforeDropping;
   private final List<@Nullable Slot<T>> slots;
   private final List<Slot<T>> filled = new ArrayList<>();
@@ -30,11 +32,13 @@ public final class ScratchPool<T> {
 
   private static final class Slot<T> {
     final int number;
-    final T tool;
+    final int weight;
+ final T tool;
     long paidBytes;
     boolean covered = true;
 
-    Slot(int number, T tool) {
+    Slot(int number, int weight, T tool) {
+ this.weight = weight;
       this.number = number;
       this.tool = tool;
     }
@@ -42,15 +46,17 @@ public final class ScratchPool<T> {
 
   /**
    * Makes a pool with a place for each entry of {@code owners}, the operator whose tool goes there.
-   */
+ *
+ * @param weights says how many times as large a tool is as one for narrow rows
+ */
   public ScratchPool(
       ScratchBudget budget,
-      List<ViewFailure.Culprit> owners,
-      IntFunction<T> maker,
+      List<ViewFailure.Culprit> owners, IntUnaryOperator weights, IntFunction<T> maker,
       Consumer<T> beforeDropping) {
     this.owners = owners;
     this.budget = budget;
-    this.maker = maker;
+    this.weights = weights;
+ this.maker = maker;
     this.beforeDropping = beforeDropping;
     slots = new ArrayList<>(Collections.nCopies(owners.size(), null));
   }
@@ -59,11 +65,11 @@ public final class ScratchPool<T> {
   public T take(int number, int rows) {
     Slot<T> slot = slots.get(number);
     if (slot == null) {
-      slot = new Slot<>(number, maker.apply(number));
+      slot = new Slot<>(number, weights.applyAsInt(number), maker.apply(number));
       slots.set(number, slot);
       filled.add(slot);
     }
-    long missingBytes = EMPTY_TOOL_BYTES + (long) ROW_BYTES * rows - slot.paidBytes;
+    long missingBytes = slot.weight * (EMPTY_TOOL_BYTES + (long) ROW_BYTES * rows) - slot.paidBytes;
     if (missingBytes > 0) {
       if (budget.tryTake(missingBytes)) {
         slot.paidBytes += missingBytes;

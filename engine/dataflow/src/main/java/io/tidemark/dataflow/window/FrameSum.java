@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import java.util.List;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.SqlType;
@@ -23,7 +24,7 @@ final class FrameSum extends FrameSummary<Total> {
     measure =
         call.arguments().getFirst() instanceof Expr.ColumnRef value
             ? tree.measureBy(
-                new Measure(row -> termOf(tree.columns.column(row, value.index())), Total::read))
+                new Measure(List.of(call.function(), value.index()),row -> termOf(tree.columns.column(row, value.index())), Total::read))
             : NO_MEASURE;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.window;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.exchange.Records;
@@ -26,8 +27,18 @@ final class NodeTable {
   private static final int NODE = 2;
   private static final int FREED = 3;
 
+  /** What a summary takes as objects, which is many times its stored size. */
+  private static final int SUMMARY_BYTES = 64;
+
   private final TableId table;
   private final List<Measure> measures = new ArrayList<>();
+  
+  /** For each measure the first with its meaning, whose summaries it shares in memory. */
+  private final List<Integer> firstAlike = new ArrayList<>();
+
+  private long meanings;
+ private long summarizedItems;
+
   private final Records read = new Records();
   private final Records written = new Records();
   private final NodeWriter out = new NodeWriter(written.values);
@@ -39,6 +50,8 @@ final class NodeTable {
   /** Adds a measure before any tree is read, and returns its number. */
   int add(Measure measure) {
     measures.add(measure);
+    firstAlike.add(Lists.transform(measures, Measure::meaning).indexOf(measure.meaning()));
+    meanings += isShared(measures.size() - 1) ? 0 : 1;
     return measures.size() - 1;
   }
 
@@ -75,9 +88,11 @@ final class NodeTable {
     item.stale = in.number();
     Summary[] summaries = new Summary[measures.size()];
     for (int i = 0; i < summaries.length; i++) {
-      summaries[i] = measures.get(i).reader().apply(in);
+      Summary stored = measures.get(i).reader().apply(in);
+      summaries[i] = isShared(i) ? summaries[firstAlike.get(i)] : stored;
     }
     item.summaries = summaries;
+ summarizedItems++;
     return item;
   }
 
@@ -85,11 +100,23 @@ final class NodeTable {
     if (item.summaries == null) {
       Summary[] summaries = new Summary[measures.size()];
       for (int i = 0; i < summaries.length; i++) {
-        summaries[i] = summarize(item, i);
+        summaries[i] = isShared(i) ? summaries[firstAlike.get(i)] : summarize(item, i);
       }
       item.summaries = summaries;
+ summarizedItems++;
     }
     return item.summaries;
+  }
+
+  private boolean isShared(int measure) {
+    return firstAlike.get(measure) < measure;
+  }
+
+  /** Returns about how much memory the summaries take that were made since the last call. */
+  long takeSummaryBytes() {
+    long bytes = summarizedItems * (Integer.BYTES * (long) measures.size() + SUMMARY_BYTES * meanings);
+    summarizedItems = 0;
+    return bytes;
   }
 
   private Summary summarize(Item item, int measure) {

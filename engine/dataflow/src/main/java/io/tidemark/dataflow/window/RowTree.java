@@ -25,6 +25,9 @@ final class RowTree {
   /** A leaf with several rows is split beyond this, since each change writes all of it. */
   private static final int MAX_LEAF_BYTES = 2 << 10;
 
+  /** The nodes that one row's frames need must fit, or each row would read them again. */
+  private static final int MAX_SUMMARY_BYTES = 4 * ShardWriter.PAGE_BYTES;
+
   private static final byte[] LEAST_KEY = {};
 
   final RowColumns columns;
@@ -39,6 +42,7 @@ final class RowTree {
   private long due;
 
   private long heldBytes;
+ private long summaryBytes;
   private long version;
 
   // The leaf that was found last, since most work is on a row and its neighbours. The path has the
@@ -72,6 +76,7 @@ final class RowTree {
     finalRows = stored == null ? 0 : stored.number();
     due = stored != null && stored.flag() ? stored.number() : Sweeper.NEVER;
     root.hold(stored == null ? new Items() : store.itemsOf(stored));
+ summaryBytes = 0;
     heldBytes = 0;
     depth = 0;
     version++;
@@ -83,6 +88,13 @@ final class RowTree {
     if (store.unflushedBytes() > ShardWriter.PAGE_BYTES) {
       store.flush(requireNonNull(state));
     }
+  }
+
+  /** Lets go of the partition that was closed last. */
+  void release() {
+    root = new Item.Node(LEAST_KEY, NodeTable.ROOT);
+    path = new Item.Node[1];
+    depth = 0;
   }
 
   private void writeHeader(NodeWriter out) {
@@ -97,7 +109,8 @@ final class RowTree {
   /** Counts bytes that a row has gained, and lets go of the nodes once they take much memory. */
   void trim(int gainedBytes) {
     heldBytes += gainedBytes + TurnBudget.ROW_OVERHEAD_BYTES;
-    if (heldBytes > ShardWriter.PAGE_BYTES) {
+    summaryBytes += store.takeSummaryBytes();
+    if (heldBytes > ShardWriter.PAGE_BYTES || summaryBytes > MAX_SUMMARY_BYTES) {
       close();
       store.flush(requireNonNull(state));
       Items items = read(root);
@@ -106,6 +119,7 @@ final class RowTree {
           child.items = null;
         }
       }
+      summaryBytes = 0;
       heldBytes = 0;
       depth = 0;
     }

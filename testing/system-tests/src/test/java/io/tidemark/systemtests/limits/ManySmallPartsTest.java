@@ -1,0 +1,83 @@
+package io.tidemark.systemtests.limits;
+
+import io.tidemark.testkit.LocalCluster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A small node survives work whose parts are each small, and large only together. */
+@Timeout(600)
+class ManySmallPartsTest {
+  private LocalCluster cluster;
+  private Connection connection;
+  private Statement sql;
+
+  @BeforeEach
+  void start(@TempDir Path dir) throws SQLException {
+    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(1));
+    connection = cluster.connect(0);
+    sql = connection.createStatement();
+    sql.execute("CREATE TABLE t (id int PRIMARY KEY, v int, s text)");
+  }
+
+  @AfterEach
+  void stop() throws SQLException {
+    try (LocalCluster stopping = cluster) {
+      connection.close();
+      assertThat(stopping.deaths()).isEmpty();
+    }
+  }
+
+  @Test
+  void aWriteUnderManyViews() throws SQLException {
+    insert(1000);
+    for (int first = 0; first < 1500; first += 50) {
+      sql.execute(
+          joined(
+              first,
+              first + 50,
+              ";",
+              n ->
+                  "CREATE MATERIALIZED VIEW v%d AS SELECT id %% 10 AS k, v %% %d AS m, count(*), max(s), count(DISTINCT v) AS d FROM t WHERE id > %d GROUP BY 1, 2"
+                      .formatted(n, n % 50 + 2, n / 50)));
+    }
+
+    assertThat(sql.executeUpdate("UPDATE t SET v = v + 1")).isEqualTo(1000);
+  }
+
+  @Test
+  void aViewWithManyFrames() throws SQLException {
+    insert(6000);
+
+    sql.execute(
+        "CREATE MATERIALIZED VIEW sums AS SELECT id, %s FROM t"
+            .formatted(joined(1, 731, ",", "sum(v) OVER (ORDER BY id ROWS %1$d PRECEDING) AS s%1$d"::formatted)));
+
+    try (ResultSet rows = sql.executeQuery("SELECT s1, s730 FROM sums WHERE id = 731")) {
+      assertThat(rows.next()).isTrue();
+      assertThat(rows.getLong(1)).isEqualTo(7 * (730 + 731));
+      assertThat(rows.getLong(2)).isEqualTo(7 * 731 * 732 / 2);
+    }
+  }
+
+  private void insert(int rows) throws SQLException {
+    sql.execute(
+        "INSERT INTO t SELECT g, g * 7, md5(g::text) FROM generate_series(1, %d) g".formatted(rows));
+  }
+
+  private static String joined(int from, int to, String separator, IntFunction<String> part) {
+    return IntStream.range(from, to).mapToObj(part).collect(Collectors.joining(separator));
+  }
+}
