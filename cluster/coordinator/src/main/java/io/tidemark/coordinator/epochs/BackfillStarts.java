@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.Sink;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -178,7 +179,7 @@ final class BackfillStarts {
 
   private void plan(Relation.View view) {
     // A version that discards history owes the old one nothing, and counts what a new view would.
-    Optional<RelationId> old = build.predecessorOf(view.id()).filter(_ -> !build.discards());
+    Optional<RelationId> old = build.predecessorOf(view.id()).filter(_ -> !build.discards() && !needsNoHistory(catalog, build, view));
     Set<Count> counted = old.map(coverage::of).orElse(Set.of());
     SortedMap<RelationId, long[]> own = new TreeMap<>();
     starts.put(view.id(), own);
@@ -202,6 +203,12 @@ final class BackfillStarts {
 
   private long[] replayStart(Relation.View view, RelationId source, Set<Count> counted) {
     SourceProgress progress = progress(source);
+    if (needsNoHistory(catalog, build, view)) {
+      Found log = logs.apply(source);
+      return log == null || catalog.hasPublishedReader(source)
+          ? progress.offsets()
+          : Offsets.later(progress.offsets(), log.starts());
+    }
     // A source that is added beside those of the old version takes the place of none.
     Set<RelationId> stillRead = Coverage.sourcesUnder(catalog, view.id());
     List<Count> ofLog =
@@ -310,6 +317,14 @@ final class BackfillStarts {
     return build.predecessorOf(view.id()).isEmpty()
         ? ViewOptions.acceptMissingHistory(view.options())
         : build.discards();
+  }
+
+  /**
+   * Returns whether a view is a sink that sends nothing of what its source has read so far: a new one
+   * without a snapshot, or the next version of one, which only a widened column calls for.
+   */
+  static boolean needsNoHistory(Catalog catalog, Build build, Relation.View view) { return view.isSink() && view.reads().stream().allMatch(input -> Backfills.isReplayed(catalog, input))
+        && (build.predecessorOf(view.id()).isPresent() || !Sink.of(view).hasSnapshot());
   }
 
   private long[] withinLog(Relation.View view, RelationId source, long[] needed) {

@@ -84,7 +84,27 @@ class WiderColumnsTest {
     rig.run("DROP SOURCE s CASCADE; DROP TABLE wide");
   }
 
-  @ParameterizedTest
+  @Test
+  void aSinkNeedsNoHistoryToStartWithoutASnapshotOrWhenAnotherColumnWidens() throws Exception {
+    createSource(false);
+    define("v", "SELECT count(*) FROM $");
+    sendSmallValuesAndForgetThem();
+    try (SinkTopic sent = new SinkTopic(rig.kafka, "sent", Map.of())) {
+      rig.run(
+          "CREATE SINK sent FROM s WITH (connector = 'kafka', brokers = '%s', topic = 'sent', format = 'json', envelope = 'append', snapshot = 'false', parallelism = 1)"
+              .formatted(rig.kafka.address()));
+      rig.run("ALTER SOURCE s ADD COLUMN extra int");
+      send(101, 1, 1, "1.00", "a");
+
+      rig.run("ALTER SOURCE s ALTER COLUMN extra TYPE bigint");
+
+      send(102, 1, 1, "1.00", "a");
+      KafkaCluster.await(() -> sent.read().stream().anyMatch(each -> each.value().contains("102")), true);
+      assertThat(sent.readToEnd()).hasSize(2).first().matches(each -> each.value().contains("101"));
+    }
+  }
+
+@ParameterizedTest
   @ValueSource(booleans = {false, true})
   void viewsNeedNoHistoryAndTakeLargerValues(boolean withUpserts) throws Exception {
     createSource(withUpserts);
