@@ -31,7 +31,9 @@ final class SourceDefinitions {
               + "|stream|start|rate|seed|partitions|items|sellers|buyers|events"
               // These say which records are read or rejected, which is compared by offsets.
               + "|start_at|on_error|on_truncate|on_default_value|on_null_array|rejected_offsets"
-              + "|unknown_schema|message|decimal_handling_mode");
+              + "|unknown_schema|message|decimal_handling_mode"
+// This says which types the columns had.
++ "|former_lengths");
 
   /** Each of these options names a column that is not filled from a field. */
   private static final List<String> PARTS =

@@ -39,7 +39,7 @@ public final class SourceWatch implements AutoCloseable {
   private static final Duration OUTAGE_FROM_THE_START = Duration.ofMinutes(2);
 
   /** A monitor's finding outlives the log by more than a reader takes to give up. */
-  private static final long RECENT_MILLIS = 1000;
+  static final long RECENT_MILLIS = 1000;
 
   final TruncationChecks truncations;
 

@@ -77,9 +77,7 @@ record WatermarkSummary(
             .min()
             .orElseGet(() -> LongStream.of(live).max().orElse(Watermark.NONE));
     return new WatermarkProgress(
-        hasAllPartitions(offsets.length, wallMillis)
-            ? Math.max(before.dueMicros(), due)
-            : before.dueMicros(),
+        Math.max(before.dueMicros(), Math.min(due, ceilingMicros(offsets.length, seenMicros, wallMillis))),
         plan.floorMicros(),
         plan.committed().floorMicros(),
         quietSince,
@@ -98,13 +96,19 @@ record WatermarkSummary(
   }
 
   /**
-   * After an outage, readers can be far into the backlog before the leader sees a partition that
+   * Returns how far the watermark may rise. After an outage, readers can be far into the backlog before the leader sees a partition that
    * was added meanwhile. All of that one's events would then be late.
    */
-  private boolean hasAllPartitions(int known, long wallMillis) {
-    return log != null
-        && log.ends().length <= known
-        && wallMillis - log.askedMillis() < SourceWatch.OUTAGE.toMillis();
+  private long ceilingMicros(int knownPartitions, long seenMicros, long wallMillis) {
+    if (log == null || log.ends().length > knownPartitions) {
+      return Watermark.NONE;
+    }
+    long ageMillis = wallMillis - log.askedMillis();
+    if (ageMillis <= SourceWatch.RECENT_MILLIS) {
+      return Long.MAX_VALUE;
+    }
+    // Over a slow link no look is recent. A partition that came since has no punctual event before this.
+    return ageMillis < SourceWatch.OUTAGE.toMillis() ? seenMicros - rule.delayMicros() : Watermark.NONE;
   }
 
   /** Returns whether a partition had nothing new in the epoch, although it would have been read. */
