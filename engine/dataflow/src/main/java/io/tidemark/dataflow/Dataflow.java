@@ -1,6 +1,5 @@
 package io.tidemark.dataflow;
 
-import java.util.Set;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
@@ -14,6 +13,7 @@ import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;

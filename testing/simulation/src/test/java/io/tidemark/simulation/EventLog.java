@@ -33,7 +33,7 @@ final class EventLog {
   private boolean broken;
   private boolean compacted;
   private boolean hidden;
- private boolean stallsReplays;
+  private boolean stallsReplays;
 
   private EventLog(EventLog original) {
     this.original = original;

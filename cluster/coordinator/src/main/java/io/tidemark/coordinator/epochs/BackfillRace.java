@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.protocol.BackfillProgress;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
-import io.tidemark.protocol.CommittedEpoch;
-import io.tidemark.protocol.BackfillProgress;
-import io.tidemark.coordinator.placement.PlacementLimits;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

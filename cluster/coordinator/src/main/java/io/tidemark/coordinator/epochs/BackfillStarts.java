@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.Sink;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -8,6 +7,7 @@ import io.tidemark.coordinator.epochs.Coverage.Count;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Upserts;
@@ -179,7 +179,10 @@ final class BackfillStarts {
 
   private void plan(Relation.View view) {
     // A version that discards history owes the old one nothing, and counts what a new view would.
-    Optional<RelationId> old = build.predecessorOf(view.id()).filter(_ -> !build.discards() && !needsNoHistory(catalog, build, view));
+    Optional<RelationId> old =
+        build
+            .predecessorOf(view.id())
+            .filter(_ -> !build.discards() && !needsNoHistory(catalog, build, view));
     Set<Count> counted = old.map(coverage::of).orElse(Set.of());
     SortedMap<RelationId, long[]> own = new TreeMap<>();
     starts.put(view.id(), own);
@@ -320,10 +323,12 @@ final class BackfillStarts {
   }
 
   /**
-   * Returns whether a view is a sink that sends nothing of what its source has read so far: a new one
-   * without a snapshot, or the next version of one, which only a widened column calls for.
+   * Returns whether a view is a sink that sends nothing of what its source has read so far: a new
+   * one without a snapshot, or the next version of one, which only a widened column calls for.
    */
-  static boolean needsNoHistory(Catalog catalog, Build build, Relation.View view) { return view.isSink() && view.reads().stream().allMatch(input -> Backfills.isReplayed(catalog, input))
+  static boolean needsNoHistory(Catalog catalog, Build build, Relation.View view) {
+    return view.isSink()
+        && view.reads().stream().allMatch(input -> Backfills.isReplayed(catalog, input))
         && (build.predecessorOf(view.id()).isPresent() || !Sink.of(view).hasSnapshot());
   }
 

@@ -63,7 +63,7 @@ final class Backfills {
     final SortedMap<RelationId, long[]> countedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
     final FirstRead firstRead;
- final BackfillRace race;
+    final BackfillRace race;
     final SortedMap<RelationId, Long> watermarks = new TreeMap<>();
     int loadedShards;
 
@@ -71,7 +71,7 @@ final class Backfills {
     boolean isResumed;
 
     Course(FirstRead firstRead, BackfillRace race) {
- this.race = race;
+      this.race = race;
       this.firstRead = firstRead;
     }
   }
@@ -194,8 +194,10 @@ final class Backfills {
         .builds()
         .forEach((view, progress) -> {
           Course course = started.get(view);
-          boolean inputGrows = isLevel(view, epoch) && paced.losesGround(view, epoch, clock.nanos());
-          if (course != null && course.race.isLost(progress, epoch, mayRead, inputGrows, clock.nanos())) {
+          boolean inputGrows =
+              isLevel(view, epoch) && paced.losesGround(view, epoch, clock.nanos());
+          if (course != null
+              && course.race.isLost(progress, epoch, mayRead, inputGrows, clock.nanos())) {
             fail(
                 view,
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -245,7 +247,7 @@ final class Backfills {
     for (RelationId view : epoch.builds().keySet()) {
       Relation.View relation = (Relation.View) catalog.get(view);
       checks
-          .misreading(relation, isLevel(view, epoch), source -> firstOffsets(relation, source))
+          .misreading(relation, source -> firstOffsets(relation, source))
           .ifPresent(reason -> fail(view, reason));
       if (isLevel(view, epoch)) {
         checks.misjudgement(view).ifPresent(reason -> fail(view, reason));

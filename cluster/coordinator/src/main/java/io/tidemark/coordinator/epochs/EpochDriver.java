@@ -461,7 +461,7 @@ public final class EpochDriver {
     summary.readings().forEach(reading -> reportFailure(epoch.planned.catalog(), reading));
     watch.noteObstacles(summary.readings());
     builds.review(epoch.planned.catalog(), next);
- builds.endLostRaces(epoch.planned.catalog(), next, !pacing.yields());
+    builds.endLostRaces(epoch.planned.catalog(), next, !pacing.yields());
     return true;
   }
 

@@ -34,7 +34,7 @@ final class MoveChecks {
   List<RelationId> heirs() {
     return BackfillStarts.viewsOf(catalog, build).stream()
         .filter(view -> !build.discards() && !view.isIndex())
-.filter(view -> !BackfillStarts.needsNoHistory(catalog, build, view))
+        .filter(view -> !BackfillStarts.needsNoHistory(catalog, build, view))
         .map(Relation::id)
         .filter(view -> build.predecessorOf(view).isPresent())
         .toList();

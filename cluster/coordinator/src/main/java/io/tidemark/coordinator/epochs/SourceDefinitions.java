@@ -32,8 +32,8 @@ final class SourceDefinitions {
               // These say which records are read or rejected, which is compared by offsets.
               + "|start_at|on_error|on_truncate|on_default_value|on_null_array|rejected_offsets"
               + "|unknown_schema|message|decimal_handling_mode"
-// This says which types the columns had.
-+ "|former_lengths");
+              // This says which types the columns had.
+              + "|former_lengths");
 
   /** Each of these options names a column that is not filled from a field. */
   private static final List<String> PARTS =

@@ -77,7 +77,9 @@ record WatermarkSummary(
             .min()
             .orElseGet(() -> LongStream.of(live).max().orElse(Watermark.NONE));
     return new WatermarkProgress(
-        Math.max(before.dueMicros(), Math.min(due, ceilingMicros(offsets.length, seenMicros, wallMillis))),
+        Math.max(
+            before.dueMicros(),
+            Math.min(due, ceilingMicros(offsets.length, seenMicros, wallMillis))),
         plan.floorMicros(),
         plan.committed().floorMicros(),
         quietSince,
@@ -96,8 +98,9 @@ record WatermarkSummary(
   }
 
   /**
-   * Returns how far the watermark may rise. After an outage, readers can be far into the backlog before the leader sees a partition that
-   * was added meanwhile. All of that one's events would then be late.
+   * Returns how far the watermark may rise. After an outage, readers can be far into the backlog
+   * before the leader sees a partition that was added meanwhile. All of that one's events would
+   * then be late.
    */
   private long ceilingMicros(int knownPartitions, long seenMicros, long wallMillis) {
     if (log == null || log.ends().length > knownPartitions) {
@@ -107,8 +110,11 @@ record WatermarkSummary(
     if (ageMillis <= SourceWatch.RECENT_MILLIS) {
       return Long.MAX_VALUE;
     }
-    // Over a slow link no look is recent. A partition that came since has no punctual event before this.
-    return ageMillis < SourceWatch.OUTAGE.toMillis() ? seenMicros - rule.delayMicros() : Watermark.NONE;
+    // Over a slow link no look is recent. A partition that came since has no punctual event before
+    // this.
+    return ageMillis < SourceWatch.OUTAGE.toMillis()
+        ? seenMicros - rule.delayMicros()
+        : Watermark.NONE;
   }
 
   /** Returns whether a partition had nothing new in the epoch, although it would have been read. */

@@ -1,8 +1,8 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Rejections;

@@ -51,7 +51,7 @@ class WorkerSourcesTest {
   private long end = HISTORY;
   private long epoch;
   private int polls;
- private RowCost costOfAllViews = RowCost.NONE;
+  private RowCost costOfAllViews = RowCost.NONE;
   private IntSupplier duringDecoding;
   private int decoded;
 

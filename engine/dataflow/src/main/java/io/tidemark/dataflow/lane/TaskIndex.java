@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.Set;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -10,6 +9,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
@@ -39,7 +39,8 @@ public final class TaskIndex {
 
   private volatile @Nullable Backfilling backfilling;
   private final Map<RelationId, RowCost> costs = new ConcurrentHashMap<>();
-  private final Map<Map.Entry<RelationId, Set<RelationId>>, RowCost> costsOfSome = new ConcurrentHashMap<>();
+  private final Map<Map.Entry<RelationId, Set<RelationId>>, RowCost> costsOfSome =
+      new ConcurrentHashMap<>();
   private final Map<RelationId, Boolean> inflating = new ConcurrentHashMap<>();
 
   /** The last run of a stage in a shard, and the tasks that it left with work. */

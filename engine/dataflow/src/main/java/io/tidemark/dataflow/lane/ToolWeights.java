@@ -1,9 +1,10 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.plan.AggregateCall;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
-import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.NodeInput;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.plan.AggregateCall;
+
 /** Estimates how many times the scratch memory of a narrow, plain operator another one needs. */
 final class ToolWeights {
   /** The columns or accumulators that the weight 1 covers. */
@@ -21,7 +22,8 @@ final class ToolWeights {
       return ofWidth(spec.keys().size() + spec.states().size())
           + spec.states().stream().mapToInt(call -> tablesOf(call, spec)).sum();
     }
-    int results = node instanceof OperatorNode.Windowing window ? window.window().calls().size() : 0;
+    int results =
+        node instanceof OperatorNode.Windowing window ? window.window().calls().size() : 0;
     return ofWidth(results + node.inputs().stream().mapToInt(input -> input.types().size()).sum());
   }
 

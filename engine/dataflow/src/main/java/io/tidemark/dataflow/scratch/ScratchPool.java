@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.scratch;
 
-import java.util.function.IntUnaryOperator;
 import io.tidemark.dataflow.ViewFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * reach it, and is kept for the next rows only if the budget covers it.
  */
 public final class ScratchPool<T> {
-  /** Tools cannot tell their size, so it is estimated from their weight and the most rows that they have held. */
+  /**
+   * Tools cannot tell their size, so it is estimated from their weight and the most rows that they
+   * have held.
+   */
   private static final int EMPTY_TOOL_BYTES = 8 << 10;
 
   private static final int ROW_BYTES = 160;
@@ -24,7 +27,7 @@ public final class ScratchPool<T> {
   private final ScratchBudget budget;
   private final List<ViewFailure.Culprit> owners;
   private final IntUnaryOperator weights;
- private final IntFunction<T> maker;
+  private final IntFunction<T> maker;
   private final Consumer<T> beforeDropping;
   private final List<@Nullable Slot<T>> slots;
   private final List<Slot<T>> filled = new ArrayList<>();
@@ -33,12 +36,12 @@ public final class ScratchPool<T> {
   private static final class Slot<T> {
     final int number;
     final int weight;
- final T tool;
+    final T tool;
     long paidBytes;
     boolean covered = true;
 
     Slot(int number, int weight, T tool) {
- this.weight = weight;
+      this.weight = weight;
       this.number = number;
       this.tool = tool;
     }
@@ -46,17 +49,19 @@ public final class ScratchPool<T> {
 
   /**
    * Makes a pool with a place for each entry of {@code owners}, the operator whose tool goes there.
- *
- * @param weights says how many times as large a tool is as one for narrow rows
- */
+   *
+   * @param weights says how many times as large a tool is as one for narrow rows
+   */
   public ScratchPool(
       ScratchBudget budget,
-      List<ViewFailure.Culprit> owners, IntUnaryOperator weights, IntFunction<T> maker,
+      List<ViewFailure.Culprit> owners,
+      IntUnaryOperator weights,
+      IntFunction<T> maker,
       Consumer<T> beforeDropping) {
     this.owners = owners;
     this.budget = budget;
     this.weights = weights;
- this.maker = maker;
+    this.maker = maker;
     this.beforeDropping = beforeDropping;
     slots = new ArrayList<>(Collections.nCopies(owners.size(), null));
   }

@@ -18,7 +18,8 @@ record Extreme(byte[] key, byte[] value, boolean isMixed) implements Summary {
   static Measure of(Field field, RowColumns rows) {
     KeyCodec keys = new KeyCodec(List.of(field));
     RowCodec values = new RowCodec(List.of(field));
-    return new Measure(List.of(Extreme.class, field),
+    return new Measure(
+        List.of(Extreme.class, field),
         row ->
             rows.column(row, field.column()).isNull(0)
                 ? NULL

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.window;
 
-import java.util.List;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.math.BigDecimal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code count} and {@code sum}. */
@@ -24,7 +24,10 @@ final class FrameSum extends FrameSummary<Total> {
     measure =
         call.arguments().getFirst() instanceof Expr.ColumnRef value
             ? tree.measureBy(
-                new Measure(List.of(call.function(), value.index()),row -> termOf(tree.columns.column(row, value.index())), Total::read))
+                new Measure(
+                    List.of(call.function(), value.index()),
+                    row -> termOf(tree.columns.column(row, value.index())),
+                    Total::read))
             : NO_MEASURE;
   }
 

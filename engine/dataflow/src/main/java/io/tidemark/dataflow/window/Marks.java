@@ -26,7 +26,8 @@ record Marks(long leading, long trailing, byte[] last) implements Summary {
     new KeyCodec(List.of(new Field(0, mark.type(), mark.descending(), false)))
         .encode(new Vector[] {truth}, null, 1, key);
     byte marked = key.bytes(0)[0];
-    return new Measure(List.of(Marks.class, mark),
+    return new Measure(
+        List.of(Marks.class, mark),
         row -> row.key[rows.peerLength(row) - 1] == marked ? new Marks(0, 0, row.key) : UNMARKED,
         in -> new Marks(in.number(), in.number(), in.bytes()));
   }

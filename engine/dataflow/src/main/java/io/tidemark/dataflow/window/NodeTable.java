@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.window;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -32,12 +32,12 @@ final class NodeTable {
 
   private final TableId table;
   private final List<Measure> measures = new ArrayList<>();
-  
+
   /** For each measure the first with its meaning, whose summaries it shares in memory. */
   private final List<Integer> firstAlike = new ArrayList<>();
 
   private long meanings;
- private long summarizedItems;
+  private long summarizedItems;
 
   private final Records read = new Records();
   private final Records written = new Records();
@@ -92,7 +92,7 @@ final class NodeTable {
       summaries[i] = isShared(i) ? summaries[firstAlike.get(i)] : stored;
     }
     item.summaries = summaries;
- summarizedItems++;
+    summarizedItems++;
     return item;
   }
 
@@ -103,7 +103,7 @@ final class NodeTable {
         summaries[i] = isShared(i) ? summaries[firstAlike.get(i)] : summarize(item, i);
       }
       item.summaries = summaries;
- summarizedItems++;
+      summarizedItems++;
     }
     return item.summaries;
   }
@@ -114,7 +114,8 @@ final class NodeTable {
 
   /** Returns about how much memory the summaries take that were made since the last call. */
   long takeSummaryBytes() {
-    long bytes = summarizedItems * (Integer.BYTES * (long) measures.size() + SUMMARY_BYTES * meanings);
+    long bytes =
+        summarizedItems * (Integer.BYTES * (long) measures.size() + SUMMARY_BYTES * meanings);
     summarizedItems = 0;
     return bytes;
   }

@@ -5,7 +5,8 @@ import java.util.Arrays;
 /** How many groups of peers a run of rows has, with the keys of the outer ones. */
 record PeerGroups(byte[] first, byte[] last, long count) implements Summary {
   static Measure of(RowColumns rows) {
-    return new Measure(PeerGroups.class,
+    return new Measure(
+        PeerGroups.class,
         row -> new PeerGroups(rows.peerKey(row), rows.peerKey(row), 1),
         in -> new PeerGroups(in.bytes(), in.bytes(), in.number()));
   }

@@ -42,7 +42,7 @@ final class RowTree {
   private long due;
 
   private long heldBytes;
- private long summaryBytes;
+  private long summaryBytes;
   private long version;
 
   // The leaf that was found last, since most work is on a row and its neighbours. The path has the
@@ -76,7 +76,7 @@ final class RowTree {
     finalRows = stored == null ? 0 : stored.number();
     due = stored != null && stored.flag() ? stored.number() : Sweeper.NEVER;
     root.hold(stored == null ? new Items() : store.itemsOf(stored));
- summaryBytes = 0;
+    summaryBytes = 0;
     heldBytes = 0;
     depth = 0;
     version++;

@@ -105,7 +105,7 @@ public final class WindowOperator {
     boolean isBehind =
         turn.mayBeBehind && !(turn.workOff(tables.copies) && turn.workOff(tables.stale));
     turn.visitDue();
- tree.release();
+    tree.release();
     results.flush(output);
     return isBehind;
   }

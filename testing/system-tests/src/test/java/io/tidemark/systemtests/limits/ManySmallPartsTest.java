@@ -1,8 +1,8 @@
 package io.tidemark.systemtests.limits;
 
-import io.tidemark.testkit.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -63,7 +63,12 @@ class ManySmallPartsTest {
 
     sql.execute(
         "CREATE MATERIALIZED VIEW sums AS SELECT id, %s FROM t"
-            .formatted(joined(1, 731, ",", "sum(v) OVER (ORDER BY id ROWS %1$d PRECEDING) AS s%1$d"::formatted)));
+            .formatted(
+                joined(
+                    1,
+                    731,
+                    ",",
+                    "sum(v) OVER (ORDER BY id ROWS %1$d PRECEDING) AS s%1$d"::formatted)));
 
     try (ResultSet rows = sql.executeQuery("SELECT s1, s730 FROM sums WHERE id = 731")) {
       assertThat(rows.next()).isTrue();
@@ -74,7 +79,8 @@ class ManySmallPartsTest {
 
   private void insert(int rows) throws SQLException {
     sql.execute(
-        "INSERT INTO t SELECT g, g * 7, md5(g::text) FROM generate_series(1, %d) g".formatted(rows));
+        "INSERT INTO t SELECT g, g * 7, md5(g::text) FROM generate_series(1, %d) g"
+            .formatted(rows));
   }
 
   private static String joined(int from, int to, String separator, IntFunction<String> part) {

@@ -99,12 +99,13 @@ class WiderColumnsTest {
       rig.run("ALTER SOURCE s ALTER COLUMN extra TYPE bigint");
 
       send(102, 1, 1, "1.00", "a");
-      KafkaCluster.await(() -> sent.read().stream().anyMatch(each -> each.value().contains("102")), true);
+      KafkaCluster.await(
+          () -> sent.read().stream().anyMatch(each -> each.value().contains("102")), true);
       assertThat(sent.readToEnd()).hasSize(2).first().matches(each -> each.value().contains("101"));
     }
   }
 
-@ParameterizedTest
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void viewsNeedNoHistoryAndTakeLargerValues(boolean withUpserts) throws Exception {
     createSource(withUpserts);
