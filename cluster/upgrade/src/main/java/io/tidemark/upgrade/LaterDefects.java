@@ -6,12 +6,17 @@ import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Finds the defects that release 0.4.0 did not know of, in what it or an earlier one has left. */
 record LaterDefects(Catalog catalog, CommittedEpoch latest, ViewGraphs graphs) {
   List<Defect> of(Relation relation) {
-    return relation instanceof Relation.View view && view.graph() != null
-        ? SplitSums.suspectedIn(graphs.physical(view), latest.epoch() + 1)
-        : List.of();
+    if (!(relation instanceof Relation.View view) || view.graph() == null) {
+      return List.of();
+    }
+    return Stream.concat(
+            OutdatedPlans.in(view, catalog, graphs).stream(),
+            SplitSums.suspectedIn(graphs.physical(view), latest.epoch() + 1).stream())
+        .toList();
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.Definition;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.ViewOptions;
@@ -79,8 +80,12 @@ public final class Upgrade implements Migration {
 
   @Override
   public CommitLogRecord.MarkDefects judge(ClusterState state) {
-    return new CommitLogRecord.MarkDefects(
-        laterDefects(state.history().catalogs(), state.history().latest()));
+    List<Catalog> stored = state.history().catalogs();
+    SortedMap<RelationId, Definition> texts =
+        new TreeMap<>(OutdatedPlans.withOtherCalls(stored.getLast()));
+    List<Catalog> repaired =
+        stored.stream().map(catalog -> Definition.replaceAll(texts, catalog)).toList();
+    return new CommitLogRecord.MarkDefects(laterDefects(repaired, state.history().latest()), texts);
   }
 
   static SortedMap<RelationId, List<Defect>> laterDefects(

@@ -13,6 +13,7 @@ import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
+import io.tidemark.dataflow.reuse.FittedPlans;
 import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.dataflow.scratch.MemoryLimits;
@@ -34,6 +35,7 @@ import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewErrors;
 import io.tidemark.plan.Watermark;
 import io.tidemark.sql.ParsedStatement;
+import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -181,9 +183,25 @@ final class Engine {
     Statement.Ddl ddl =
         (Statement.Ddl)
             ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of()).statement();
-    return adopt(
+    Catalog staged =
         CatalogChanges.apply(
-            catalog, StateReuse.plan(ddl, catalog, shards.size(), counted), counted));
+            catalog, StateReuse.plan(ddl, catalog, shards.size(), counted), counted);
+    if (ddl instanceof Statement.Replace replace) {
+      replace.versions().forEach(version -> checkFitIsRecognised(version, staged));
+    }
+    return adopt(staged);
+  }
+
+  /** An upgrade would mark a view whose fitted plan it cannot trace to the query. */
+  private static void checkFitIsRecognised(Relation version, Catalog staged) {
+    if (version instanceof Relation.View written
+        && staged.find(written.id()).orElse(null) instanceof Relation.View stored
+        && stored.inheritance() != null) {
+      assertThat(new FittedPlans(stored, new ViewGraphs(staged)).of(written.plan()))
+          .as(written.definition().sql())
+          .map(form -> PlanMeaning.of(form, staged))
+          .contains(PlanMeaning.of(stored.plan(), staged));
+    }
   }
 
   /** Starts to build what a transaction's statements make, planned as a gateway plans them. */

@@ -4,6 +4,7 @@ import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
@@ -39,6 +40,28 @@ public record Definition(String sql, List<Input> inputs, String timeZone) {
 
   public Optional<Input> input(String name) {
     return inputs.stream().filter(input -> input.name().equals(name)).findFirst();
+  }
+
+  /**
+   * Returns the same version of a catalog, with other definitions for some plain views and
+   * functions.
+   */
+  public static Catalog replaceAll(Map<RelationId, Definition> others, Catalog catalog) {
+    return catalog.rewriting(relation ->
+        switch (relation) {
+          case Relation.PlainView(var id, var name, var columns, var old, boolean building) ->
+              new Relation.PlainView(id, name, columns, others.getOrDefault(id, old), building);
+          case Relation.SqlFunction(
+                  var id,
+                  var name,
+                  var columns,
+                  var result,
+                  var old,
+                  boolean building) ->
+              new Relation.SqlFunction(
+                  id, name, columns, result, others.getOrDefault(id, old), building);
+          default -> relation;
+        });
   }
 
   Definition renumbered(UnaryOperator<RelationId> ids) {

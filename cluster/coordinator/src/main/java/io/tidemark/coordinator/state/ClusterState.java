@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.Definition;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
@@ -248,8 +249,10 @@ public final class ClusterState {
       }
       case CommitLogRecord.SettleSuspicions(var evidence) ->
           rewriteCatalogs(catalog -> Defect.settleAll(evidence, catalog));
-      case CommitLogRecord.MarkDefects(var defects) ->
-          mark(id -> defects.getOrDefault(id, List.of()).stream());
+      case CommitLogRecord.MarkDefects(var defects, var repaired) -> {
+        mark(id -> defects.getOrDefault(id, List.of()).stream());
+        rewriteCatalogs(catalog -> Definition.replaceAll(repaired, catalog));
+      }
       case CommitLogRecord.Restore(RestorePoint origin) -> {
         if (placement().version() == 0) {
           history.startFrom(origin);

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.state;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.Definition;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.ViewError;
@@ -90,7 +91,9 @@ public sealed interface CommitLogRecord {
   record FinishMigration(SortedMap<RelationId, Defect> defects) implements CommitLogRecord {}
 
   /** Adds the defects that are found as the cluster version is raised to all catalogs. */
-  record MarkDefects(SortedMap<RelationId, List<Defect>> defects) implements CommitLogRecord {}
+  record MarkDefects(
+      SortedMap<RelationId, List<Defect>> defects, SortedMap<RelationId, Definition> repaired)
+      implements CommitLogRecord {}
 
   /** Confirms or drops those of them that were suspicions, by an epoch's errors. */
   record SettleSuspicions(List<ViewError> evidence) implements CommitLogRecord {}

@@ -11,9 +11,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.graph.StoppedOperators;
-import io.tidemark.dataflow.rewrite.EagerAggregation;
 import io.tidemark.dataflow.rewrite.KeptRows;
-import io.tidemark.dataflow.rewrite.UniqueKeys;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
@@ -24,7 +22,6 @@ import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.RecountedColumns;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
-import io.tidemark.plan.Rels;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
@@ -240,9 +237,9 @@ public final class StateReuse {
             PlanFitter.fits(view.plan(), oldPlan, storedPlans(oldPlan), disarming, cautious));
     if (skips && old.layoutVersion() > 0) {
       fits.addAll(
-          PlanFitter.fits(
-              addingUpFirst(view.plan()), addingUpFirst(oldPlan), List.of(), disarming, cautious));
+          new FittedPlans(old, graphs).addingUpFirst(view.plan(), oldPlan, disarming, cautious));
     }
+
     if (stopped.hasPartlySoundNodes()) {
       fits.addAll(PlanFitter.withLeftSides(view.plan(), oldPlan, disarming));
     }
@@ -286,22 +283,6 @@ public final class StateReuse {
 
   private Heir afresh(Relation.View view) {
     return new Heir(view, graphs.compile(view, Optimization.ALL));
-  }
-
-  /**
-   * Spells out where the old version adds up before a join, since a view that skips would not do so
-   * by itself.
-   */
-  private Rel addingUpFirst(Rel rel) {
-    UniqueKeys unique =
-        new UniqueKeys(
-            id -> graphs.scan(id).traits().uniqueKey(),
-            oldGraph.optimizations().contains(Optimization.WIDENED_UNIQUE_KEYS));
-    Rel top =
-        rel instanceof Rel.Aggregate aggregate
-            ? EagerAggregation.apply(aggregate, unique, old.defersErrors()).orElse(rel)
-            : rel;
-    return Rels.withInputs(top, top.inputs().stream().map(this::addingUpFirst).toList());
   }
 
   /** Returns how many of a version's edges have to read a source again. */

@@ -18,6 +18,7 @@ import io.tidemark.sql.bind.scalar.FunctionBody;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
+import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -91,7 +92,7 @@ final class Replacements {
     boolean repeats =
         sameText
             && samePlan
-            && !isOutdated(before, version)
+            && !isOutdated(before, version, catalog)
             && before.columns().equals(version.columns())
             && shaping(before).equals(shaping(version))
             && (!discards || hasDiscarded);
@@ -152,11 +153,18 @@ final class Replacements {
   }
 
   /** An earlier release may have planned the same text wrongly, or kept state that did not fit. */
-  private static boolean isOutdated(Relation.Derived old, Relation.Derived version) {
-    return old instanceof Relation.View stored
-        && stored.isOfEarlierRelease()
-        && (stored.inheritance() != null
-            || !stored.plan().equals(guarded(((Relation.View) version).plan())));
+  private static boolean isOutdated(
+      Relation.Derived old, Relation.Derived version, Catalog catalog) {
+    if (!(old instanceof Relation.View stored && version instanceof Relation.View fresh)) {
+      return false;
+    }
+    if (stored.isOfEarlierRelease()) {
+      return stored.inheritance() != null || !stored.plan().equals(guarded(fresh.plan()));
+    }
+    // A plan that was fitted to kept state has parts of earlier queries. The upgrade has judged
+    // that.
+    return stored.inheritance() == null
+        && !PlanMeaning.of(stored.plan(), catalog).equals(PlanMeaning.of(fresh.plan(), catalog));
   }
 
   /** Returns a plan as it runs today. An earlier release's runs as it is stored. */
@@ -248,7 +256,7 @@ final class Replacements {
         .calling(function, body.isQuoted(), 0, () -> body.bind(function, anything, binding));
   }
 
-  private static DefinitionContext parse(Definition definition) {
+  static DefinitionContext parse(Definition definition) {
     return ScriptParser.parse(definition.sql()).getFirst().definition();
   }
 

@@ -1,0 +1,52 @@
+package io.tidemark.sql.bind.statement;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Definition;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Parameters;
+import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.SqlException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/** Binds the texts that a catalog holds as today's release means them. */
+public final class StoredTexts {
+  private StoredTexts() {}
+
+  /** Returns the plan for a view's text, unless that is no longer accepted. */
+  public static Optional<Rel> planOf(Relation.View view, Catalog catalog) {
+    return bound(view, catalog, ViewBinder::planOf);
+  }
+
+  /** Returns a plain view's or a function's definition anew, if its calls mean other functions. */
+  public static Optional<Definition> withOtherCalls(Relation.Derived old, Catalog catalog) {
+    return bound(
+            old,
+            catalog,
+            (statement, binding) -> ViewBinder.bind(statement, old.definition().sql(), binding))
+        .filter(fresh -> !fresh.dependencies().equals(old.dependencies()))
+        .map(Relation.Derived::definition);
+  }
+
+  private static <T> Optional<T> bound(
+      Relation.Derived relation,
+      Catalog catalog,
+      BiFunction<DefinitionContext, Binding, T> binder) {
+    try {
+      DefinitionContext statement = Replacements.parse(relation.definition());
+      Binding binding =
+          new Binding(catalog, new Parameters(List.of()), statement, relation.definition());
+      binding.noteReplaced(relation);
+      // Ids only rise, so these are the functions that the text could have meant.
+      binding.inputs().reveal((function, _) -> function.id().compareTo(relation.id()) < 0);
+      return Optional.of(binder.apply(statement, binding));
+    } catch (SqlException | InvariantViolation _) {
+      // No text may keep a cluster from starting.
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.tidemark.sql.optimize;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.tidemark.expression.function.Functions;
+import io.tidemark.plan.Expr;
+import io.tidemark.sql.logical.Exprs;
+import io.tidemark.types.SqlType;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Gives each formula of a {@link PlanMeaning} a hash, since written out it could be huge. */
+final class Formulas {
+  private static final List<List<SqlType>> EXACT_WIDENINGS =
+      List.of(
+          List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT, SqlType.NUMERIC),
+          List.of(SqlType.REAL, SqlType.DOUBLE));
+
+  private final Map<HashCode, HashCode> synonyms;
+  private final Set<HashCode> literals = new HashSet<>();
+
+  /** Takes what some formulas are to count as. */
+  Formulas(Map<HashCode, HashCode> synonyms) {
+    this.synonyms = synonyms;
+  }
+
+  HashCode of(String name, List<HashCode> parts) {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putInt(parts.size()).putUnencodedChars(name);
+    parts.forEach(part -> hasher.putBytes(part.asBytes()));
+    HashCode formula = hasher.hash();
+    return synonyms.getOrDefault(formula, formula);
+  }
+
+  List<HashCode> of(List<Expr> values, List<HashCode> columns) {
+    return values.stream().map(value -> hash(plain(value), columns)).toList();
+  }
+
+  HashCode ofSet(String name, Collection<HashCode> parts) {
+    return of(
+        name,
+        parts.stream().distinct().sorted(Comparator.comparingLong(HashCode::asLong)).toList());
+  }
+
+  /** Returns the terms that AND joins in a condition, without those that choose no rows. */
+  static List<Expr> termsOf(Expr condition) {
+    return Exprs.conjuncts(List.of(plain(condition)));
+  }
+
+  boolean isLiteral(HashCode formula) {
+    return literals.contains(formula);
+  }
+
+  private HashCode hash(Expr value, List<HashCode> columns) {
+    List<HashCode> parts = new ArrayList<>();
+    for (Expr child : value.children()) {
+      parts.add(hash(child, columns));
+    }
+    return switch (value) {
+      case Expr.ColumnRef column -> columns.get(column.index());
+      case Expr.Literal literal -> {
+        HashCode constant = of(literal.text() == null ? "null" : "'" + literal.text(), parts);
+        literals.add(constant);
+        yield constant;
+      }
+      case Expr.Call call -> of(call.function(), parts);
+      case Expr.Cast cast -> of("::" + cast.type(), parts);
+      case Expr.Case _ -> of("case", parts);
+      case Expr.Parameter _ -> of("parameter", parts);
+    };
+  }
+
+  /** Leaves out what only decides where errors show, and casts that change no value. */
+  private static Expr plain(Expr written) {
+    Expr value = written.mapChildren(Formulas::plain);
+    return switch (value) {
+      case Expr.Call(String name, List<Expr> arguments, _) ->
+          switch (name) {
+            case Functions.VALUE_OR_NULL, "is true" -> arguments.getFirst();
+            case Functions.RAISE, Functions.IS_NEEDED -> Exprs.TRUE;
+            case "in" ->
+                Exprs.or(
+                    arguments.stream()
+                        .skip(1)
+                        .map(item -> compared(Exprs.test("=", arguments.getFirst(), item)))
+                        .toList());
+            case Exprs.AND, Exprs.OR -> Exprs.test(name, value.operands(name).toArray(Expr[]::new));
+            case Exprs.NOT_DISTINCT -> compared(value);
+            default -> Exprs.isComparison((Expr.Call) value) ? compared(value) : value;
+          };
+      case Expr.Case choice when choice.conditions().equals(List.of(Exprs.TRUE)) ->
+          choice.results().getFirst();
+      case Expr.Case choice when choice.results().equals(List.of(choice.otherwise())) ->
+          choice.otherwise();
+      // A numeric divides otherwise than an integer, so only a comparison can do without that cast.
+      case Expr.Cast(Expr operand, SqlType type)
+          when !type.equals(SqlType.NUMERIC) && keepsValue(operand.type(), type) ->
+          operand;
+      default -> value;
+    };
+  }
+
+  private static Expr compared(Expr comparison) {
+    return Exprs.columnFirst(
+        comparison.mapChildren(side ->
+            (side instanceof Expr.Cast(Expr operand, SqlType type)
+                    && keepsValue(operand.type(), type))
+                ? operand
+                : side));
+  }
+
+  private static boolean keepsValue(SqlType from, SqlType to) {
+    return EXACT_WIDENINGS.stream()
+        .anyMatch(types -> types.contains(from) && types.indexOf(from) < types.indexOf(to));
+  }
+}

@@ -1,0 +1,32 @@
+# R34: views of earlier releases differed from their own text, and the same text did not repair them
+
+**Found by** the review of 5b9c50d9.
+
+**How it showed.** Views that 0.3.0 had stored kept its `age()` and its typing of `IN` and `NULLIF`, with no mark. `CREATE OR REPLACE` succeeded and did nothing.
+Every fix of the binder since, R28 to R32 among them, would have met the same.
+
+**Cause.** Nothing compared a stored plan with its text, except the replacement of a view of 0.1.0 or 0.2.0.
+
+**Fix.** The upgrade binds every stored text again, and marks a view whose plan means something else. It needs no list of the binder's changes.
+A replacement makes the same comparison, so it also repairs a view whose mark was accepted. Plain views and functions that had noted the wrong overload are simply corrected.
+
+Equal plans would be the wrong test: planners move conditions, a plan is fitted to kept state, and inputs gain columns. `PlanMeaning` reduces a plan to a formula for each output, and a set of
+formulas for what chooses its rows. It leaves out where errors show, and sort keys after a primary key. The fresh plan counts in every form that a replacement could have given it.
+
+I planned about 1,100 queries of the tests and examples with each release, and compared them with today's plans:
+
+| Release | Plans | Differed at first | Needlessly, and since mended |
+| --- | --- | --- | --- |
+| 0.4.0 | 1,283 | 13 | A join that has gained its key |
+| 0.3.0 | 1,120 | 10 | A `FULL JOIN` whose condition has become a key |
+| 0.2.0 | 1,116 | 60 | The same. Most others ignore the order of a subquery, which was a bug. |
+| 0.1.0 | 959 | 44 | The same |
+
+Of 282 plans that the tests of replacements fit to kept state, six differed at first, for two forms that I had left out. The stored archives showed one more: an `IN` that is now an `OR`.
+
+**Test.** `StoredMeaningsTest` has wrong and right views of 0.3.0 and 0.4.0. `StoredStateTest` shows that every other kind of view stays readable.
+
+**Cost.** A mark goes by the definition, so the rows may be right. A view that 0.4.0 bound again after a closer overload was created is marked, although it kept its function on purpose.
+
+**Left.** A text that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted is not repaired by the same text. The formulas do not show in which order
+conditions and outer joins apply, so a fix that changes only that needs a rule of its own.
