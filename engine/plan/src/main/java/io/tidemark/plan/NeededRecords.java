@@ -16,7 +16,6 @@ import java.util.List;
  * @param allEvents whether every event is needed, so that no time excuses a gap
  * @param unwatchedMillis when the latest time ended in which nobody saw the log's settings, or 0.
  *     The log may have been compacted then, even if it has yet to be seen so.
- * @param uncompacted the offsets that compaction is known to have left alone
  */
 public record NeededRecords(
     long nowMillis,
@@ -25,24 +24,9 @@ public record NeededRecords(
     long[] firstOffsets,
     List<SourceGaps.Gap> waived,
     boolean allEvents,
-    long unwatchedMillis,
-    Uncompacted uncompacted) {
+    long unwatchedMillis) {
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
-
-  /**
-   * The log has been seen without compaction all the time since it ended at these offsets.
-   *
-   * @param seenMillis when it was last seen so
-   */
-  public record Uncompacted(long[] starts, long seenMillis) {
-    public static final Uncompacted NONE = new Uncompacted(new long[0], 0);
-
-    /** A partition that was added meanwhile has been watched from its beginning. */
-    public long start(int partition) {
-      return partition < starts.length ? starts[partition] : 0;
-    }
-  }
 
   /** Describes the deletes that are needed. */
   public NeededRecords(
@@ -52,19 +36,19 @@ public record NeededRecords(
       long[] firstOffsets,
       List<SourceGaps.Gap> waived) {
     this(
-        nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0, Uncompacted.NONE);
+        nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0);
   }
 
   /** Describes the needs of a source that only appends, which has none until it has a view. */
   public static NeededRecords events(
       boolean needed, long goneBeforeMillis, List<SourceGaps.Gap> waived) {
     return new NeededRecords(
-        0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0, Uncompacted.NONE);
+        0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0);
   }
 
   /** Returns what holds for a replay, which is told its needs by other means. */
   public NeededRecords forReplay() {
-    return events(false, goneBeforeMillis, List.of()).with(uncompacted);
+    return events(false, goneBeforeMillis, List.of());
   }
 
   /** Returns the same needs, of a log whose settings went unseen until a wall time. */
@@ -76,20 +60,7 @@ public record NeededRecords(
         firstOffsets,
         waived,
         allEvents,
-        Math.min(millis, nowMillis),
-        uncompacted);
-  }
-
-  public NeededRecords with(Uncompacted offsets) {
-    return new NeededRecords(
-        nowMillis,
-        sinceMillis,
-        goneBeforeMillis,
-        firstOffsets,
-        waived,
-        allEvents,
-        unwatchedMillis,
-        offsets);
+        Math.min(millis, nowMillis));
   }
 
   public boolean isAnyNeeded() {

@@ -2,7 +2,6 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
-import io.tidemark.plan.NeededRecords.Uncompacted;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -16,7 +15,6 @@ final class SettingsWatch {
   private long unwatchedMillis;
   private long inheritedMillis = -1;
   private boolean hasBridged;
-  private Uncompacted uncompacted = Uncompacted.NONE;
   private Cleanup last = Cleanup.UNKNOWN;
 
   /** For each value that {@code delete.retention.ms} has had, until when it may have held. */
@@ -25,9 +23,6 @@ final class SettingsWatch {
   /** Notes what a look at the topic has found. */
   void see(Found found) {
     long millis = found.askedMillis();
-    long[] starts =
-        areApart(uncompacted.seenMillis(), millis) ? found.ends() : uncompacted.starts();
-    uncompacted = found.cleanup().compacts() ? Uncompacted.NONE : new Uncompacted(starts, millis);
     heldUntil(last, millis);
     last = found.cleanup();
     heldUntil(last, millis);
@@ -38,10 +33,6 @@ final class SettingsWatch {
     if (settings.known() && settings.compacts()) {
       retentions.put(settings.deleteRetentionMillis(), millis);
     }
-  }
-
-  Uncompacted uncompacted() {
-    return uncompacted;
   }
 
   /** Adds the values that earlier leaders have committed. */

@@ -183,7 +183,7 @@ public final class SourceWatch implements AutoCloseable {
               source,
               progress,
               starts,
-              needs.with(settings(id).uncompacted()),
+              needs,
               partitions);
         });
   }

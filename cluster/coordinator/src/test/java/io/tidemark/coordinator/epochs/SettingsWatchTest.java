@@ -42,15 +42,6 @@ class SettingsWatchTest {
   }
 
   @Test
-  void offsetsAreKnownToBeUncompactedOnlySinceTheLastBreakInTheWatch() {
-    watch.see(endingAt(5, 101_000));
-    watch.see(endingAt(7, 102_000));
-    assertThat(watch.uncompacted().start(0)).isEqualTo(5);
-    watch.see(endingAt(9, 130_000));
-    assertThat(watch.uncompacted().start(0)).isEqualTo(9);
-  }
-
-  @Test
   void aSettingThatOnlyOneLookSawHoldsForTheDeletesOfItsTime() {
     seeRetention(101_000, 90_000);
     seeRetention(101_200, 3000);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GapRule {
   private static final long SETTING_LASTS_NANOS = Cleanup.LASTS.toNanos();
+  private static final String NEVER_COMPACTED = "the topic was never seen compacted, so the broker may also have lost them";
 
   /** What the leader has said, and when that was heard. */
   private record Needed(NeededRecords deletes, Moment heard) {}
@@ -33,6 +34,7 @@ final class GapRule {
   private volatile Needed needed;
 
   private @Nullable Cleanup cleanup;
+  private boolean hasRedpandasSettings;
   private boolean wanted;
 
   /** Whether a fetch waits for the setting, and whether that has been asked for since. */
@@ -71,25 +73,25 @@ final class GapRule {
   /**
    * Returns the batches, without their gaps if those are {@linkplain FetchedBatches#gapsFitFences
    * fences}. Compaction can leave the same gaps, so the topic must never have been seen compacted.
-   * Unless the brokers are known to write fences, it must also have been watched ever since those
-   * offsets were written. It returns null if the settings are not known yet, and the batches have
-   * to be fetched again.
+   * No other broker than Redpanda hides an offset, so elsewhere no gap is a fence. It returns null if
+   * the settings are not known yet, and the batches have to be fetched again.
+   *
+   * @param hasRedpandasId a proxy may replace the cluster's id, so the topic's settings count too
    */
   @Nullable FetchedBatches withoutFences(
-      int partition, long offset, FetchedBatches fetched, long logEnd, boolean writesFences) {
+      int partition, long offset, FetchedBatches fetched, long logEnd, boolean hasRedpandasId) {
     metTransactions = metTransactions || fetched.hasTransactions();
     if (!metTransactions
         || needed.deletes.wasEverCompacted()
         || !fetched.hasGapFrom(offset)
-        || !(writesFences || wasWatched(partition, offset))
-        || !fetched.gapsFitFences(offset, writesFences ? logEnd : offset)) {
+        || !fetched.gapsFitFences(offset, logEnd)) {
       return fetched;
     }
     Cleanup settings = settings();
     if (settings == null) {
       return null;
     }
-    return settings.compacts() ? fetched : fetched.asGapless();
+    return (hasRedpandasId || hasRedpandasSettings) && !settings.compacts() ? fetched.asGapless() : fetched;
   }
 
   /**
@@ -101,12 +103,6 @@ final class GapRule {
     return end > offset && fetched.hasTransactions() && fetched.all().getFirst().baseOffset() < end
         ? fetched.before(end)
         : fetched;
-  }
-
-  private boolean wasWatched(int partition, long offset) {
-    NeededRecords.Uncompacted watched = needed.deletes.uncompacted();
-    return offset >= watched.start(partition)
-        && Math.abs(clock.wallMillis() - watched.seenMillis()) <= Cleanup.LASTS.toMillis();
   }
 
   /** Returns the topic's settings as last seen, and has them asked for if that is due. */
@@ -129,7 +125,7 @@ final class GapRule {
       return true;
     }
     if (deletes.allEvents()) {
-      throw loss(asked, "events that views count");
+      throw loss(asked, "events that views count" + (deletes.wasEverCompacted() ? "" : ": " + NEVER_COMPACTED));
     }
     Cleanup settings = settings();
     if (settings == null) {
@@ -164,7 +160,7 @@ final class GapRule {
     if (!settings.known()) {
       cause = "the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms";
     } else if (!compacted) {
-      cause = "the topic was never seen compacted, so the broker may also have lost them";
+      cause = NEVER_COMPACTED;
     } else if (trails) {
       cause =
           "reading trails by more than the topic's delete.retention.ms of "
@@ -203,6 +199,7 @@ final class GapRule {
       for (var result : answer.data().results()) {
         if (!(Errors.forCode(result.errorCode()).exception() instanceof RetriableException)) {
           cleanup = TopicQuestions.cleanupIn(result);
+          hasRedpandasSettings = TopicQuestions.areRedpandas(result);
           rechecked = forWaitingFetch;
           wanted = false;
           outdatedNanos = askedNanos + SETTING_LASTS_NANOS;

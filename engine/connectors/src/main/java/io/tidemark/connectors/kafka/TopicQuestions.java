@@ -30,6 +30,9 @@ final class TopicQuestions {
   static final SharedQuestions.Kind<String, Description> METADATA = new Metadata();
   static final SharedQuestions.Kind<String, DescribeConfigsResult> CLEANUP = new Settings();
 
+  /** Every topic of Redpanda has it. Other brokers leave out a setting that they do not know. */
+  private static final String REDPANDAS_SETTING = "redpanda.remote.write";
+
   private TopicQuestions() {}
 
   /** What a broker has said of a topic, and the wall time before it was asked. */
@@ -59,7 +62,7 @@ final class TopicQuestions {
     @Override
     public DescribeConfigsRequest.Builder request(List<String> topics) {
       List<String> keys =
-          List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG);
+          List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG, REDPANDAS_SETTING);
       DescribeConfigsRequestData request = new DescribeConfigsRequestData();
       for (String topic : topics) {
         request
@@ -118,6 +121,10 @@ final class TopicQuestions {
       }
       return byTopic::get;
     }
+  }
+
+  static boolean areRedpandas(DescribeConfigsResult settings) {
+    return settings.configs().stream().anyMatch(each -> each.name().equals(REDPANDAS_SETTING));
   }
 
   /**

@@ -148,26 +148,11 @@ class GapRuleTest {
   }
 
   @Test
-  void onOtherBrokersOnlyIfTheTopicHasBeenWatchedSinceAndTheTransactionIsThere()
-      throws UnreadableLog {
+  void otherBrokersHaveNoFences() throws UnreadableLog {
     isRedpanda = false;
-    clock.advance(Duration.ofSeconds(20));
     answer("delete", 0);
     assertThat(hasGap(2, event(1, 7))).isTrue();
-    watchedFrom(1);
-    assertThat(hasGap(2, event(1, 7))).isTrue();
-    watchedFrom(0);
-    assertThat(hasGap(2, event(1, 7))).isFalse();
     assertThat(hasGap(9, event(2, 7))).isTrue();
-    clock.advance(Duration.ofSeconds(6));
-    assertThat(hasGap(2, event(1, 7))).isTrue();
-  }
-
-  private void watchedFrom(long offset) {
-    gapRule.needs(
-        NeededRecords.NONE
-            .with(new NeededRecords.Uncompacted(new long[] {offset}, clock.wallMillis()))
-            .forReplay());
   }
 
   @Test

@@ -66,8 +66,13 @@ class UnusualBrokersTest implements SourceReader.Sink {
   }
 
   @ParameterizedTest
-  @CsvSource({"redpanda.1f0c, false", "MkU3OEVBNTcwNTJENDM2Qk, true"})
-  void onlyRedpandaHasFencesAmongOffsetsThatNobodyWatched(String clusterId, boolean stops) {
+  @CsvSource({
+    "redpanda.1f0c, retention.ms, false",
+    "MkU3OEVBNTcwNTJENDM2Qk, redpanda.remote.write, false",
+    "MkU3OEVBNTcwNTJENDM2Qk, retention.ms, true"
+  })
+  void onlyRedpandaHasFences(String clusterId, String setting, boolean stops) {
+    var other = new DescribeConfigsResourceResult().setName(setting);
     String identity = awaitFound(source(front, "")).identity();
     var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
     front.change =
@@ -75,7 +80,7 @@ class UnusualBrokersTest implements SourceReader.Sink {
           switch (answer) {
             case MetadataResponseData metadata -> metadata.setClusterId(clusterId);
             case DescribeConfigsResponseData settings ->
-                settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy)));
+                settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy, other)));
             case FetchResponseData fetched ->
                 fetched
                     .responses()
