@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import java.util.SortedMap;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param holes null if there have been none
  * @param readingChange null if its options list no former way of reading values
  * @param watermark null if the source has none
+ * @param tailDoubts the partitions whose logs may have lost what was read, as of that sighting
  */
 public record SourceProgress(
     String identity,
@@ -40,7 +42,8 @@ public record SourceProgress(
     @Nullable RejectedOffsets rejected,
     @Nullable LogHoles holes,
     @Nullable ReadingChange readingChange,
-    @Nullable WatermarkProgress watermark) {
+    @Nullable WatermarkProgress watermark,
+    SortedMap<Integer, TailDoubt> tailDoubts) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
       String identity,
@@ -65,7 +68,8 @@ public record SourceProgress(
         null,
         null,
         null,
-        null);
+        null,
+        new TreeMap<>());
   }
 
   /** Returns whether any of its readers has passed over records that compaction had removed. */

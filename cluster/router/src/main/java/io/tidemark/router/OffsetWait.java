@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.TailDoubt;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
- * they belong to an earlier topic of that name, so the leader gets time to see the source's own
- * topic after the call. It belongs to the client's loop.
+ * they belong to an earlier topic of that name or to a tail that the log has lost, so the leader gets time to see the source's own
+ * log after the call. It belongs to the client's loop.
  */
 final class OffsetWait {
   private static final Duration BETWEEN_WAKE_UPS = Duration.ofMillis(50);
@@ -95,6 +96,13 @@ final class OffsetWait {
               .formatted(source, SourceFailure.fromStored(stopped).message()));
     }
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
+    TailDoubt doubt = now.tailDoubts().get(partition);
+    if (doubt == TailDoubt.TRUNCATED) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "source \"%s\" may have read another event at that offset: the log of partition %d seems to have been truncated since"
+              .formatted(source, partition));
+    }
     long generation = epoch.committed().stamp().generation();
     if (!awaitsSign || generation != awaitedGeneration) {
       awaitsSign = true;
@@ -103,13 +111,13 @@ final class OffsetWait {
     }
     WatermarkProgress watermark = epoch.committed().watermarkOf(read.id());
     dueMicros = requireNonNullElse(dueMicros, watermark.expectedMicros(read.id()));
-    if (now.sightedMillis() > calledMillis) {
+    if (doubt == null && now.sightedMillis() > calledMillis) {
       return watermark.micros() >= dueMicros;
     }
     if (clock.nanos() - awaitedNanos > TIME_TO_NOTICE.toNanos()) {
       throw new SqlException(
           SqlState.CANNOT_CONNECT_NOW,
-          "the topic of source \"%s\" cannot be reached, so the offset that was read may be of an earlier topic of that name; try again once it answers"
+          "the topic of source \"%s\" cannot be reached, so the offset that was read may be of an earlier topic of that name, or of a former leader; try again once it answers"
               .formatted(source));
     }
     return false;

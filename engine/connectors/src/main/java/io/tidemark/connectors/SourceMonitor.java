@@ -1,5 +1,8 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.TailDoubt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,14 @@ public interface SourceMonitor extends AutoCloseable {
     return latest() instanceof Found found
         ? new Sighting(found.identity(), found.askedMillis())
         : null;
+  }
+
+  /**
+   * Returns the partitions that may have lost records before these places. The answer is at least as
+   * recent as the last {@link #sighting}. It has those checked that are not yet.
+   */
+  default SortedMap<Integer, TailDoubt> doubtsAbout(Places read) {
+    return new TreeMap<>();
   }
 
   @Override

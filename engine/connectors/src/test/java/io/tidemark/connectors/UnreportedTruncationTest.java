@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.TailDoubt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceReader.Backlog;
@@ -106,6 +107,32 @@ class UnreportedTruncationTest {
         topic.readUntil(() -> topic.reader.failure().isPresent() || topic.reader.position(0) > 1);
         assertThat(topic.reader.failure().orElse("it reads on")).contains("truncated to offset 0");
       }
+    }
+  }
+
+  @Test
+  void aReplayNoticesThatTheSourcesLastEventWasOfALaterLeader() {
+    try (TestTopic replay = new TestTopic(front.address(), "intact")) {
+      replay.reader.expectBefore(new SourceMonitor.Places(new long[] {1}, new int[] {1}));
+      replay.seek(0, 0);
+      replay.readUntil(() -> replay.reader.failure().isPresent() || replay.reader.position(0) > 0);
+      assertThat(replay.reader.failure().orElse("it reads on")).contains("truncated");
+    }
+  }
+
+  @Test
+  void aMonitorNoticesWithoutAReader() {
+    assertThat(doubtAfterFirstEvent("intact", 0)).isNull();
+    assertThat(doubtAfterFirstEvent("intact", 1)).isEqualTo(TailDoubt.TRUNCATED);
+    assertThat(doubtAfterFirstEvent("level", 0)).isEqualTo(TailDoubt.TRUNCATED);
+  }
+
+  private static TailDoubt doubtAfterFirstEvent(String name, int mark) {
+    var read = new SourceMonitor.Places(new long[] {1}, new int[] {mark});
+    try (TestTopic topic = new TestTopic(front.address(), name)) {
+      topic.awaitFound(_ -> true);
+      TestTopic.await(() -> topic.monitor.doubtsAbout(read).get(0) != TailDoubt.UNCHECKED);
+      return topic.monitor.doubtsAbout(read).get(0);
     }
   }
 

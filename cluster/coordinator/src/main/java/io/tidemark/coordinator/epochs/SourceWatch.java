@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.TailDoubt;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -137,6 +138,14 @@ public final class SourceWatch implements AutoCloseable {
     return last != null && last.identity().equals(identity) && last.askedMillis() <= nowMillis
         ? last.askedMillis()
         : 0;
+  }
+
+  /** Returns a source's {@link SourceProgress#tailDoubts}. Ask for its sighting first. */
+  SortedMap<Integer, TailDoubt> tailDoubts(RelationId source, long[] offsets, int[] marks) {
+    Watched entry = watched.get(source);
+    return entry == null
+        ? new TreeMap<>()
+        : entry.monitor.doubtsAbout(new SourceMonitor.Places(offsets, marks));
   }
 
   /** Notes that the topics' settings are being seen, also while no epoch is planned. */

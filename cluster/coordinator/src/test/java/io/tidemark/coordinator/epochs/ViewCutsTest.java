@@ -42,7 +42,7 @@ class ViewCutsTest {
             list,
             null,
             null,
-            null),
+            null, new TreeMap<>()),
         START);
   }
 

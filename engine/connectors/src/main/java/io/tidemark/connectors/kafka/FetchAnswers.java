@@ -276,16 +276,22 @@ final class FetchAnswers {
     }
   }
 
-  /** Records that have taken the place of lost ones were written under a later leader. */
+  /**
+   * Records that have taken the place of lost ones were written under another leader: a later one,
+   * or an earlier one that has come back with its own tail.
+   */
   private void requireSameLog(int index, FetchedBatches fetched) throws UnreadableLog {
     Places places = expected;
     if (index >= places.marks().length || places.marks()[index] == SourceReader.NO_MARK) {
       return;
     }
+    long end = places.offsets()[index];
+    int mark = places.marks()[index];
     for (RecordBatch batch : fetched.all()) {
-      if (batch.baseOffset() < places.offsets()[index]
-          && batch.partitionLeaderEpoch() > Marks.leaderEpoch(places.marks()[index])) {
-        throw UnreadableLog.truncated(batch.baseOffset(), places.offsets()[index]);
+      int epoch = batch.partitionLeaderEpoch();
+      if ((batch.baseOffset() < end && epoch > Marks.leaderEpoch(mark))
+          || (batch.nextOffset() >= end && Marks.isExact(mark) && epoch < mark)) {
+        throw UnreadableLog.truncated(Math.min(batch.baseOffset(), end - 1), end);
       }
     }
   }

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.TailDoubt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -86,11 +89,13 @@ final class KafkaMonitor implements SourceMonitor {
   private final TopicLink link;
   private final long startAt;
   private final Clock clock;
+  private final TailWatch tails = new TailWatch();
   private @Nullable Round round;
   private @Nullable Found lastFound;
   private volatile @Nullable Places began;
   private long nextRoundNanos;
   private long secondOpinionNanos;
+  private long tailsAskedNanos;
 
   private volatile Finding latest = new Unreachable("no answer from the brokers yet");
 
@@ -119,6 +124,12 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   @Override
+  public SortedMap<Integer, TailDoubt> doubtsAbout(Places read) {
+    Layout layout = link.layout();
+    return layout == null ? new TreeMap<>() : tails.doubtsAbout(read, layout);
+  }
+
+  @Override
   public void hasBegunAt(long[] offsets) {
     began = new Places(offsets, new int[0]);
   }
@@ -135,6 +146,11 @@ final class KafkaMonitor implements SourceMonitor {
       link.refreshElsewhere();
     }
     Layout layout = link.layout();
+    if (layout != null && tickNanos != tailsAskedNanos) {
+      // Apart from the rounds, which one partition without a leader holds up.
+      tailsAskedNanos = tickNanos;
+      tails.ask(link, layout);
+    }
     if (layout == null) {
       String problem = link.problem();
       publish(problem == null ? latest : new Unreachable(problem, link.isTopicMissing()));

@@ -48,22 +48,17 @@ final class LeaderEpochCheck {
           topic
               .partitions()
               .add(
-                  new OffsetForLeaderPartition()
-                      .setPartition(partition.index)
-                      .setCurrentLeaderEpoch(leaderEpoch)
-                      .setLeaderEpoch(partition.lastEpoch()));
+                  TopicQuestions.endOfEpoch(partition.index, partition.lastEpoch(), leaderEpoch));
         }
       }
     }
     if (asked.isEmpty()) {
       return false;
     }
-    var topics = new OffsetForLeaderTopicCollection();
-    topics.add(topic);
     link.brokers()
         .send(
             leader,
-            OffsetsForLeaderEpochRequest.Builder.forConsumer(topics),
+            TopicQuestions.EPOCH_ENDS.request(List.of(topic)),
             response -> {
               if (!takeAll(layout, leader, asked, response)) {
                 retryLater.run();

@@ -81,7 +81,7 @@ final class TopicLink implements AutoCloseable {
   private boolean refreshWanted = true;
   private @Nullable Node asked;
   private long nextRefreshNanos;
-  private @Nullable Layout layout;
+  private volatile @Nullable Layout layout;
   private @Nullable String problem;
   private boolean topicIsMissing;
   private volatile @Nullable Sighting sighting;
@@ -147,7 +147,7 @@ final class TopicLink implements AutoCloseable {
         .formatted(broker.host(), broker.port(), topic(), error.message());
   }
 
-  /** Returns the latest layout, if there is one. Each refresh gives a new object. */
+  /** Returns the latest layout, if there is one. Each refresh gives a new object. Safe from any thread. */
   @Nullable Layout layout() {
     return layout;
   }

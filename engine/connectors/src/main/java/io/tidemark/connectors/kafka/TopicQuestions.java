@@ -1,5 +1,11 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.HashMap;
@@ -29,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class TopicQuestions {
   static final SharedQuestions.Kind<String, Description> METADATA = new Metadata();
   static final SharedQuestions.Kind<String, DescribeConfigsResult> CLEANUP = new Settings();
+  static final SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult> EPOCH_ENDS = new EpochEnds();
 
   /** Every topic of Redpanda has it. Other brokers leave out a setting that they do not know. */
   private static final String REDPANDAS_SETTING = "redpanda.remote.write";
@@ -85,6 +92,30 @@ final class TopicQuestions {
       answer.data().results().forEach(topic -> byTopic.put(topic.resourceName(), topic));
       return topic -> byTopic.computeIfAbsent(topic, _ -> new DescribeConfigsResult());
     }
+  }
+
+  private record EpochEnds() implements SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult> {
+    @Override
+    public OffsetsForLeaderEpochRequest.Builder request(List<OffsetForLeaderTopic> topics) {
+      var all = new OffsetForLeaderTopicCollection();
+      all.addAll(topics);
+      return OffsetsForLeaderEpochRequest.Builder.forConsumer(all);
+    }
+
+    @Override
+    public Function<String, @Nullable OffsetForLeaderTopicResult> answers(ClientResponse response) {
+      return response.responseBody() instanceof OffsetsForLeaderEpochResponse answer
+          ? answer.data().topics()::find
+          : _ -> null;
+    }
+  }
+
+  /** Asks a partition's present leader where a former leader epoch ends in its log. */
+  static OffsetForLeaderPartition endOfEpoch(int partition, int formerEpoch, int presentEpoch) {
+    return new OffsetForLeaderPartition()
+        .setPartition(partition)
+        .setCurrentLeaderEpoch(presentEpoch)
+        .setLeaderEpoch(formerEpoch);
   }
 
   /** Asks for an offset in each of some partitions, by a time or Kafka's code for an end. */

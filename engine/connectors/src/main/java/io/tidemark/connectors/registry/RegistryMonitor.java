@@ -1,5 +1,8 @@
 package io.tidemark.connectors.registry;
 
+import io.tidemark.plan.TailDoubt;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -40,6 +43,11 @@ public final class RegistryMonitor implements SourceMonitor {
   @Override
   public @Nullable Sighting sighting() {
     return brokers.sighting();
+  }
+
+  @Override
+  public SortedMap<Integer, TailDoubt> doubtsAbout(Places read) {
+    return brokers.doubtsAbout(read);
   }
 
   @Override

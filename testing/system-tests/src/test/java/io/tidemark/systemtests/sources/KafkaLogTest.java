@@ -1,5 +1,8 @@
 package io.tidemark.systemtests.sources;
 
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -354,6 +357,35 @@ class KafkaLogTest {
     site.await("SELECT k FROM unwatched_rows", "a,b,c,filler");
   }
 
+  @Test
+  void anEventThatKafkaHasLostBeforeATransactionStopsTheSource() throws Exception {
+    create(new NewTopic("damaged", Map.of(0, List.of(1))));
+    put("damaged", "", 1);
+    site.createSource("damaged", "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW damaged_sum AS SELECT sum(n) FROM damaged");
+    pause("damaged");
+    Path segment = site.kafka.logDir().resolve("damaged-0/00000000000000000000.log");
+    long secondBatch = Files.size(segment);
+    put("damaged", "", 10);
+    try (var producer = site.producer(Map.of("transactional.id", "damaged"))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      var _ = producer.send(new ProducerRecord<>("damaged", "{\"n\": 100}"));
+      producer.commitTransaction();
+    }
+    // No checksum covers a batch's offset, and the broker passes over one that is too low.
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(Long.BYTES), secondBatch);
+    }
+    site.run("ALTER SOURCE damaged RESUME");
+    await(() -> site.source("state", "damaged"), "stopped");
+    assertThat(site.source("error", "damaged")).contains("the broker may also have lost them");
+    assertThat(site.query("TABLE damaged_sum")).isEqualTo("1");
+
+    site.run("ALTER SOURCE damaged RESUME WITH (history = 'available')");
+    site.await("TABLE damaged_sum", "101");
+  }
+
   /** The last copy has no record of the leader epoch under which the source last read. */
   @Test
   void aNewCopyOfACompactedLogIsNoTruncation() throws Exception {
@@ -502,6 +534,7 @@ class KafkaLogTest {
     second.restart();
     put("regrown", "", 10);
     put("regrown", "", 100);
+    await(() -> site.query("SELECT wait_for_offset('regrown', 0, 0)"), "error 55000");
     site.run(
         "CREATE SOURCE regrown_anew (n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'regrown', format = 'json')"
             .formatted(site.kafka.address()));
