@@ -121,7 +121,7 @@ final class GapRule {
     NeededRecords deletes = latest.deletes;
     if (!deletes.isAnyNeeded()
         || isFirst(asked)
-        || !fetched.hasGapFrom(deletes.firstNeeded(asked.partition().index, asked.offset()))) {
+        || !fetched.hasGapFrom(deletes.firstNeeded(asked.partition().index, asked.partition().firstUnread(asked.offset())))) {
       return true;
     }
     if (deletes.allEvents()) {

@@ -65,6 +65,9 @@ final class PartitionBuffer {
   /** The offset of a fetch whose gaps have turned out not to be all fences, or -1. */
   volatile long lossAfter = -1;
 
+  /** The offset at which the log has only a later leader's word that it was not truncated, or -1. */
+  private volatile long unprovenAt = -1;
+
   private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
@@ -199,7 +202,7 @@ final class PartitionBuffer {
   }
 
   private void beginLookBack() {
-    looksBack = Marks.isExact(fetchedMark) && fetchOffset > 0;
+    looksBack = fetchOffset > 0;
   }
 
   boolean looksBack() {
@@ -208,10 +211,22 @@ final class PartitionBuffer {
 
   /** Takes the batch that now holds or follows the last record read, or null if there is none. */
   void lookedBack(@Nullable RecordBatch batch) throws UnreadableLog {
-    if (batch != null && batch.partitionLeaderEpoch() < lastEpoch()) {
+    if (batch != null && Marks.isExact(fetchedMark) && batch.partitionLeaderEpoch() < lastEpoch()) {
       throw truncation();
     }
+    if (batch != null && batch.partitionLeaderEpoch() > lastEpoch()) {
+      unprovenAt = fetchOffset;
+    }
     looksBack = false;
+  }
+
+  /**
+   * Returns from where a gap counts in a fetch at an offset. A copy of a compacted log dates a leader
+   * by its first record that is left. So if the last record read is gone, the next leader may have
+   * begun before it, with records that nobody has read.
+   */
+  long firstUnread(long offset) {
+    return offset == unprovenAt ? offset - 1 : offset;
   }
 
   private UnreadableLog truncation() {

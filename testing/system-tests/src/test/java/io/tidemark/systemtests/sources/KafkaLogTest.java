@@ -407,6 +407,35 @@ class KafkaLogTest {
     site.await("SELECT k, n FROM moved_rows", "a|1,b|4,filler|0");
   }
 
+  /** The copy dates the new leader by its first record that is left, at the source's offset. */
+  @Test
+  void butEventsMayHaveGoneWithTheLastRecordRead() throws Exception {
+    createCompacted("traceless", 3_600_000, List.of(2));
+    put("traceless", "a", 1);
+    site.createSource("traceless", "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW traceless_sum AS SELECT sum(n) FROM traceless");
+    pause("traceless");
+    second.kill();
+    Files.write(second.logDir().resolve("traceless-0/00000000000000000000.log"), new byte[0]);
+    second.restart();
+    put("traceless", "b", 10);
+    put("traceless", "b", 100);
+    AtomicInteger fillers = new AtomicInteger();
+    await(
+        () -> {
+          put("traceless", "filler" + fillers.incrementAndGet(), 0);
+          return keys("traceless").stream().filter("b"::equals).count();
+        },
+        1L);
+    move("traceless", 1);
+    site.run("ALTER SOURCE traceless RESUME");
+    await(() -> site.source("state", "traceless"), "stopped");
+    assertThat(site.query("TABLE traceless_sum")).isEqualTo("1");
+
+    site.run("ALTER SOURCE traceless RESUME WITH (history = 'available')");
+    site.await("TABLE traceless_sum", "101");
+  }
+
   @Test
   void aDeposedLeaderProvesNoFreshness() throws Exception {
     create(new NewTopic("deposed", Map.of(0, List.of(2, 1))));
