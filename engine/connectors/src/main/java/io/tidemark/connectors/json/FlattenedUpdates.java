@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import java.util.Set;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
@@ -11,11 +12,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for {@link UnsentArrays} in the rows that a field or a header shows to be Debezium's
- * updates.
+ * Looks for {@link UnsentArrays} in the rows that a field or a header shows to be Debezium's,
+ * unless it also shows that they are no updates.
  */
 public final class FlattenedUpdates {
   public static final String OPERATION_FIELD = "__op";
+
+  /** Debezium names its kind of database there, in its later releases. */
+  public static final String CONNECTOR_HEADER = "__debezium.context.connectorName";
+
+  /** Those that Debezium may add to a row, and that no other producer is likely to. */
+  static final Set<String> ADDED_FIELDS =
+      Set.of(OPERATION_FIELD, Wrappers.DELETED_FIELD, "__lsn", "__source_lsn", "__source_ts_ms", "__ts_ms", "__table");
+
+  /** The values of a record's {@link #OPERATION_FIELD} and {@link #CONNECTOR_HEADER}. */
+  public record ChangeHeaders(@Nullable ByteBuffer operation, @Nullable ByteBuffer connector) {}
 
   private final OnDoubt onNullArray;
   private final UnsentArrays arrays;
@@ -39,7 +50,7 @@ public final class FlattenedUpdates {
       int from,
       int end,
       ChangeEvents.Context context,
-      @Nullable ByteBuffer operationHeader) {
+      ChangeHeaders headers) {
     ArrayFields inAvro = context.arrays();
     boolean changesKey = context.changesKey();
     if (onNullArray != answer
@@ -48,7 +59,7 @@ public final class FlattenedUpdates {
     }
     JsonValue event = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
     Envelope members = event.envelope();
-    if (members == null || !(changesKey || isUpdate(members, operationHeader))) {
+    if (members == null || !(changesKey || mayBeUpdate(members, headers))) {
       return null;
     }
     try {
@@ -63,20 +74,32 @@ public final class FlattenedUpdates {
 
   /** Returns the types for which a null in an event may stand for a value. */
   public UnsentValues unsentValues(
-      byte[] bytes, int from, int end, boolean changesKey, @Nullable ByteBuffer operationHeader) {
+      byte[] bytes, int from, int end, boolean changesKey, ChangeHeaders headers) {
     Envelope members =
         JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end).envelope();
-    return members != null && (changesKey || isUpdate(members, operationHeader))
+    return members != null && (changesKey || mayBeUpdate(members, headers))
         ? arrays.withoutOldRow()
         : UnsentValues.NONE;
   }
 
-  private static boolean isUpdate(Envelope event, @Nullable ByteBuffer operationHeader) {
-    if (operationHeader != null
-        && FlattenedPosition.headerValue(operationHeader).text().equals("u")) {
-      return true;
+  private static boolean mayBeUpdate(Envelope event, ChangeHeaders headers) {
+    Envelope row = event.unwrapped();
+    if (row == null) {
+      return false;
     }
-    Envelope row = event.isConnects() ? event.field("payload").envelope() : event;
-    return row != null && row.field(OPERATION_FIELD).text().equals("u");
+    JsonValue inHeader = valueOf(headers.operation);
+    JsonValue inRow = row.field(OPERATION_FIELD);
+    if (!inHeader.isNull() || !inRow.isNull()) {
+      return inHeader.text().equals("u") || inRow.text().equals("u");
+    }
+    JsonValue connector = valueOf(headers.connector);
+    return !row.field(Wrappers.DELETED_FIELD).text().equals("true")
+        && (connector.isNull()
+            ? ADDED_FIELDS.stream().anyMatch(name -> !row.field(name).isNull())
+            : connector.text().equals("postgresql"));
+  }
+
+  private static JsonValue valueOf(@Nullable ByteBuffer header) {
+    return header == null ? JsonValue.NULL : FlattenedPosition.headerValue(header);
   }
 }

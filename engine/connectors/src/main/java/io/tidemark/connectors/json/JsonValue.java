@@ -50,15 +50,14 @@ final class JsonValue {
             "source",
             "scale",
             "value",
-            FlattenedUpdates.OPERATION_FIELD,
-            Wrappers.DELETED_FIELD);
+            MongoDocuments.ID, MongoDocuments.KEY_FIELD);
 
     private final Map<String, JsonValue> fields = new HashMap<>();
     private int count;
 
     private void add(String name, JsonValue value) {
       count++;
-      if (NAMES.contains(name)) {
+      if (NAMES.contains(name) || FlattenedUpdates.ADDED_FIELDS.contains(name)) {
         fields.put(name, value);
       }
     }
@@ -66,6 +65,11 @@ final class JsonValue {
     /** Returns the last field of that name, or JSON's null. */
     JsonValue field(String name) {
       return fields.getOrDefault(name, NULL);
+    }
+
+    /** Returns the object in Kafka Connect's wrapper, or this one if it is no wrapper. */
+    @Nullable Envelope unwrapped() {
+      return isConnects() ? field("payload").envelope() : this;
     }
 
     /** Returns whether the fields are those of Kafka Connect's wrapper. */

@@ -120,6 +120,12 @@ public final class KeyDecoder {
     return mongo.idType();
   }
 
+  /** Returns the type of the id in an event that may be a flattened document of MongoDB's. */
+  public IdType idTypeInEvent(byte[] bytes, int from, int length) {
+    int end = from + length;
+    return mongo.idTypeOfFlattened(JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end));
+  }
+
   /** Returns the quoted name of a field that the key just added has beside the key's columns. */
   public @Nullable String surplusField() {
     return surplusField;

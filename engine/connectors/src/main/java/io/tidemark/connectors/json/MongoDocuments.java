@@ -25,8 +25,8 @@ import tools.jackson.databind.node.StringNode;
  * the document's {@code _id} as the key's {@code id}, in a string of MongoDB's Extended JSON.
  */
 final class MongoDocuments {
-  private static final String ID = "_id";
-  private static final String KEY_FIELD = "id";
+  static final String ID = "_id";
+  static final String KEY_FIELD = "id";
   private static final int UUID_SUBTYPE = 4;
   private static final int UUID_BYTES = 16;
 
@@ -49,6 +49,18 @@ final class MongoDocuments {
   /** Returns the type of the last id that was read since {@link #forgetId}, if it is a key. */
   IdType idType() {
     return idType;
+  }
+
+  /**
+   * Returns the type of a flattened document's id. The record's key has it as "id", and only a
+   * number can still be told from the rest.
+   */
+  IdType idTypeOfFlattened(JsonValue event) {
+    JsonValue.Envelope members = renamesId ? event.envelope() : null;
+    JsonValue.Envelope row = members == null ? null : members.unwrapped();
+    return row == null || row.field(ID).isNull() || !row.field(KEY_FIELD).isNull()
+        ? IdType.NONE
+        : typeOfId(row.field(ID));
   }
 
   void forgetId() {

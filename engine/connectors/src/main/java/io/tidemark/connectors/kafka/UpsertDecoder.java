@@ -40,6 +40,9 @@ final class UpsertDecoder implements RecordDecoder {
   private static final ByteBuffer OPERATION_HEADER =
       StandardCharsets.US_ASCII.encode(FlattenedUpdates.OPERATION_FIELD);
 
+  private static final ByteBuffer CONNECTOR_HEADER =
+      StandardCharsets.US_ASCII.encode(FlattenedUpdates.CONNECTOR_HEADER);
+
   private final List<Column> columns;
   private final int[] keyColumns;
   private final int addedColumns;
@@ -91,7 +94,7 @@ final class UpsertDecoder implements RecordDecoder {
         record.valueStart,
         record.valueStart + record.valueLength,
         contextOf(record),
-        record.inLog().header(OPERATION_HEADER));
+        headersOf(record));
   }
 
   @Override
@@ -101,6 +104,11 @@ final class UpsertDecoder implements RecordDecoder {
 
   private static ChangeEvents.Context contextOf(RecordCursor record) {
     return new ChangeEvents.Context(record.arrays, changesKey(record));
+  }
+
+  private static FlattenedUpdates.ChangeHeaders headersOf(RecordCursor record) {
+    return new FlattenedUpdates.ChangeHeaders(
+        record.inLog().header(OPERATION_HEADER), record.inLog().header(CONNECTOR_HEADER));
   }
 
   private static boolean changesKey(RecordCursor record) {
@@ -222,6 +230,9 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   private IdType idTypeOf(RecordCursor record) {
+    if (changes == null && record.valueHas('"', '_')) {
+      return keys.idTypeInEvent(record.bytes, record.valueStart, record.valueLength);
+    }
     return keys.idType() == IdType.NONE && changes != null && record.valueLength >= 0
         ? changes.idType()
         : keys.idType();
@@ -236,7 +247,7 @@ final class UpsertDecoder implements RecordDecoder {
                 record.valueStart,
                 record.valueStart + record.valueLength,
                 changesKey(record),
-                record.inLog().header(OPERATION_HEADER)))
+                headersOf(record)))
         : fields.ofChange(() -> changes.unsentValues(changesKey(record)));
   }
 

@@ -21,7 +21,7 @@ import java.util.List;
  */
 final class MixedIds {
   private static final String REASON =
-      "MongoDB's ids of two types share this key, so create the source again with _id JSONB PRIMARY KEY";
+      "MongoDB's ids of two types share this key, so create the source again with _id JSONB PRIMARY KEY, over events that are not flattened";
 
   private final int width;
   private final int[] keyColumns;
