@@ -123,9 +123,61 @@ class RepeatedChangesTest {
   void anOlderChangeThatTheKeyNeverHadIsNew() {
     changeOften();
     assertThat(sendUpdates(600, 700).read("copy")).containsExactly("1,1000,large");
-    assertThat(send(event(Kind.WHOLE, "1,7,x", at(901))).read("copy")).containsExactly("1,7,x");
+    sendUpdates(1010, 1020);
+    assertThat(send(event(Kind.WHOLE, "1,7,x", at(1005))).read("copy")).containsExactly("1,7,x");
     // Had it been a repeat in another spelling, the rest of the replay would be needed.
-    assertThat(sendUpdates(902, 904).read("copy")).containsExactly("1,904,x");
+    assertThat(sendUpdates(1010, 1012).read("copy")).containsExactly("1,1012,x");
+  }
+
+  @Test
+  void aRepeatInAnotherSpellingIsWithheld() {
+    send(event(Kind.WHOLE, "1,5,a", at(10)), event(Kind.WHOLE, "1,4,b", at(20)));
+    send(event(Kind.WHOLE, "1,5,A", new ChangePosition(0, 3, 3, 3, 10, 0, -10, false)));
+    assertInDoubt();
+    send(event(Kind.WHOLE, "1,4,B", new ChangePosition(0, 6, 6, 6, 20, 0, -20, false)));
+    assertThat(engine.read("copy")).containsExactly("1,4,B");
+  }
+
+  /** Returns a record without a note, as the releases before 0.4.0 stored them. */
+  private String ofEarlierRelease(String row) {
+    return "%s,0,0,%d,false,NULL,false,%d,0,NULL".formatted(row, offset++, NO_HOLE);
+  }
+
+  @Test
+  void anEarlierReleaseMayHaveReadAnOlderChange() {
+    send(ofEarlierRelease("1,5,a"));
+    send(event(Kind.WHOLE, "1,4,b", at(20)));
+    send(event(Kind.WHOLE, "1,5,a", at(10)));
+    assertInDoubt();
+    assertThat(send(event(Kind.WHOLE, "1,4,b", at(20))).read("copy")).containsExactly("1,4,b");
+  }
+
+  @Test
+  void itsRowsLendNoValueAfterAGap() {
+    send(ofEarlierRelease("1,5,old"), ofEarlierRelease("2,5,old"));
+    send(
+        event(Kind.WITHOUT_BODY, "1,4,NULL", null),
+        event(new Change(Kind.WITHOUT_BODY, "2,4,NULL", null), 1, LogHoles.Hole.BEFORE_READING));
+    assertThat(engine.lookUp("copy", "1")).containsExactly("1,4,old");
+    assertThatThrownBy(() -> engine.lookUp("copy", "2")).hasMessageContaining("\"body\"");
+  }
+
+  @Test
+  void aReplayEndsRightAlsoIfDeletesHaveNoPosition() {
+    Random random = new Random(1);
+    for (int key = 0; key < 200; key++) {
+      List<Change> changes = new ArrayList<>();
+      for (int n = 0, count = random.nextInt(2, 8); n < count; n++) {
+        changes.add(
+            n > 0 && changes.getLast().kind == Kind.WHOLE && random.nextBoolean()
+                ? new Change(Kind.DELETE, key + ",NULL,NULL", null)
+                : new Change(Kind.WHOLE, key + "," + n + ",x", at(10 + n)));
+        int from = random.nextBoolean() ? n : random.nextInt(n + 1);
+        send(changes.stream().skip(from).map(each -> event(each, 0, NO_HOLE)).toArray(String[]::new));
+        assertThat(engine.lookUp("copy", "" + key))
+            .isEqualTo(changes.getLast().kind == Kind.DELETE ? List.of() : List.of(changes.getLast().row));
+      }
+    }
   }
 
   @Test

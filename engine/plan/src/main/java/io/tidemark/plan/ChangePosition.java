@@ -37,6 +37,11 @@ public record ChangePosition(
     return new ChangePosition(log, micros, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, 0, false);
   }
 
+  /** Returns a position for a record that has none, and that came next to this change. */
+  public ChangePosition ofNeighbour() {
+    return new ChangePosition(log, micros, transaction, commit, change, step, 0, isPartial);
+  }
+
   public boolean isOfSnapshot() {
     return change == UNKNOWN;
   }
@@ -49,6 +54,17 @@ public record ChangePosition(
   /** Returns whether the time or the log puts this change after another. */
   public boolean mayFollow(ChangePosition other) {
     return micros > other.micros || (log == other.log && IN_LOG.compare(this, other) > 0);
+  }
+
+  /**
+   * Returns whether this change may come before another by what a repeat keeps of its position, if
+   * Debezium goes on under another name or from another server.
+   */
+  public boolean mayPrecede(ChangePosition other) {
+    if (log != other.log) {
+      return micros < other.micros && !other.isOfSnapshot();
+    }
+    return transaction == UNKNOWN ? micros <= other.micros && change < other.change : precedes(other);
   }
 
   /**

@@ -66,6 +66,16 @@ final class ChangeHistory {
     return false;
   }
 
+  boolean hasTimeOf(ChangePosition change) {
+    return change.micros() > 0 && entries.stream().anyMatch(each -> each.micros == change.micros());
+  }
+
+  /** Notes that the key had records before its first change, which left no fingerprints. */
+  void beginAfterUnknown(ChangePosition first) {
+    forgottenMicros = Math.max(forgottenMicros, first.micros());
+    add(first.ofNeighbour());
+  }
+
   boolean mayHaveForgotten(ChangePosition change) {
     return change.micros() <= forgottenMicros;
   }

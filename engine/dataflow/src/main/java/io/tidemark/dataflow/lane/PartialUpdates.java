@@ -39,7 +39,7 @@ final class PartialUpdates {
 
   private static final String LAST_REJECTED = "the key's last record was rejected";
   private static final String MAY_REPEAT =
-      "a change looks older than the key's latest, and may be a repeat or come from a restored database: wait until Debezium has caught up, or have it take a snapshot";
+      "a change looks older than the key's latest, and may be a repeat, set a value back or come from a restored database: wait until Debezium has caught up, or have it take a snapshot";
 
   private final Relation.Source source;
   private final Consumer<Batch> rejections;
@@ -94,8 +94,9 @@ final class PartialUpdates {
       BytesVector storedRows,
       BytesVector tombstones) {
     boolean hasRow = !storedRows.isNull(key);
-    KeyState state = new KeyState(batch, stored, key, note, hasRow);
-    if (hasRow || !tombstones.isNull(key)) {
+    boolean isStored = hasRow || !tombstones.isNull(key);
+    KeyState state = new KeyState(batch, stored, key, new RepeatedChanges(note, isStored), hasRow);
+    if (isStored) {
       state.owner = field(stored, Upserts.PARTITION, key);
       state.millis = field(stored, Upserts.TIME_MILLIS, key);
     }
@@ -154,8 +155,8 @@ final class PartialUpdates {
     private long millis = Long.MIN_VALUE;
     private UnknownColumns doubts = new UnknownColumns();
 
-    KeyState(Batch batch, Vector[] stored, int key, @Nullable RecordNote note, boolean hasRow) {
-      repeats = new RepeatedChanges(note);
+    KeyState(Batch batch, Vector[] stored, int key, RepeatedChanges repeats, boolean hasRow) {
+      this.repeats = repeats;
       this.batch = batch;
       this.stored = stored;
       this.key = key;
@@ -198,7 +199,7 @@ final class PartialUpdates {
       }
       doubts.borrowed.keySet().removeIf(given::get);
       give(step.row, given);
-      repeats.applied(note, deletes && !hasRow, keepsLentValues);
+      repeats.applied(note, deletes, hasRow, keepsLentValues);
       owner = step.partition;
       millis = Math.max(millis, step.millis);
       mayBeDeleted = field(columns, Upserts.UNREAD, step.row) != 0;
@@ -280,8 +281,9 @@ final class PartialUpdates {
      */
     private boolean mayHaveMissed(Step step, @Nullable RecordNote note) {
       RecordNote last = repeats.latest();
-      boolean isRespelled = last != null && note != null && last.keyHash() != note.keyHash();
-      return (step.partition == owner && !isRespelled)
+      // A release before 0.4.0 kept no note of the key's bytes.
+      boolean mayBeRespelled = note != null && (last == null || last.keyHash() != note.keyHash());
+      return (step.partition == owner && !mayBeRespelled)
           ? mayPrecedeHole(millis, step.row)
           : followsGap(step);
     }

@@ -14,7 +14,7 @@ final class RepeatedChanges {
   enum Verdict {
     APPLY,
     REPEAT,
-    /** It looks older than the key's latest change, but a restored database may have made it. */
+    /** It may be a repeat, but it may also set a value back, or come from a restored database. */
     DOUBT
   }
 
@@ -23,7 +23,11 @@ final class RepeatedChanges {
   private @Nullable ChangePosition known;
   private boolean expectsTombstone;
 
-  RepeatedChanges(@Nullable RecordNote stored) {
+  /** Whether the key has had a record, which may have left no note. */
+  private boolean hasPast;
+
+  RepeatedChanges(@Nullable RecordNote stored, boolean hasPast) {
+    this.hasPast = hasPast;
     latest = stored;
     known = positionOf(stored);
     expectsTombstone = stored != null && stored.expectsTombstone();
@@ -49,7 +53,7 @@ final class RepeatedChanges {
         : judge(position, true) != Verdict.APPLY) {
       return false;
     }
-    applied(next, false, false);
+    applied(next, false, true, false);
     return true;
   }
 
@@ -74,13 +78,14 @@ final class RepeatedChanges {
   }
 
   private Verdict judge(ChangePosition next, boolean followsGap) {
-    if (known == null || next.isOfSnapshot() || isAtLatest(next)) {
+    if (known == null || next.isOfSnapshot() || next.fingerprint() == known.fingerprint()) {
       return Verdict.APPLY;
     } else if (history.has(next)) {
-      return next.isPartial() ? Verdict.DOUBT : Verdict.REPEAT;
+      return next.isPartial() || next.tiesWith(known) ? Verdict.DOUBT : Verdict.REPEAT;
     }
-    boolean mayBeOld = followsGap || history.mayHaveForgotten(next);
-    return mayBeOld && !next.isPartial() && next.precedes(known) ? Verdict.DOUBT : Verdict.APPLY;
+    boolean mayBeForgotten = (followsGap || history.mayHaveForgotten(next)) && next.precedes(known);
+    boolean mayBeRespelled = next.mayPrecede(known) && history.hasTimeOf(next);
+    return !next.isPartial() && (mayBeForgotten || mayBeRespelled) ? Verdict.DOUBT : Verdict.APPLY;
   }
 
   private boolean isAtLatest(@Nullable ChangePosition next) {
@@ -91,7 +96,13 @@ final class RepeatedChanges {
 
   /** Returns whether a change in doubt may have replaced the values that a record leaves out. */
   boolean mayHaveMissed(@Nullable RecordNote next) {
-    return history.inDoubt && !isAtLatest(positionOf(next));
+    ChangePosition position = positionOf(next);
+    return history.inDoubt
+        && (known == null
+            || position == null
+            || position.fingerprint() != known.fingerprint()
+            // Among changes that share all that is known of their place, this one may be new too.
+            || (position.isPartial() && history.hasTimeOf(position)));
   }
 
   /**
@@ -102,21 +113,33 @@ final class RepeatedChanges {
    *     A snapshot's row with others may be a repeat itself, whatever its time says. Only the
    *     changes before the latest would then bring those values back, so none may be passed over.
    */
-  void applied(@Nullable RecordNote next, boolean deletesAgain, boolean keepsLentValues) {
+  void applied(@Nullable RecordNote next, boolean deletes, boolean hadRow, boolean keepsLentValues) {
     ChangePosition position = positionOf(next);
     boolean isNoChange =
         position == null
-            ? deletesAgain
+            ? deletes && !hadRow
             : position.isOfSnapshot()
                 && keepsLentValues
                 && known != null
                 && position.micros() >= known.micros();
     if (!isNoChange || history.inDoubt) {
-      moveTo(position);
+      moveTo(position == null && deletes ? placeOfTombstone() : position);
     }
+    hasPast = true;
     latest = next;
     expectsTombstone = false;
     history.inDoubt = false;
+  }
+
+  /**
+   * Puts a delete without a position beside the key's latest change, so that no repeat revives the
+   * row. If the key has had such a record before, this one may be its repeat, and the changes since
+   * are needed again.
+   */
+  private @Nullable ChangePosition placeOfTombstone() {
+    return known == null || known.isOfSnapshot() || history.has(known.ofNeighbour())
+        ? null
+        : known.ofNeighbour();
   }
 
   private void moveTo(@Nullable ChangePosition next) {
@@ -134,6 +157,9 @@ final class RepeatedChanges {
     if (!goesOn) {
       // If this is a repeat that was not recognized, the changes after it are needed again.
       history.forgetAll();
+    }
+    if (last == null && next != null && hasPast) {
+      history.beginAfterUnknown(next);
     }
     known = next;
   }
