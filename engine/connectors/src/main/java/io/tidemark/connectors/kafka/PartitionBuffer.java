@@ -187,6 +187,7 @@ final class PartitionBuffer {
     if (Math.max(0, endOffset) < fetchOffset) {
       throw endOffset < 0 ? truncation() : UnreadableLog.truncated(endOffset, fetchOffset);
     }
+    transactions.forgetAll();
     checkedEpoch = Math.max(leaderEpoch, shownEpoch);
     // A log that never had that epoch names the end of an earlier one.
     beginLookBack();
@@ -275,6 +276,7 @@ final class PartitionBuffer {
 
   /** Gives up the fetch that waits for markers, so that it is made again. */
   void abandonSearch() {
+    transactions.forgetAll();
     if (unsettled != null) {
       free(unsettled.fetched.heapBytes());
       unsettled = null;
@@ -292,8 +294,9 @@ final class PartitionBuffer {
     heldBytes += fetched.heapBytes();
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
-    transactions.begin(fetched, logEnd);
     fences.begin(fetchOffset, fetched, lastStableOffset, logEnd);
+    transactions.forgetBefore(position);
+    transactions.begin(fetched, logEnd, fences.isSearching());
     unsettled = new Unsettled(fetched, asked, first);
     settle();
   }
