@@ -78,12 +78,12 @@ for each column would need no state, but would refuse numbers or UUIDs in a `tex
 the two ids may lie in different partitions, and one row cannot keep the order of both.
 
 **Values that are lost before Kafka (K40).** A flattened event with `"__op": "u"` is now doubted like any update. In each case that is left, two situations give the same bytes.
-The second is ordinary input, so a refusal would stop most sources. They are a condition in the guarantees.
+The second is ordinary input, so a refusal would stop most sources. They are a [known issue](bug-K40-null-array-without-op.md).
 
 | The event | Either | Or |
 | --- | --- | --- |
 | An update without a schema has `"sizes": null` for an `integer[]` column. | The origin has a large `smallint[]` that has not changed. | It has an `integer[]` that is NULL. |
-| A plain row has `"prices": null`, and no `__op`. | Debezium's update has left a large array out. | It is an insert, or any other producer's row, with a NULL. |
+| A plain row has `"prices": null`, and no field or header of Debezium's. | Debezium's update has left a large array out. | It is an insert, or any other producer's row, with a NULL. |
 | An event without a schema has `"stock": 0`. | Kafka Connect has put the default for a NULL. | The stock is 0. |
 
 ## Cost

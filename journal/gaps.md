@@ -11,7 +11,7 @@ Yet Redpanda's transactions, an endless `delete.retention.ms` and tiered storage
 | The first view of a compacted topic of events | It needs `history = 'available'`. | Passing the gaps from before the source was created. The view would count less in silence, and the source would have to store where the log then ended. |
 | Settings during an outage ([K1](bug-K1-missed-compacted-deletes.md)) | After 5 s in which no leader saw them, any delete may be gone (`SettingsWatch`). A reader trusted a setting for that long already. | Reading the topic again and dropping the keys that it lacks. That needs no operator, but a pass over all stored keys, and was not built. |
 | A delete that expires during a first read | The survey counts the deletes in up to 16,384 batches of a partition, and a fetch with gaps must still have them. A checksum of them is committed, so another reader can survey them again. Beyond those batches, or if the checksum differs, the read must be younger than `delete.retention.ms`. | Only that age. A first read under a short or hidden setting would always stop. |
-| Redpanda's fences | A missing offset for each transaction that follows, if the topic was never seen compacted. The cluster's id must be Redpanda's, or the topic must have been watched since the offset was written. | The same on any broker: compaction that was on only during an outage made Kafka's gap pass (K45). Only the watch, which stops Redpanda's sources after each outage. Only the id, which a proxy may replace. Any gap under `cleanup.policy = delete`, which hides a lost segment and a policy that was changed back. One offset just before a transaction's first batch, which two producers at once break. |
+| Redpanda's fences | A missing offset for each transaction that follows, if the topic was never seen compacted. The cluster's id or the topic's settings must be Redpanda's. | The same on any broker: compaction that was on only during an outage made Kafka's gap pass (K45). Any broker while the topic is watched, which [let Kafka's own losses pass](bug-K45-loss-passes-for-a-fence.md). Only the id, which a proxy may replace. Any gap under `cleanup.policy = delete`, which hides a lost segment and a policy that was changed back. One offset just before a transaction's first batch, which two producers at once break. |
 | A truncation that the broker does not report | Ask each later leader `OffsetForLeaderEpoch` before fetching from it (`LeaderEpochCheck`). The record before the position must not be of an earlier epoch either, since a log that never had ours names the end of an earlier one. | Only comparing that record's epoch. It missed a record that compaction had removed (K46), and a log that had grown back to the same end. |
 | A move, if the log cannot be read at the old source's offsets | Refuse, after 15 s if a broker only fails to answer. A check that was made while the old source stood and the new one was behind is made again. | Taking every failure but a truncation for a pass (K46). |
 | A raised `delete.retention.ms` | Each value holds for the deletes of its time, and is committed with the time of its end. | Forgetting it at the raise. The cleaner stamps a delete's end when it first meets it: a delete went 12 s later although the setting was then an hour, and the source ran on. Guessing the old value after a failover, which needs no stored field but stops sources needlessly. |
@@ -34,13 +34,13 @@ An aborted batch that the cleaner has removed whole looks like any other gap. Th
 producer's records may have lain between there and the marker. Sequence numbers could count the producer's own, but they start again with
 each transaction since Kafka 4.0. So a source that only appends stops there. An upsert source goes by its time, as for any gap.
 
-In the cases below the source goes on, and [the guarantees](../docs/guarantees.md#conditions) state a condition.
+In the cases below the source goes on, and each is a [known issue](../docs/known-issues.md).
 
 | What the source sees | Harmless | A loss | A stop would hit |
 | --- | --- | --- | --- |
 | The same settings at two looks, and a gap | The cleaner removed an overwritten value. | `delete.retention.ms` was low between the looks, and a delete went. Kafka gives settings no version. | Every upsert source that trails the cleaner. |
-| Missing offsets before a transaction, in a topic never seen compacted | Redpanda's fences, as long as the count below comes out even. | Events that went by unwatched compaction, or that the broker lost. | Every topic with transactions on Redpanda. |
-| A new replica of a compacted log, whose next epoch begins at or after the position | That epoch did begin there. | It began earlier, over a lost tail, and compaction removed its first records before the copy. | Every source whose compacted partition moves to a new broker during a pause. |
+| Missing offsets before a transaction on Redpanda, in a topic never seen compacted | Redpanda's fences, as long as the count below comes out even. | Events that went by unwatched compaction, or that the broker lost. | Every topic with transactions on Redpanda. |
+| A log that begins at the position, under a later leader | A quiet topic has expired. | It was [truncated, grew back and was trimmed](bug-K46-copy-hides-a-truncation.md). | Every quiet topic whose broker restarts. |
 
 ## Counting fences across fetches
 

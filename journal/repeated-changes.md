@@ -8,9 +8,9 @@ covers the position, the database's time and the new row. Envelopes and flattene
 
 | A change | What happens |
 | --- | --- |
-| Is the key's latest, or shares its position | It is applied. |
-| Is in the history | It is passed over. If it lacks the time or the place in the log, it is in doubt. |
-| Looks older than the latest, and may have been forgotten or in a gap of the topic | It is in doubt. |
+| Is the key's latest | It is applied. |
+| Is in the history | It is passed over. If it lacks the time or the place in the log, or shares the latest's position, it is in doubt. |
+| Looks older than the latest, and may have been forgotten or in a gap of the topic, or has the time of one in the history | It is in doubt. |
 | Any other | It is applied. |
 
 A doubt fails reads of that row with `55000`. The row keeps its values underneath, since the replay's last change may leave a large one out.
@@ -56,12 +56,11 @@ were dropped (O23). That order now only raises a doubt.
   Together they outvoted a later GTID. Now only PostgreSQL's changes may disagree with their commits.
 - *A hole in the log is soon passed.* One from retention never ends, so every repeated tombstone deleted its row. Now only a hole after the row counts.
 
-**What no reader can decide.** Each pair gives the same bytes and needs different answers. They are conditions in the guarantees.
+**What no reader can decide.** Each pair gives the same bytes and needs different answers. They are the known issues [O5](bug-O5-repeats-that-showed-signs.md) and [O23](bug-O23-new-change-equals-an-old-one.md).
 
 | A key's records | One situation | The other | Chosen |
 | --- | --- | --- | --- |
-| A, B, A without positions, or all at one | A replay has begun. | The value was set back. | Apply |
-| A, B, then a record at A's position with another row, or at an older one that the key has no note of | A replay after other settings, or of records that left no fingerprint | A restored database with a slow clock | Apply |
+| A, B, A without positions | A replay has begun. | The value was set back. | Apply |
 | A, B, A with A's position, time and row | A replay has begun. | A restored database made the same change at the same place and time. | Pass over |
 
 **Missed at first.** A source with `start_at` has not read the earlier records either, but only a trimmed topic had a hole for them, so a repeat of one

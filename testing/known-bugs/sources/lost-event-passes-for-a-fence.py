@@ -10,7 +10,7 @@ import socket
 import struct
 import threading
 
-from rig import HOST, Short, bar, batch, crc32c, exactly, parts, string, until
+from rig import HOST, Short, bar, batch, crc32c, exactly, string, until
 
 FETCH, RECORDS_AT, TOPIC = b"\0\1", 68, string("orders")
 METADATA, CLUSTER_ID = b"\0\3", re.compile(rb"\x17[\w-]{22}")
