@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.TailDoubt;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.TailDoubt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

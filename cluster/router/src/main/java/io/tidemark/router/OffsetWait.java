@@ -1,11 +1,11 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.TailDoubt;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.runtime.Clock;
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Waits until all later queries see an event. A source's offsets may be past the event's because
- * they belong to an earlier topic of that name or to a tail that the log has lost, so the leader gets time to see the source's own
- * log after the call. It belongs to the client's loop.
+ * they belong to an earlier topic of that name or to a tail that the log has lost, so the leader
+ * gets time to see the source's own log after the call. It belongs to the client's loop.
  */
 final class OffsetWait {
   private static final Duration BETWEEN_WAKE_UPS = Duration.ofMillis(50);

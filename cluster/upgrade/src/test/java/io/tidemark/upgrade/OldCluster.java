@@ -113,7 +113,8 @@ final class OldCluster {
             rejected,
             null,
             null,
-            null, new TreeMap<>()));
+            null,
+            new TreeMap<>()));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

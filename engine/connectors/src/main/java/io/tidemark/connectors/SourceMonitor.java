@@ -1,9 +1,9 @@
 package io.tidemark.connectors;
 
 import io.tidemark.plan.TailDoubt;
+import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.time.Duration;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +25,8 @@ public interface SourceMonitor extends AutoCloseable {
   }
 
   /**
-   * Returns the partitions that may have lost records before these places. The answer is at least as
-   * recent as the last {@link #sighting}. It has those checked that are not yet.
+   * Returns the partitions that may have lost records before these places. The answer is at least
+   * as recent as the last {@link #sighting}. It has those checked that are not yet.
    */
   default SortedMap<Integer, TailDoubt> doubtsAbout(Places read) {
     return new TreeMap<>();

@@ -1,10 +1,10 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.TailDoubt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.BrokerFront;
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -173,9 +173,14 @@ class RepeatedChangesTest {
                 ? new Change(Kind.DELETE, key + ",NULL,NULL", null)
                 : new Change(Kind.WHOLE, key + "," + n + ",x", at(10 + n)));
         int from = random.nextBoolean() ? n : random.nextInt(n + 1);
-        send(changes.stream().skip(from).map(each -> event(each, 0, NO_HOLE)).toArray(String[]::new));
+        send(
+            changes.stream()
+                .skip(from)
+                .map(each -> event(each, 0, NO_HOLE))
+                .toArray(String[]::new));
         assertThat(engine.lookUp("copy", "" + key))
-            .isEqualTo(changes.getLast().kind == Kind.DELETE ? List.of() : List.of(changes.getLast().row));
+            .isEqualTo(
+                changes.getLast().kind == Kind.DELETE ? List.of() : List.of(changes.getLast().row));
       }
     }
   }

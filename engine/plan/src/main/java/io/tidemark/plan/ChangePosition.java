@@ -64,7 +64,9 @@ public record ChangePosition(
     if (log != other.log) {
       return micros < other.micros && !other.isOfSnapshot();
     }
-    return transaction == UNKNOWN ? micros <= other.micros && change < other.change : precedes(other);
+    return transaction == UNKNOWN
+        ? micros <= other.micros && change < other.change
+        : precedes(other);
   }
 
   /**

@@ -35,15 +35,13 @@ public record NeededRecords(
       long goneBeforeMillis,
       long[] firstOffsets,
       List<SourceGaps.Gap> waived) {
-    this(
-        nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0);
+    this(nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0);
   }
 
   /** Describes the needs of a source that only appends, which has none until it has a view. */
   public static NeededRecords events(
       boolean needed, long goneBeforeMillis, List<SourceGaps.Gap> waived) {
-    return new NeededRecords(
-        0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0);
+    return new NeededRecords(0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0);
   }
 
   /** Returns what holds for a replay, which is told its needs by other means. */

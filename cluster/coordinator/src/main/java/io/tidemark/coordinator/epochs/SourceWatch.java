@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.TailDoubt;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -8,6 +7,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
@@ -187,13 +187,7 @@ public final class SourceWatch implements AutoCloseable {
           NeededRecords needs =
               EpochPlanner.neededRecords(
                   source, true, progress, starts, progress.completeMillis(), clock.wallMillis());
-          return new TrialRead(
-              connectors,
-              source,
-              progress,
-              starts,
-              needs,
-              partitions);
+          return new TrialRead(connectors, source, progress, starts, needs, partitions);
         });
   }
 

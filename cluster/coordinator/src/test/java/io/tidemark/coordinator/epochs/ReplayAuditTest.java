@@ -63,7 +63,8 @@ class ReplayAuditTest {
             list,
             null,
             null,
-            null);
+            null,
+            new TreeMap<>());
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

@@ -68,7 +68,21 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
     Stamp before = state.history().latest().stamp();
     SourceProgress read =
         new SourceProgress(
-            "log", none, none, new int[0], 0, 0, 0, 0, new TreeMap<>(), 0, list, null, null, null, new TreeMap<>());
+            "log",
+            none,
+            none,
+            new int[0],
+            0,
+            0,
+            0,
+            0,
+            new TreeMap<>(),
+            0,
+            list,
+            null,
+            null,
+            null,
+            new TreeMap<>());
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

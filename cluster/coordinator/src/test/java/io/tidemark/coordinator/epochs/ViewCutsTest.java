@@ -42,7 +42,8 @@ class ViewCutsTest {
             list,
             null,
             null,
-            null, new TreeMap<>()),
+            null,
+            new TreeMap<>()),
         START);
   }
 

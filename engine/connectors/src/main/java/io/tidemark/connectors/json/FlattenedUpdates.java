@@ -1,6 +1,5 @@
 package io.tidemark.connectors.json;
 
-import java.util.Set;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
@@ -9,6 +8,7 @@ import io.tidemark.plan.UnsentValues;
 import io.tidemark.types.Column;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,14 @@ public final class FlattenedUpdates {
 
   /** Those that Debezium may add to a row, and that no other producer is likely to. */
   static final Set<String> ADDED_FIELDS =
-      Set.of(OPERATION_FIELD, Wrappers.DELETED_FIELD, "__lsn", "__source_lsn", "__source_ts_ms", "__ts_ms", "__table");
+      Set.of(
+          OPERATION_FIELD,
+          Wrappers.DELETED_FIELD,
+          "__lsn",
+          "__source_lsn",
+          "__source_ts_ms",
+          "__ts_ms",
+          "__table");
 
   /** The values of a record's {@link #OPERATION_FIELD} and {@link #CONNECTOR_HEADER}. */
   public record ChangeHeaders(@Nullable ByteBuffer operation, @Nullable ByteBuffer connector) {}

@@ -50,7 +50,8 @@ final class JsonValue {
             "source",
             "scale",
             "value",
-            MongoDocuments.ID, MongoDocuments.KEY_FIELD);
+            MongoDocuments.ID,
+            MongoDocuments.KEY_FIELD);
 
     private final Map<String, JsonValue> fields = new HashMap<>();
     private int count;

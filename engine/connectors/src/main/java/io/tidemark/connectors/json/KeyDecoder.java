@@ -123,7 +123,8 @@ public final class KeyDecoder {
   /** Returns the type of the id in an event that may be a flattened document of MongoDB's. */
   public IdType idTypeInEvent(byte[] bytes, int from, int length) {
     int end = from + length;
-    return mongo.idTypeOfFlattened(JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end));
+    return mongo.idTypeOfFlattened(
+        JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end));
   }
 
   /** Returns the quoted name of a field that the key just added has beside the key's columns. */

@@ -255,7 +255,12 @@ final class FetchAnswers {
         return Next.GO_ON;
       }
       holes.search(
-          partition.index, partition.firstUnread(asked.offset()), fetched, data.highWatermark(), sent.wallMillis(), first);
+          partition.index,
+          partition.firstUnread(asked.offset()),
+          fetched,
+          data.highWatermark(),
+          sent.wallMillis(),
+          first);
       synchronized (partitions) {
         if (isCurrent(asked)) {
           partition.append(fetched, data.lastStableOffset(), data.highWatermark(), sent, first);

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class GapRule {
   private static final long SETTING_LASTS_NANOS = Cleanup.LASTS.toNanos();
-  private static final String NEVER_COMPACTED = "the topic was never seen compacted, so the broker may also have lost them";
+  private static final String NEVER_COMPACTED =
+      "the topic was never seen compacted, so the broker may also have lost them";
 
   /** What the leader has said, and when that was heard. */
   private record Needed(NeededRecords deletes, Moment heard) {}
@@ -73,8 +74,8 @@ final class GapRule {
   /**
    * Returns the batches, without their gaps if those are {@linkplain FetchedBatches#gapsFitFences
    * fences}. Compaction can leave the same gaps, so the topic must never have been seen compacted.
-   * No other broker than Redpanda hides an offset, so elsewhere no gap is a fence. It returns null if
-   * the settings are not known yet, and the batches have to be fetched again.
+   * No other broker than Redpanda hides an offset, so elsewhere no gap is a fence. It returns null
+   * if the settings are not known yet, and the batches have to be fetched again.
    *
    * @param hasRedpandasId a proxy may replace the cluster's id, so the topic's settings count too
    */
@@ -91,7 +92,9 @@ final class GapRule {
     if (settings == null) {
       return null;
     }
-    return (hasRedpandasId || hasRedpandasSettings) && !settings.compacts() ? fetched.asGapless() : fetched;
+    return (hasRedpandasId || hasRedpandasSettings) && !settings.compacts()
+        ? fetched.asGapless()
+        : fetched;
   }
 
   /**
@@ -121,11 +124,15 @@ final class GapRule {
     NeededRecords deletes = latest.deletes;
     if (!deletes.isAnyNeeded()
         || isFirst(asked)
-        || !fetched.hasGapFrom(deletes.firstNeeded(asked.partition().index, asked.partition().firstUnread(asked.offset())))) {
+        || !fetched.hasGapFrom(
+            deletes.firstNeeded(
+                asked.partition().index, asked.partition().firstUnread(asked.offset())))) {
       return true;
     }
     if (deletes.allEvents()) {
-      throw loss(asked, "events that views count" + (deletes.wasEverCompacted() ? "" : ": " + NEVER_COMPACTED));
+      throw loss(
+          asked,
+          "events that views count" + (deletes.wasEverCompacted() ? "" : ": " + NEVER_COMPACTED));
     }
     Cleanup settings = settings();
     if (settings == null) {

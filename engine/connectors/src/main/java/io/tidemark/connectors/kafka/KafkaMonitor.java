@@ -1,8 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.TailDoubt;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -10,6 +7,7 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceMonitor.Unreachable;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.connectors.kafka.TopicQuestions.Offsets;
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,6 +16,8 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.kafka.clients.RequestCompletionHandler;
 import org.apache.kafka.common.IsolationLevel;

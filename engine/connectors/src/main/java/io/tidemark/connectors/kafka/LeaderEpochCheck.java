@@ -8,12 +8,9 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 
 /**
@@ -47,8 +44,7 @@ final class LeaderEpochCheck {
           asked.put(partition.index, Asked.forEvents(partition));
           topic
               .partitions()
-              .add(
-                  TopicQuestions.endOfEpoch(partition.index, partition.lastEpoch(), leaderEpoch));
+              .add(TopicQuestions.endOfEpoch(partition.index, partition.lastEpoch(), leaderEpoch));
         }
       }
     }

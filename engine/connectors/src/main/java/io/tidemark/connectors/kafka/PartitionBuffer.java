@@ -65,7 +65,9 @@ final class PartitionBuffer {
   /** The offset of a fetch whose gaps have turned out not to be all fences, or -1. */
   volatile long lossAfter = -1;
 
-  /** The offset at which the log has only a later leader's word that it was not truncated, or -1. */
+  /**
+   * The offset at which the log has only a later leader's word that it was not truncated, or -1.
+   */
   private volatile long unprovenAt = -1;
 
   private final Object lock;
@@ -222,9 +224,9 @@ final class PartitionBuffer {
   }
 
   /**
-   * Returns from where a gap counts in a fetch at an offset. A copy of a compacted log dates a leader
-   * by its first record that is left. So if the last record read is gone, the next leader may have
-   * begun before it, with records that nobody has read.
+   * Returns from where a gap counts in a fetch at an offset. A copy of a compacted log dates a
+   * leader by its first record that is left. So if the last record read is gone, the next leader
+   * may have begun before it, with records that nobody has read.
    */
   long firstUnread(long offset) {
     return offset == unprovenAt ? offset - 1 : offset;

@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.plan.TailDoubt;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.Node;
@@ -61,7 +61,9 @@ final class TailWatch {
     return doubts;
   }
 
-  /** Sends the open questions to the leaders that owe no answer. It belongs to the link's thread. */
+  /**
+   * Sends the open questions to the leaders that owe no answer. It belongs to the link's thread.
+   */
   synchronized void ask(TopicLink link, Layout layout) {
     Map<Node, OffsetForLeaderTopic> byLeader = new HashMap<>();
     open.forEach((partition, question) -> {
@@ -79,7 +81,8 @@ final class TailWatch {
   }
 
   /** What the broker has refused stays open. */
-  private synchronized void take(Node leader, OffsetForLeaderTopic asked, @Nullable OffsetForLeaderTopicResult answer) {
+  private synchronized void take(
+      Node leader, OffsetForLeaderTopic asked, @Nullable OffsetForLeaderTopicResult answer) {
     awaited.remove(leader);
     Map<Integer, EpochEndOffset> ends = new HashMap<>();
     if (answer != null) {

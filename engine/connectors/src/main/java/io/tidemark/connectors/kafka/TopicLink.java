@@ -147,7 +147,10 @@ final class TopicLink implements AutoCloseable {
         .formatted(broker.host(), broker.port(), topic(), error.message());
   }
 
-  /** Returns the latest layout, if there is one. Each refresh gives a new object. Safe from any thread. */
+  /**
+   * Returns the latest layout, if there is one. Each refresh gives a new object. Safe from any
+   * thread.
+   */
   @Nullable Layout layout() {
     return layout;
   }

@@ -1,11 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
-import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
-import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.HashMap;
@@ -23,19 +17,26 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfi
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderPartition;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData.OffsetForLeaderTopicCollection;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 import org.jspecify.annotations.Nullable;
 
 /** The requests for topics' leaders, settings and offsets, which both readers and monitors send. */
 final class TopicQuestions {
   static final SharedQuestions.Kind<String, Description> METADATA = new Metadata();
   static final SharedQuestions.Kind<String, DescribeConfigsResult> CLEANUP = new Settings();
-  static final SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult> EPOCH_ENDS = new EpochEnds();
+  static final SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult> EPOCH_ENDS =
+      new EpochEnds();
 
   /** Every topic of Redpanda has it. Other brokers leave out a setting that they do not know. */
   private static final String REDPANDAS_SETTING = "redpanda.remote.write";
@@ -69,7 +70,10 @@ final class TopicQuestions {
     @Override
     public DescribeConfigsRequest.Builder request(List<String> topics) {
       List<String> keys =
-          List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG, REDPANDAS_SETTING);
+          List.of(
+              TopicConfig.CLEANUP_POLICY_CONFIG,
+              TopicConfig.DELETE_RETENTION_MS_CONFIG,
+              REDPANDAS_SETTING);
       DescribeConfigsRequestData request = new DescribeConfigsRequestData();
       for (String topic : topics) {
         request
@@ -94,7 +98,8 @@ final class TopicQuestions {
     }
   }
 
-  private record EpochEnds() implements SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult> {
+  private record EpochEnds()
+      implements SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult> {
     @Override
     public OffsetsForLeaderEpochRequest.Builder request(List<OffsetForLeaderTopic> topics) {
       var all = new OffsetForLeaderTopicCollection();

@@ -1,11 +1,10 @@
 package io.tidemark.connectors.registry;
 
-import io.tidemark.plan.TailDoubt;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

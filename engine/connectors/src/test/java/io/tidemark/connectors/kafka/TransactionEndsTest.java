@@ -59,7 +59,15 @@ class TransactionEndsTest {
 
   private void addEvent(int producer) {
     open.computeIfAbsent(producer, _ -> new BitSet()).set(log.size());
-    log.add(MemoryRecords.withTransactionalRecords(log.size(), Compression.NONE, producer, (short) 0, 0, 0, new SimpleRecord(new byte[1])));
+    log.add(
+        MemoryRecords.withTransactionalRecords(
+            log.size(),
+            Compression.NONE,
+            producer,
+            (short) 0,
+            0,
+            0,
+            new SimpleRecord(new byte[1])));
   }
 
   private void addMarker(int producer) {
@@ -68,20 +76,24 @@ class TransactionEndsTest {
     if (commits) {
       committed.or(events);
     }
-    var marker = new EndTransactionMarker(commits ? ControlRecordType.COMMIT : ControlRecordType.ABORT, 0);
+    var marker =
+        new EndTransactionMarker(commits ? ControlRecordType.COMMIT : ControlRecordType.ABORT, 0);
     log.add(MemoryRecords.withEndTransactionMarker(log.size(), 0, 0, producer, (short) 0, marker));
   }
 
   private void read(boolean goesBack) throws UnreadableLog {
     for (int position = 0; position < log.size(); ) {
-      FetchedBatches fetched = FetchedBatches.of(new PartitionData().setRecords(fetch(position)), 0);
+      FetchedBatches fetched =
+          FetchedBatches.of(new PartitionData().setRecords(fetch(position)), 0);
       ends.forgetBefore(position);
       ends.begin(fetched, log.size(), goesBack && random.nextInt(10) == 0);
       while (ends.isSearching()) {
         ends.search(fetch((int) ends.searchOffset()).batches());
       }
       int from = position;
-      assertThat(ends.finish(fetched).committed().stream().map(batch -> (int) batch.baseOffset() - from))
+      assertThat(
+              ends.finish(fetched).committed().stream()
+                  .map(batch -> (int) batch.baseOffset() - from))
           .isEqualTo(committed.get(from, from + fetched.all().size()).stream().boxed().toList());
       position += goesBack ? random.nextInt(fetched.all().size() + 1) : fetched.all().size();
     }

@@ -80,7 +80,9 @@ class UnusualBrokersTest implements SourceReader.Sink {
           switch (answer) {
             case MetadataResponseData metadata -> metadata.setClusterId(clusterId);
             case DescribeConfigsResponseData settings ->
-                settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy, other)));
+                settings
+                    .results()
+                    .add(new DescribeConfigsResult().setConfigs(List.of(policy, other)));
             case FetchResponseData fetched ->
                 fetched
                     .responses()

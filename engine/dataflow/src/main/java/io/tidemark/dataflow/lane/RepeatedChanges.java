@@ -113,7 +113,8 @@ final class RepeatedChanges {
    *     A snapshot's row with others may be a repeat itself, whatever its time says. Only the
    *     changes before the latest would then bring those values back, so none may be passed over.
    */
-  void applied(@Nullable RecordNote next, boolean deletes, boolean hadRow, boolean keepsLentValues) {
+  void applied(
+      @Nullable RecordNote next, boolean deletes, boolean hadRow, boolean keepsLentValues) {
     ChangePosition position = positionOf(next);
     boolean isNoChange =
         position == null

@@ -243,7 +243,10 @@ final class UpsertRunner implements NodeRunner {
    * keys whose records do not plainly come in the order of their changes.
    */
   private BitSet followChanges(
-      Batch batch, BytesVector known, BytesVector storedNotes, Map<Integer, RepeatedChanges> changes) {
+      Batch batch,
+      BytesVector known,
+      BytesVector storedNotes,
+      Map<Integer, RepeatedChanges> changes) {
     Vector[] columns = batch.columns();
     BytesVector notes = (BytesVector) columns[width + Upserts.NOTE];
     BitSet positioned = new BitSet();
@@ -264,7 +267,11 @@ final class UpsertRunner implements NodeRunner {
       if (follows && positioned.get(key) && !unordered.get(key)) {
         follows =
             changes
-                .computeIfAbsent(key, _ -> new RepeatedChanges(RecordNote.of(storedNotes, key), last != STORED || !known.isNull(key)))
+                .computeIfAbsent(
+                    key,
+                    _ ->
+                        new RepeatedChanges(
+                            RecordNote.of(storedNotes, key), last != STORED || !known.isNull(key)))
                 .advance(RecordNote.of(notes, row));
       }
       if (!follows) {

@@ -1,8 +1,5 @@
 package io.tidemark.systemtests.sources;
 
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,8 +9,11 @@ import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.TcpProxy;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
