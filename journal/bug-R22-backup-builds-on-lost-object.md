@@ -14,8 +14,10 @@ or damaged manifest, which was a lead of the same tester.
 the state every 20 s. Keeping the pieces of 4,096 manifests would take over 100 MB of the leader's heap, so it keeps hashes of the names. A listing alone does
 not prove a loss, and neither does a failed read of what the collector may have taken meanwhile.
 
-**Test.** `BackupSimulationTest.aBackupStartsAfreshOnceAnObjectIsLost` and `whatIsCollectedIsNoLoss`.
+A tester of the fix found that a turn of reading never ended with three workers, since it followed the newest point and they wrote faster. A turn now has a fixed end.
 
-**Cost.** Up to about 18 GB and 140,000 reads a day, and two or more listings every 20 s. Manifests gain a field.
+**Test.** `BackupSimulationTest.aBackupStartsAfreshOnceAnObjectIsLost`, `objectsAreReadBackAgainAndAgain` and `whatIsCollectedIsNoLoss`.
+
+**Cost.** Up to about 18 GB and 550,000 reads a day, and two or more listings every 20 s. Manifests gain a field.
 
 **Limits.** In a large backup, damage within an object is found only when its turn comes, or ends with the shard's next base. What only older points need is not looked at.

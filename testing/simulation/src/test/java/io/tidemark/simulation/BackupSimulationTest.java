@@ -172,6 +172,19 @@ class BackupSimulationTest {
   }
 
   @Test
+  void objectsAreReadBackAgainAndAgain() {
+    define(Backups.create("1 day"));
+    pay(1, 120);
+    BackupPrefix prefix = new BackupPrefix(backups.store);
+    long first = prefix.tip().orElseThrow().manifest().oldest().number();
+    String name = prefix.manifest(first).pieces().getFirst().extents().getFirst().object();
+    backups.store.objects().get(name)[0] ^= 1;
+    pay(0, 90);
+
+    assertThat(payments.query("SELECT error FROM tidemark.backups").getFirst()).contains(name);
+  }
+
+  @Test
   void whatIsCollectedIsNoLoss() {
     define(Backups.create("1 second"));
     outgrowAllBases();

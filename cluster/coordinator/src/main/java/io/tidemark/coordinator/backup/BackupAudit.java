@@ -28,15 +28,16 @@ final class BackupAudit {
   /** What a pass reads back, and what each request counts as. Stores charge for both. */
   private static final int BYTES_PER_PASS = 4 << 20;
 
-  private static final int REQUEST_COST_BYTES = 128 << 10;
+  private static final int REQUEST_COST_BYTES = 32 << 10;
 
   private final BackupContext context;
   private final BackupPrefix prefix;
 
-  // Only the pass that is running uses these three.
+  // Only the pass that is running uses these four.
   private final NavigableMap<Long, int[]> nameHashesByManifest = new TreeMap<>();
   private final NavigableMap<String, List<BackupExtent>> unread = new TreeMap<>();
   private long readBackNumber;
+  private long readBackEnd;
 
   private @Nullable Pass pass;
   private long passedNanos;
@@ -108,6 +109,10 @@ final class BackupAudit {
 
   private void readBack(Point point) {
     unread.keySet().removeIf(name -> BackupPrefix.numberOf(name) < point.firstNeeded());
+    if (readBackNumber == 0) {
+      // Many workers write faster than this reads, so a turn must not follow the newest point.
+      readBackEnd = point.number();
+    }
     for (long left = BYTES_PER_PASS; left > 0; left -= REQUEST_COST_BYTES) {
       Map.Entry<String, List<BackupExtent>> object = unread.firstEntry();
       if (object != null) {
@@ -115,7 +120,7 @@ final class BackupAudit {
         object.getValue().forEach(extent -> extent.check(bytes));
         unread.remove(object.getKey());
         left -= bytes.length;
-      } else if (readBackNumber < point.number()) {
+      } else if (readBackNumber < readBackEnd) {
         long next = Math.max(readBackNumber + 1, point.firstNeeded());
         unread.putAll(objectsOf(next, point));
         readBackNumber = next;
