@@ -6,6 +6,6 @@
 
 **Cause.** Nothing records which schemas a view has counted, or that a column was widened.
 
-**Fix.** None. A mark would have to cover every view over an Avro or Protobuf source, and every source with a text column. A Protobuf upsert source does stop at the next record with a renamed field.
+**Fix.** None. A mark would have to cover every view over an Avro or Protobuf source, and every source with a text column. A Protobuf upsert source does stop at the next record with a renamed field of an added column.
 
 **Test.** None.

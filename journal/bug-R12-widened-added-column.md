@@ -14,7 +14,7 @@
 | Always count again for an added column | A column that was added in time could not be widened once its history was gone. |
 | Count again only after such a value | Chosen. The note is one bit for the source, so it holds for all its added columns. |
 
-**Missed at first.** One lane can see a replay level while another still decodes its last events, so the note was lost. The first script showed that, and `WorkerSourcesTest` now does.
+**Missed at first.** One lane can see a replay level while another still decodes its last events, so the note was lost. The first script showed that, and `WorkerSourcesTest` now does. A tester of these fixes showed that the recount left spaces uncut, and changed closed rows. A widening that might do the second is now refused.
 
 **Cost.** Earlier releases noted nothing, so widening a column that they added needs the history of the views that read it.
 

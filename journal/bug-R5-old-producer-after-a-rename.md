@@ -14,6 +14,8 @@
 | Have all schemas wait for a recent answer | An outage of the registry would stop every source. |
 | Have them wait only if a column has no known field | Chosen. |
 
+**Missed at first.** A tester of these fixes showed that a nested message's field of the column's name passed for the row's. Now each type of row counts by itself. The same tester found that a rename which was undone stopped upserts, that a field which became repeated lost its column, and that an alias for `__deleted` changed its meaning.
+
 **Cost.** A source with such a column asks twice a second on each worker that gets events, and waits out an outage of the registry. `aliases = 'c = c'` ends both.
 
 **What is left.** An event that was counted before the rename was registered keeps its NULL in the views of that time. [Up to then the input is the same](added-columns-of-upserts.md) as if a new field were to come.

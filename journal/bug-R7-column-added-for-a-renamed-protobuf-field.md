@@ -8,6 +8,6 @@
 
 **Fix.** Each format gives a `FieldHistory`, and `RenamedFields` and `LateRenames` work from that for both.
 
-**Cost.** A Protobuf upsert source of 0.4.0 has no list of the renames that it knew. So it stops at the first record whose column once had another name, whether or not its rows lack values. That is also what tells of rows that this bug has spoiled.
+**Cost.** A Protobuf upsert source of 0.4.0 has no list of the renames that it knew. At first it stopped at any record whose column once had another name, which a tester of these fixes showed for a source with right rows. Now it stops only for added columns, where this bug may have spoiled rows.
 
 **Test.** `protobuf-renames.case`.

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -221,15 +222,13 @@ final class DefinitionChanges {
         ((EpochSnapshot) snapshot)
             .committed().errors().stream().filter(error -> !error.blocks()).toList();
     var sources = ((EpochSnapshot) snapshot).committed().sources();
+    Predicate<RelationId> hasDropped =
+        id -> sources.containsKey(id) && sources.get(id).hasDroppedLargeValues();
+    Statement.Ddl named = RecountedColumns.namedIn(ddl, hasDropped);
+    RecountedColumns.requireNoClosedRows(named, catalog, hasDropped);
     Statement.Ddl planned =
         NewViews.compile(
-            StateReuse.plan(
-                RecountedColumns.namedIn(
-                    ddl, id -> sources.containsKey(id) && sources.get(id).hasDroppedLargeValues()),
-                catalog,
-                snapshot.shardCount(),
-                errors,
-                cautious),
+            StateReuse.plan(named, catalog, snapshot.shardCount(), errors, cautious),
             catalog,
             snapshot.shardCount());
 

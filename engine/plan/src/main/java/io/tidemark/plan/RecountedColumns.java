@@ -2,10 +2,13 @@ package io.tidemark.plan;
 
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -42,6 +45,35 @@ public record RecountedColumns(Build build) {
     };
   }
 
+  /** Throws if a statement that names them might change rows that a view has closed. */
+  public static void requireNoClosedRows(
+      Statement.Ddl ddl, Catalog catalog, Predicate<RelationId> hasDropped) {
+    for (Statement.Ddl part : ddl.parts()) {
+      if (part instanceof Statement.WidenColumns change && hasDropped.test(change.source().id())) {
+        catalog
+            .views()
+            .filter(view ->
+                change.readers().contains(view.id()) && ViewOptions.emitOnClose(view.options()))
+            .forEach(view -> requireUnusedBy(view, change, catalog));
+      }
+    }
+  }
+
+  private static void requireUnusedBy(
+      Relation.View view, Statement.WidenColumns change, Catalog catalog) {
+    Set<ColumnUses.Use> uses = ColumnUses.of(new Rel.Scan(view.id(), view.types()), catalog, true);
+    for (int column : change.recounted()) {
+      String name = change.earlier().get(column).name();
+      if (change.readers().stream()
+          .anyMatch(reader -> uses.contains(new ColumnUses.Use(reader, name)))) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "cannot widen column \"%s\", since \"%s\" may have closed rows without its large values; drop that view first"
+                .formatted(name, view.name()));
+      }
+    }
+  }
+
   /** Returns those of one source. */
   public BitSet of(RelationId source) {
     BitSet columns = new BitSet();
@@ -58,7 +90,9 @@ public record RecountedColumns(Build build) {
             recounted.stream()
                 .filter(column -> column < change.earlier().size())
                 .forEach(column -> columns.set(column, change.source().columns().get(column))));
-    return recounted.isEmpty() ? source : source.widened(columns, source.defaults());
+    return recounted.isEmpty()
+        ? source
+        : FormerLengths.keptIn(source, columns).widened(columns, source.defaults());
   }
 
   private Stream<Statement.WidenColumns> changesOf(RelationId source) {

@@ -92,13 +92,18 @@ final class AliasChains {
         .filter(branch -> branch.getType() == Schema.Type.RECORD);
   }
 
-  /** Returns all names and aliases of the fields of a schema, and of all versions. */
-  Stream<String> namesBeside(Schema value) {
-    return Stream.concat(
-            rowsOf(value).stream(),
-            versions.stream().flatMap(version -> version.rows.stream()).map(Row::record))
-        .flatMap(record -> record.getFields().stream())
-        .flatMap(field -> Stream.concat(Stream.of(field.name()), field.aliases().stream()));
+  /** Returns, for each row of a schema, all names and aliases of its fields in all versions. */
+  Stream<List<String>> namesBeside(Schema value) {
+    List<Schema> rows = rowsOf(value);
+    return rows.stream()
+        .map(row ->
+            Stream.concat(
+                    Stream.of(row),
+                    rowsLike(row, rows.size() == 1, versions).stream().map(Row::record))
+                .flatMap(record -> record.getFields().stream())
+                .flatMap(field -> Stream.concat(Stream.of(field.name()), field.aliases().stream()))
+                .distinct()
+                .toList());
   }
 
   Stream<FieldHistory> allFields() {
@@ -169,7 +174,10 @@ final class AliasChains {
   /** Leaves out the names that only other versions give a field, and its own gives to another. */
   private static List<String> free(Set<String> names, Schema.Field field, Row own) {
     return names.stream()
-        .filter(name -> field.aliases().contains(name) || own.heirsOf(List.of(name)).isEmpty())
+        .filter(name ->
+            name.equals(field.name())
+                || field.aliases().contains(name)
+                || own.heirsOf(List.of(name)).isEmpty())
         .toList();
   }
 }

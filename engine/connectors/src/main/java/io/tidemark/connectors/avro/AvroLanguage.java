@@ -38,7 +38,7 @@ public record AvroLanguage(ColumnAliases aliases, LateRenames renames, boolean d
       }
 
       @Override
-      public Stream<String> namesBeside(AvroSchema schema) {
+      public Stream<List<String>> namesBeside(AvroSchema schema) {
         return chains.namesBeside(schema.root());
       }
 

@@ -101,7 +101,10 @@ final class RecordFields {
     for (Schema.Field field : record.getFields()) {
       int first = fields.size();
       Column own = columnOf(field.name(), role);
-      if (own != null || !byAlias.containsValue(field)) {
+      // Debezium's own fields, such as __deleted, keep their meaning whatever column they fill.
+      if (own != null
+          || !byAlias.containsValue(field)
+          || (role == Role.ROW && field.name().startsWith("__"))) {
         fields.add(feeding(own, field.name(), field, role, false));
       }
       for (Column column : byAlias.isEmpty() ? List.<Column>of() : columns) {

@@ -125,7 +125,7 @@ final class SourceFormat {
             .skip(columns.size() - source.addedValues().size())
             .map(Column::name)
             .collect(Collectors.toSet());
-    int keyVersion = Integer.parseInt(options.choice("key_version", "1", "2", "3", "4"));
+    int keyVersion = Integer.parseInt(options.choice("key_version", "1", "2", "3", "4", "5"));
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
     keyColumn =
@@ -144,9 +144,14 @@ final class SourceFormat {
     parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
     registry = format.equals("json") ? null : new SchemaRegistry(options, rules.rejectsAmbiguous());
     aliases = registry == null ? ColumnAliases.NONE : ColumnAliases.of(source, options);
+    // Release 0.4.0 followed Protobuf's renames without listing them, except for added columns.
+    boolean listsRenames = !isProtobuf || keyVersion >= 5;
     renames =
         new LateRenames(
-            fields.stream().map(columns::get).toList(), rules, aliases, !primaryKey.isEmpty());
+            fields.stream().map(columns::get).toList(),
+            rules,
+            aliases,
+            column -> !primaryKey.isEmpty() && (listsRenames || added.contains(column)));
     firstKeyVersion = keyVersion == 1;
     keysHaveLengths = keyVersion < 3;
     boolean framedKeys =

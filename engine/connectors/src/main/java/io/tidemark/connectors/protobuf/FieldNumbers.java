@@ -1,6 +1,5 @@
 package io.tidemark.connectors.protobuf;
 
-import com.squareup.wire.schema.Field.Label;
 import com.squareup.wire.schema.internal.parser.FieldElement;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import java.util.Collection;
@@ -17,13 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 record FieldNumbers(SortedMap<Integer, Numbered> byNumber, Map<String, Numbered> byName) {
   /** One field. Its type's name has no scope. */
-  record Numbered(int number, String name, String type, boolean repeats) {
+  record Numbered(int number, String name, String type) {
     Numbered(FieldElement field) {
-      this(
-          field.getTag(),
-          field.getName(),
-          simple(field.getType()),
-          field.getLabel() == Label.REPEATED);
+      this(field.getTag(), field.getName(), simple(field.getType()));
     }
 
     /** Returns whether the type of one field can have become that of the other. */
@@ -33,7 +28,7 @@ record FieldNumbers(SortedMap<Integer, Numbered> byNumber, Map<String, Numbered>
       if (own == FieldType.UNKNOWN || others == FieldType.UNKNOWN) {
         return mayStandForNamedType(own) && mayStandForNamedType(others);
       }
-      return own.wireType() == others.wireType() && repeats == other.repeats;
+      return own.wireType() == others.wireType();
     }
 
     /** An enum can become an integer, and a message bytes. */

@@ -8,7 +8,6 @@ import io.tidemark.connectors.registry.FieldHistory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +38,7 @@ final class MessageVersions {
         FieldNumbers numbers = FieldNumbers.of(message);
         byMessage.computeIfAbsent(scope + type.getName(), _ -> new ArrayList<>()).add(numbers);
         numbers.fields().stream()
-            .map(Numbered::type)
+            .map(field -> field.type().replaceAll("^map<.*, *|>$", ""))
             .filter(name -> !name.equals(type.getName()))
             .forEach(parts::add);
         collect(scope + type.getName() + ".", type.getNestedTypes());
@@ -47,15 +46,23 @@ final class MessageVersions {
     }
   }
 
-  Stream<String> names() {
-    return byMessage.values().stream()
-        .flatMap(List::stream)
+  /** Returns the messages that are no part of another, and so are likely to be records. */
+  Stream<String> outermost() {
+    return byMessage.keySet().stream().filter(this::isOutermost);
+  }
+
+  private boolean isOutermost(String message) {
+    return !parts.contains(FieldNumbers.simple(message));
+  }
+
+  Stream<String> namesIn(String message) {
+    return byMessage.getOrDefault(message, List.of()).stream()
         .flatMap(numbers -> numbers.byName().keySet().stream());
   }
 
   Stream<FieldHistory> allFields(boolean ofParts) {
     return byMessage.entrySet().stream()
-        .filter(message -> ofParts || !parts.contains(FieldNumbers.simple(message.getKey())))
+        .filter(message -> ofParts || isOutermost(message.getKey()))
         .flatMap(message ->
             message.getValue().stream()
                 .distinct()
@@ -82,7 +89,7 @@ final class MessageVersions {
   /** A field that a version has removed comes back only with both its number and its name. */
   private static List<String> namesOf(
       Numbered start, FieldNumbers own, List<FieldNumbers> others, List<String> doubtful) {
-    Set<String> names = new LinkedHashSet<>();
+    List<String> names = new ArrayList<>();
     Numbered field = start;
     FieldNumbers version = own;
     boolean isRemoved = false;
@@ -94,12 +101,14 @@ final class MessageVersions {
       }
       isRemoved = same == null || (isRemoved && !same.equals(field));
       if (same != null && !isRemoved) {
+        if (!same.name().equals(field.name())) {
+          names.add(same.name());
+        }
         field = same;
         version = next;
-        names.add(field.name());
       }
     }
-    names.remove(start.name());
+
     return List.copyOf(names);
   }
 }

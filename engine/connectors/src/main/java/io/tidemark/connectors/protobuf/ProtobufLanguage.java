@@ -25,8 +25,15 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
       }
 
       @Override
-      public Stream<String> namesBeside(ProtoSchema schema) {
-        return Stream.concat(new MessageVersions(List.of(schema.text)).names(), messages.names());
+      public Stream<List<String>> namesBeside(ProtoSchema schema) {
+        MessageVersions own = new MessageVersions(List.of(schema.text));
+        // Messages that refer to each other are all parts.
+        Stream<String> rows =
+            own.outermost().findAny().isPresent()
+                ? own.outermost()
+                : schema.outermost.stream().map(type -> type.name);
+        return rows.map(
+            row -> Stream.concat(own.namesIn(row), messages.namesIn(row)).distinct().toList());
       }
 
       @Override

@@ -168,7 +168,9 @@ public final class ProtobufToJson extends JsonTexts {
         continue;
       }
       // Debezium's own fields, such as __deleted, are needed without a column.
-      if (!written.get(index) && (others != Others.NAMES || name.startsWith("__"))) {
+      boolean isNeeded =
+          name.startsWith("__") && others != Others.VALUES && !columns.isColumn(name);
+      if (isNeeded || (!written.get(index) && others != Others.NAMES)) {
         json.writeName(name);
         writeField(fields, index, Kind.UNKNOWN, 0);
       } else if (others != Others.VALUES && !columns.isColumn(name)) {

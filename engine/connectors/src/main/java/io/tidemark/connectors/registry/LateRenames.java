@@ -7,6 +7,7 @@ import io.tidemark.types.Column;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,28 +21,46 @@ public final class LateRenames {
   private final Set<String> keyColumns;
   private final FieldMatcher matcher;
   private final ColumnAliases known;
-  private final boolean storesRows;
+  private final Predicate<String> isGuarded;
 
-  /** Takes the columns that fields fill. */
+  /**
+   * Takes the columns that fields fill.
+   *
+   * @param isGuarded whether the source stops if stored rows may lack the values of a column
+   */
   public LateRenames(
-      List<Column> columns, DecodingRules rules, ColumnAliases known, boolean storesRows) {
+      List<Column> columns, DecodingRules rules, ColumnAliases known, Predicate<String> isGuarded) {
     this.columns = columns;
     this.known = known;
-    this.storesRows = storesRows;
+    this.isGuarded = isGuarded;
     keyColumns = rules.keyColumns();
     matcher = new FieldMatcher(columns, rules);
   }
 
-  /** Returns a column of the key, or of the value, that none of some names stands for, or null. */
-  @Nullable String openColumn(Stream<String> fields, boolean ofKey) {
-    List<String> names = fields.distinct().toList();
+  /**
+   * Returns a column of the key, or of the value, that only a rename could fill, or null. That is
+   * one which no type of row has. Among several types, it is also one that a type with a spare
+   * field lacks.
+   *
+   * @param types the names of each one's fields
+   */
+  @Nullable String openColumn(Stream<List<String>> types, boolean ofKey) {
+    List<List<String>> all = types.toList();
+    return Stream.concat(
+            Stream.of(all.stream().flatMap(List::stream).toList()),
+            all.stream()
+                .filter(names -> names.stream().anyMatch(name -> matcher.find(name) == null)))
+        .flatMap(names -> columnsWithout(names, ofKey))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Stream<String> columnsWithout(List<String> names, boolean ofKey) {
     Set<String> filled = names.stream().flatMap(this::columnOf).collect(Collectors.toSet());
     return columns.stream()
         .map(Column::name)
         .filter(column -> !names.isEmpty() && keyColumns.contains(column) == ofKey)
-        .filter(column -> !filled.contains(column) && !known.settle(column))
-        .findFirst()
-        .orElse(null);
+        .filter(column -> !filled.contains(column) && !known.settle(column));
   }
 
   /** Returns why the source must stop before a record with these fields, or else null. */
@@ -77,7 +96,7 @@ public final class LateRenames {
     List<Alias> late =
         fields.stream()
             .flatMap(this::aliasesNeededFor)
-            .filter(alias -> storesRows && !known.include(alias))
+            .filter(alias -> isGuarded.test(alias.column()) && !known.include(alias))
             .toList();
     return late.stream()
         .findFirst()

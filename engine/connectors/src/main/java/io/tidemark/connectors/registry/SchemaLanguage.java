@@ -30,8 +30,11 @@ public interface SchemaLanguage<S> {
      */
     S parse(List<String> texts);
 
-    /** Returns the names of the fields of a schema that it has parsed, and of all versions. */
-    Stream<String> namesBeside(S schema);
+    /**
+     * Returns, for each type of row in a schema that it has parsed, its fields' names in all
+     * versions.
+     */
+    Stream<List<String>> namesBeside(S schema);
 
     /**
      * Returns the fields of all versions.

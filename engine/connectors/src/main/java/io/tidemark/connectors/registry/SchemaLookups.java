@@ -76,7 +76,9 @@ public final class SchemaLookups<S> {
     // The next answer has half of the time to come, so that steady reading never waits.
     return lease.isCurrent()
         && clock.nanos() - lease.heard.nanos()
-            < (lease.openColumn == null ? DENIAL_LIFE_NANOS : RETRY_NANOS / 2);
+            < (lease.openColumn == null && lease.heard.trouble() == null
+                ? DENIAL_LIFE_NANOS
+                : RETRY_NANOS / 2);
   }
 
   /**

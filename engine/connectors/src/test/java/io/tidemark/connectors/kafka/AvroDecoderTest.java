@@ -165,10 +165,16 @@ class AvroDecoderTest {
     answers.put("/schemas/types", List.of("AVRO"));
     answers.put("/schemas/ids/1", Map.of("schema", record("cost", "units")));
     answers.put("/schemas/ids/2", Map.of("schema", ORDER));
+    answers.put(
+        "/schemas/ids/3",
+        Map.of(
+            "schema",
+            "[%s, %s]".formatted(record("cost", "units"), ORDER.replace("Order", "Refund"))));
     statusOfSubjects = status;
 
     assertThat(read(KEY, VALUE)).contains("waits", "renamed to column \"price\"");
     assertThat(read(KEY, "00000000026404")).isEqualTo("(7, 50, 2)");
+    assertThat(read(KEY, "0000000003006404")).contains("waits");
     context = " aliases=price=price";
     assertThat(read(KEY, VALUE)).isEqualTo("(7, null, 2)");
   }
