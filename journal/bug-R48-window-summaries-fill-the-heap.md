@@ -9,6 +9,9 @@
 **Fix.** Summaries are counted, and an operator keeps no tree after its turn. Calls that sum up the same column in the same way share their summaries in memory,
 or one row's frames would not fit the allowance. The stored bytes are unchanged.
 
+**First attempt.** Summaries got an allowance of their own, beside 2 MB of stored bytes. The wide rows of one frame did not fit that, and the test took 213 s. With one
+allowance of 8 MB for what rows take in memory, it takes 22 s.
+
 **Test.** `ManySmallPartsTest.aViewWithManyFrames`.
 
 **Cost.** A window with long frames over hundreds of different columns reads its nodes again and again.

@@ -27,17 +27,16 @@ final class NodeTable {
   private static final int NODE = 2;
   private static final int FREED = 3;
 
-  /** What a summary takes as objects, which is many times its stored size. */
-  private static final int SUMMARY_BYTES = 64;
+  /** What an item or a summary takes as objects, which is many times its stored size. */
+private static final int OBJECT_BYTES = 64;
 
   private final TableId table;
   private final List<Measure> measures = new ArrayList<>();
 
-  /** For each measure the first with its meaning, whose summaries it shares in memory. */
-  private final List<Integer> firstAlike = new ArrayList<>();
+  /** The measure of each stored summary. Calls share a measure in memory, but not when stored. */
+  private final List<Integer> storedMeasures = new ArrayList<>();
 
-  private long meanings;
-  private long summarizedItems;
+  private long madeBytes;
 
   private final Records read = new Records();
   private final Records written = new Records();
@@ -49,14 +48,17 @@ final class NodeTable {
 
   /** Adds a measure before any tree is read, and returns its number. */
   int add(Measure measure) {
-    measures.add(measure);
-    firstAlike.add(Lists.transform(measures, Measure::meaning).indexOf(measure.meaning()));
-    meanings += isShared(measures.size() - 1) ? 0 : 1;
-    return measures.size() - 1;
+    int number = Lists.transform(measures, Measure::meaning).indexOf(measure.meaning());
+    if (number < 0) {
+      number = measures.size();
+      measures.add(measure);
+    }
+    storedMeasures.add(number);
+    return number;
   }
 
-  /** Reads a node's items, and returns how many bytes they took. */
-  int load(byte[] partition, Item.Node node, ShardReader state) {
+  /** Reads a node's items. */
+ void load(byte[] partition, Item.Node node, ShardReader state) {
     read.clear();
     addKey(partition, node, read.keys);
     state.get(table, read.keys, read.values);
@@ -64,7 +66,7 @@ final class NodeTable {
       throw new InvariantViolation("%s lacks node %d of a partition".formatted(table, node.id));
     }
     node.items = itemsOf(new NodeReader(read.values, 0));
-    return read.values.lengths[0];
+    
   }
 
   Items itemsOf(NodeReader in) {
@@ -73,12 +75,13 @@ final class NodeTable {
       long head = in.number();
       int kind = (int) (head % KINDS);
       byte[] key = in.raw((int) (head / KINDS));
-      items.add(
-          switch (kind) {
+      Item item = switch (kind) {
             case NODE -> summarized(new Item.Node(key, in.number()), in);
             case FREED -> summarized(new Item.Freed(key), in);
             default -> new Item.Row(key, in.bytes(), kind == STALE_ROW ? 1 : 0);
-          });
+          };
+      items.add(item);
+      madeBytes += OBJECT_BYTES + key.length + (item instanceof Item.Row row ? row.shown.length : 0);
     }
     return items;
   }
@@ -87,12 +90,10 @@ final class NodeTable {
     item.size = in.number();
     item.stale = in.number();
     Summary[] summaries = new Summary[measures.size()];
-    for (int i = 0; i < summaries.length; i++) {
-      Summary stored = measures.get(i).reader().apply(in);
-      summaries[i] = isShared(i) ? summaries[firstAlike.get(i)] : stored;
+    for (int measure : storedMeasures) { summaries[measure] = measures.get(measure).reader().apply(in);
     }
     item.summaries = summaries;
-    summarizedItems++;
+    madeBytes += (long) OBJECT_BYTES * summaries.length;
     return item;
   }
 
@@ -100,23 +101,18 @@ final class NodeTable {
     if (item.summaries == null) {
       Summary[] summaries = new Summary[measures.size()];
       for (int i = 0; i < summaries.length; i++) {
-        summaries[i] = isShared(i) ? summaries[firstAlike.get(i)] : summarize(item, i);
+        summaries[i] = summarize(item, i);
       }
       item.summaries = summaries;
-      summarizedItems++;
+      madeBytes += (long) OBJECT_BYTES * summaries.length;
     }
     return item.summaries;
   }
 
-  private boolean isShared(int measure) {
-    return firstAlike.get(measure) < measure;
-  }
-
-  /** Returns about how much memory the summaries take that were made since the last call. */
-  long takeSummaryBytes() {
-    long bytes =
-        summarizedItems * (Integer.BYTES * (long) measures.size() + SUMMARY_BYTES * meanings);
-    summarizedItems = 0;
+  /** Returns about how much memory the items and summaries take that were made since the last call. */
+  long takeMadeBytes() {
+    long bytes = madeBytes;
+    madeBytes = 0;
     return bytes;
   }
 
@@ -174,8 +170,9 @@ final class NodeTable {
   private void writeSummaries(Item item) {
     out.number(item.size);
     out.number(item.stale);
-    for (Summary summary : summariesOf(item)) {
-      summary.write(out);
+    Summary[] summaries = summariesOf(item);
+      for (int measure : storedMeasures) {
+      summaries[measure].write(out);
     }
   }
 

@@ -26,7 +26,7 @@ final class RowTree {
   private static final int MAX_LEAF_BYTES = 2 << 10;
 
   /** The nodes that one row's frames need must fit, or each row would read them again. */
-  private static final int MAX_SUMMARY_BYTES = 4 * ShardWriter.PAGE_BYTES;
+  private static final int MAX_HELD_BYTES = 4 * ShardWriter.PAGE_BYTES;
 
   private static final byte[] LEAST_KEY = {};
 
@@ -42,7 +42,7 @@ final class RowTree {
   private long due;
 
   private long heldBytes;
-  private long summaryBytes;
+  
   private long version;
 
   // The leaf that was found last, since most work is on a row and its neighbours. The path has the
@@ -76,7 +76,6 @@ final class RowTree {
     finalRows = stored == null ? 0 : stored.number();
     due = stored != null && stored.flag() ? stored.number() : Sweeper.NEVER;
     root.hold(stored == null ? new Items() : store.itemsOf(stored));
-    summaryBytes = 0;
     heldBytes = 0;
     depth = 0;
     version++;
@@ -109,8 +108,8 @@ final class RowTree {
   /** Counts bytes that a row has gained, and lets go of the nodes once they take much memory. */
   void trim(int gainedBytes) {
     heldBytes += gainedBytes + TurnBudget.ROW_OVERHEAD_BYTES;
-    summaryBytes += store.takeSummaryBytes();
-    if (heldBytes > ShardWriter.PAGE_BYTES || summaryBytes > MAX_SUMMARY_BYTES) {
+    heldBytes += store.takeMadeBytes();
+    if (heldBytes > MAX_HELD_BYTES) {
       close();
       store.flush(requireNonNull(state));
       Items items = read(root);
@@ -119,7 +118,6 @@ final class RowTree {
           child.items = null;
         }
       }
-      summaryBytes = 0;
       heldBytes = 0;
       depth = 0;
     }
@@ -169,7 +167,7 @@ final class RowTree {
 
   private Items read(Item.Node node) {
     if (node.items == null) {
-      heldBytes += store.load(partition, node, requireNonNull(state));
+      store.load(partition, node, requireNonNull(state));
     }
     return requireNonNull(node.items);
   }
