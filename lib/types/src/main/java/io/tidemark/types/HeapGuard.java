@@ -168,7 +168,9 @@ public final class HeapGuard {
     if (!fits(bytes, memory.clientBytes())) {
       // Only a collection tells how much of the heap is garbage.
       System.gc();
-      if (!fits(bytes, memory.clientBytes())) {
+      // Queries reserve the rows that they collect, but not those that pass through them.
+      long unreserved = Math.max(0, QueryVectors.heldByAll() - memory.queries().usedBytes());
+      if (!fits(bytes, memory.clientBytes() + unreserved)) {
         throw new Exhausted(total);
       }
     }

@@ -73,6 +73,14 @@ public final class QueryVectors {
     return true;
   }
 
+  /** Returns the size of all queries' vectors that have not been collected. */
+  static long heldByAll() {
+    synchronized (HOLDERS) {
+      HOLDERS.forEach(QueryVectors::forgetCollected);
+      return totalBytes;
+    }
+  }
+
   /** Throws {@link SqlException} if a query has no room to give a vector larger arrays. */
   static void admit(Vector vector, long oldBytes, long newBytes) {
     QueryVectors run = newBytes <= IGNORED_BYTES ? null : CURRENT.get();

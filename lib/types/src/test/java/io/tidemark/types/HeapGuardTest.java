@@ -3,6 +3,7 @@ package io.tidemark.types;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.Reference;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -10,15 +11,35 @@ import org.junit.jupiter.api.Test;
 class HeapGuardTest {
   private static final long TENTH = Runtime.getRuntime().maxMemory() / 10;
 
+  private final NodeMemory memory = NodeMemory.ofProcess(true);
+
   @Test
   void whatClientsHaveReservedIsNotHeldAgainstAView() throws Exception {
-    NodeMemory memory = NodeMemory.ofProcess(true);
+    assertFitsOnlyAfter(() -> memory.queries().reserve(3 * TENTH));
+  }
+
+  @Test
+  void norAreTheRowsThatPassThroughAQuery() throws Exception {
+    QueryVectors run = new QueryVectors();
+    run.setShare(4 * TENTH);
+    Vector grown = new LongVector();
+    var _ = QueryVectors.countFor(run);
+    try {
+      assertFitsOnlyAfter(() -> QueryVectors.admit(grown, 0, 3 * TENTH));
+    } finally {
+      var _ = QueryVectors.countFor(null);
+      var _ = run.end();
+      Reference.reachabilityFence(grown);
+    }
+  }
+
+  private void assertFitsOnlyAfter(Runnable clientsTakeTheirPart) throws Exception {
     // These bytes stand for the view's and the queries' together.
     Runnable request = () -> HeapGuard.admitReceived(6 * TENTH, 1);
     try (ExecutorService lane = Executors.newSingleThreadExecutor()) {
       lane.execute(() -> HeapGuard.guardThisThread(memory));
       assertThatThrownBy(lane.submit(request)::get).hasCauseInstanceOf(HeapGuard.Exhausted.class);
-      memory.queries().reserve(3 * TENTH);
+      clientsTakeTheirPart.run();
       lane.submit(request).get();
     }
   }

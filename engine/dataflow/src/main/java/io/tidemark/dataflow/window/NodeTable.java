@@ -28,7 +28,7 @@ final class NodeTable {
   private static final int FREED = 3;
 
   /** What an item or a summary takes as objects, which is many times its stored size. */
-private static final int OBJECT_BYTES = 64;
+  private static final int OBJECT_BYTES = 64;
 
   private final TableId table;
   private final List<Measure> measures = new ArrayList<>();
@@ -58,7 +58,7 @@ private static final int OBJECT_BYTES = 64;
   }
 
   /** Reads a node's items. */
- void load(byte[] partition, Item.Node node, ShardReader state) {
+  void load(byte[] partition, Item.Node node, ShardReader state) {
     read.clear();
     addKey(partition, node, read.keys);
     state.get(table, read.keys, read.values);
@@ -66,7 +66,6 @@ private static final int OBJECT_BYTES = 64;
       throw new InvariantViolation("%s lacks node %d of a partition".formatted(table, node.id));
     }
     node.items = itemsOf(new NodeReader(read.values, 0));
-    
   }
 
   Items itemsOf(NodeReader in) {
@@ -75,13 +74,15 @@ private static final int OBJECT_BYTES = 64;
       long head = in.number();
       int kind = (int) (head % KINDS);
       byte[] key = in.raw((int) (head / KINDS));
-      Item item = switch (kind) {
+      Item item =
+          switch (kind) {
             case NODE -> summarized(new Item.Node(key, in.number()), in);
             case FREED -> summarized(new Item.Freed(key), in);
             default -> new Item.Row(key, in.bytes(), kind == STALE_ROW ? 1 : 0);
           };
       items.add(item);
-      madeBytes += OBJECT_BYTES + key.length + (item instanceof Item.Row row ? row.shown.length : 0);
+      madeBytes +=
+          OBJECT_BYTES + key.length + (item instanceof Item.Row row ? row.shown.length : 0);
     }
     return items;
   }
@@ -90,7 +91,8 @@ private static final int OBJECT_BYTES = 64;
     item.size = in.number();
     item.stale = in.number();
     Summary[] summaries = new Summary[measures.size()];
-    for (int measure : storedMeasures) { summaries[measure] = measures.get(measure).reader().apply(in);
+    for (int measure : storedMeasures) {
+      summaries[measure] = measures.get(measure).reader().apply(in);
     }
     item.summaries = summaries;
     madeBytes += (long) OBJECT_BYTES * summaries.length;
@@ -109,7 +111,9 @@ private static final int OBJECT_BYTES = 64;
     return item.summaries;
   }
 
-  /** Returns about how much memory the items and summaries take that were made since the last call. */
+  /**
+   * Returns about how much memory the items and summaries take that were made since the last call.
+   */
   long takeMadeBytes() {
     long bytes = madeBytes;
     madeBytes = 0;
@@ -171,7 +175,7 @@ private static final int OBJECT_BYTES = 64;
     out.number(item.size);
     out.number(item.stale);
     Summary[] summaries = summariesOf(item);
-      for (int measure : storedMeasures) {
+    for (int measure : storedMeasures) {
       summaries[measure].write(out);
     }
   }

@@ -42,7 +42,7 @@ final class RowTree {
   private long due;
 
   private long heldBytes;
-  
+
   private long version;
 
   // The leaf that was found last, since most work is on a row and its neighbours. The path has the
