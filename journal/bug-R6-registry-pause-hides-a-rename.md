@@ -8,6 +8,6 @@
 
 **Fix.** Only the registry's own word that there is no such subject counts. After any other failure, records wait if a rename could fill a column, as in [R5](bug-R5-old-producer-after-a-rename.md).
 
-**Cost.** Behind a proxy or a login that allows only look-ups by id, a column that the record lacks must be named in `aliases`.
+**Cost.** Behind a proxy or a login that allows only look-ups by id, a column that the record lacks must be named in `aliases`. Earlier manuals allowed such a login, so their sources still take a 403 for no renames.
 
 **Test.** `AvroDecoderTest`.

@@ -8,4 +8,6 @@
 
 **Fix.** `AliasChains` parses every version with its references, and follows each record's fields both ways. That covers Debezium's rows too. Since it sees all versions, an alias that no version had as a name no longer stops an upsert source, which was a part of R66.
 
+At first a chain stopped the upsert sources of earlier releases, which have listed only its last link. A tester of these fixes showed that for sources with right rows, so they now stop only where they did before.
+
 **Test.** `avro-renames.case`.

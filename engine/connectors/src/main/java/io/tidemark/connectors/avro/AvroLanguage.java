@@ -10,8 +10,14 @@ import java.util.stream.Stream;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 
-/** Reads Avro's schemas, and gives their fields the names that they have in other versions. */
-public record AvroLanguage(ColumnAliases aliases, LateRenames renames, boolean debezium)
+/**
+ * Reads Avro's schemas, and gives their fields the names that they have in other versions.
+ *
+ * @param stopsAtChains false for a source from before {@code key_version = '5'}, which has listed
+ *     only the former names that a schema gives itself
+ */
+public record AvroLanguage(
+    ColumnAliases aliases, LateRenames renames, boolean debezium, boolean stopsAtChains)
     implements SchemaLanguage<AvroSchema> {
   @Override
   public String name() {
@@ -29,9 +35,9 @@ public record AvroLanguage(ColumnAliases aliases, LateRenames renames, boolean d
         List<FieldHistory> all = new ArrayList<>();
         for (Schema row : chains.rowsOf(schema)) {
           for (FieldHistory field : chains.fieldsOf(row, texts)) {
+            all.add(stopsAtChains ? field : field.within(row.getField(field.name()).aliases()));
             Stream.concat(field.otherNames(), declared.columnsOf(field.name()))
                 .forEach(row.getField(field.name())::addAlias);
-            all.add(field);
           }
         }
         return new AvroSchema(schema, renames.reasonToStop(all));

@@ -65,6 +65,9 @@ final class SourceFormat {
   private final ColumnAliases aliases;
   private final LateRenames renames;
 
+  /** Whether it has always needed its subject's versions, and has listed the renames in them. */
+  private final boolean knowsAllRenames;
+
   /** The column that {@code key_column} names. */
   private final @Nullable Column keyColumn;
 
@@ -126,6 +129,7 @@ final class SourceFormat {
             .map(Column::name)
             .collect(Collectors.toSet());
     int keyVersion = Integer.parseInt(options.choice("key_version", "1", "2", "3", "4", "5"));
+    knowsAllRenames = keyVersion >= 5;
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
     keyColumn =
@@ -142,16 +146,20 @@ final class SourceFormat {
     DecodingRules rules = DecodingRules.of(options, source, keyColumns, debezium, keyVersion);
     // A source of an earlier release goes on reading the events that it has always read.
     parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
-    registry = format.equals("json") ? null : new SchemaRegistry(options, rules.rejectsAmbiguous());
+    registry =
+        format.equals("json")
+            ? null
+            : new SchemaRegistry(options, rules.rejectsAmbiguous(), knowsAllRenames);
     aliases = registry == null ? ColumnAliases.NONE : ColumnAliases.of(source, options);
-    // Release 0.4.0 followed Protobuf's renames without listing them, except for added columns.
-    boolean listsRenames = !isProtobuf || keyVersion >= 5;
+    // Release 0.4.0 followed Protobuf's renames without listing them, but not into added columns.
     renames =
         new LateRenames(
             fields.stream().map(columns::get).toList(),
             rules,
             aliases,
-            column -> !primaryKey.isEmpty() && (listsRenames || added.contains(column)));
+            column ->
+                !primaryKey.isEmpty()
+                    && (knowsAllRenames || !isProtobuf || added.contains(column)));
     firstKeyVersion = keyVersion == 1;
     keysHaveLengths = keyVersion < 3;
     boolean framedKeys =
@@ -168,7 +176,9 @@ final class SourceFormat {
   /** See {@link RenamedFields#noteIn}. */
   Relation.Source withRenamedFields(Relation.Source source, int firstNew) {
     SchemaLanguage<?> language =
-        isProtobuf ? new ProtobufLanguage() : new AvroLanguage(aliases, renames, debezium);
+        isProtobuf
+            ? new ProtobufLanguage()
+            : new AvroLanguage(aliases, renames, debezium, knowsAllRenames);
     return registry == null ? source : RenamedFields.noteIn(source, firstNew, language, renames);
   }
 
@@ -213,7 +223,11 @@ final class SourceFormat {
       };
     }
     var lookups =
-        new SchemaLookups<>(registry, clock, new AvroLanguage(aliases, renames, debezium), renames);
+        new SchemaLookups<>(
+            registry,
+            clock,
+            new AvroLanguage(aliases, renames, debezium, knowsAllRenames),
+            renames);
     return () ->
         withParts(
             new AvroDecoder(

@@ -1,6 +1,8 @@
 package io.tidemark.connectors.registry;
 
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +32,18 @@ public record FieldHistory(
         .flatMap(List::stream)
         .filter(other -> !other.equals(name))
         .distinct();
+  }
+
+  /** Returns it with no former names but some, and its own. */
+  public FieldHistory within(Set<String> former) {
+    Predicate<String> isKept = other -> other.equals(name) || former.contains(other);
+    return new FieldHistory(
+        name,
+        earlier.stream().filter(isKept).toList(),
+        aliases.stream().filter(isKept).toList(),
+        isComplete,
+        List.of(),
+        doubtful);
   }
 
   Stream<String> allNames() {

@@ -171,6 +171,10 @@ class AvroDecoderTest {
             "schema",
             "[%s, %s]".formatted(record("cost", "units"), ORDER.replace("Order", "Refund"))));
     statusOfSubjects = status;
+    assertThat(read(KEY, VALUE))
+        .as("in a source of 0.4.0")
+        .contains(status == 403 ? "(7, null, 2)" : "waits");
+    keyVersion = 5;
 
     assertThat(read(KEY, VALUE)).contains("waits", "renamed to column \"price\"");
     assertThat(read(KEY, "00000000026404")).isEqualTo("(7, 50, 2)");

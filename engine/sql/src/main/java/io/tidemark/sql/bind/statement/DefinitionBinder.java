@@ -158,7 +158,7 @@ final class DefinitionBinder {
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     if ("kafka".equals(options.get("connector"))) {
       // A stored source that lacks this option reads keys and envelopes as version 1 did.
-      options.putIfAbsent("key_version", "protobuf".equals(options.get("format")) ? "5" : "4");
+      options.putIfAbsent("key_version", "5");
     }
     return new Relation.Source(
             UNASSIGNED,
