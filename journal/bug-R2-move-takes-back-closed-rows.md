@@ -15,3 +15,6 @@ get there, as with a longer delay, the move is refused.
 **Test.** `MovesTest.closedRowsStayWhileTheNewSourceHasYetToFindAPartitionQuiet` and `aLongerDelayMayNotTakeClosedRowsBack`.
 
 **Cost.** Such a move can take `idle_after` longer.
+
+**A tester of the fix** found that a move to a longer delay never ended if one busy partition was far ahead, whose watermark passed for reachable. Partitions are now
+compared one by one (`MovesTest.norMayItIfOnePartitionIsFarAhead`).

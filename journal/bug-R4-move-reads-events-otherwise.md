@@ -12,3 +12,7 @@ parts of the record and rules for keys count only for the columns that both vers
 **Test.** `replace-onto-source-that-reads-otherwise.case`.
 
 **Cost.** Correcting a unit or a default by a move, or moving between events and upserts, now needs `history = 'discard'`.
+
+**A tester of the fix** got past it with `created_at` and `"createdAt"`, which read one field. Columns are now paired by all their spellings. A widened `varchar` and an alias of a column
+for itself refused moves needlessly, and no longer do. A move to a source with a first `timestamp_unit` is still refused: without a unit a source accepts a date such as `20270104`,
+and nothing records whether it has ([R66](bug-R66-needless-stops-of-sources.md)).

@@ -19,3 +19,6 @@ same holds for events whose times are from before the pause.
 
 **Leads that were no bugs**, by reading. A partition without a leader makes the whole source unreachable, so it never counts as quiet. A view that needs
 forgotten verdicts is refused.
+
+**A tester of the fix** found that an outage of the registry held the watermark too, and that `wait_for_offset` then hung. The count of partitions now comes from any broker's
+metadata, and the wait gives `57P03` while the watermark is held back (`WatermarksTest.itRisesAsLongAsThePartitionsAreKnown`).

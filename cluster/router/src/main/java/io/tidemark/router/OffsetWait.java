@@ -110,8 +110,10 @@ final class OffsetWait {
       awaitedNanos = clock.nanos();
     }
     WatermarkProgress watermark = epoch.committed().watermarkOf(read.id());
-    dueMicros = requireNonNullElse(dueMicros, watermark.expectedMicros(read.id()));
-    if (doubt == null && now.sightedMillis() > calledMillis) {
+    // A partition that is found meanwhile holds the watermark back.
+    long expected = watermark.expectedMicros(read.id());
+    dueMicros = Math.min(expected, requireNonNullElse(dueMicros, expected));
+    if (doubt == null && now.sightedMillis() > calledMillis && watermark.dueMicros() >= dueMicros) {
       return watermark.micros() >= dueMicros;
     }
     if (clock.nanos() - awaitedNanos > TIME_TO_NOTICE.toNanos()) {

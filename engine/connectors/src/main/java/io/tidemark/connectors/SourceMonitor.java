@@ -20,7 +20,7 @@ public interface SourceMonitor extends AutoCloseable {
   /** Returns the latest word on which log has the source's name, also if it is unreachable now. */
   default @Nullable Sighting sighting() {
     return latest() instanceof Found found
-        ? new Sighting(found.identity(), found.askedMillis())
+        ? new Sighting(found.identity(), found.ends().length, found.askedMillis())
         : null;
   }
 
@@ -35,8 +35,11 @@ public interface SourceMonitor extends AutoCloseable {
   @Override
   void close();
 
-  /** A log's {@linkplain Found#identity identity}, and the wall time before that was asked for. */
-  record Sighting(String identity, long askedMillis) {}
+  /**
+   * A log's {@linkplain Found#identity identity} and partitions, and the wall time before that was
+   * asked for.
+   */
+  record Sighting(String identity, int partitions, long askedMillis) {}
 
   /** What is known of the source. */
   sealed interface Finding {}

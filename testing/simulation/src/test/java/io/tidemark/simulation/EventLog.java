@@ -33,6 +33,7 @@ final class EventLog {
   private boolean broken;
   private boolean compacted;
   private boolean hidden;
+  private boolean showsPartitions;
   private boolean stallsReplays;
 
   private EventLog(EventLog original) {
@@ -147,6 +148,16 @@ final class EventLog {
 
   boolean stallsReplays() {
     return stallsReplays;
+  }
+
+  /** Has its monitors know only its partitions, as when a registry is down. */
+  void showOnlyPartitions() {
+    hidden = true;
+    showsPartitions = true;
+  }
+
+  boolean showsPartitions() {
+    return showsPartitions;
   }
 
   /** Has its readers fail for good. */

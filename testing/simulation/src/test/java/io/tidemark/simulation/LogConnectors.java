@@ -47,6 +47,13 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
       }
 
       @Override
+      public Sighting sighting() {
+        return log.showsPartitions()
+            ? new Sighting(log.identity() + " " + topic, log.partitionCount(), clock.wallMillis())
+            : SourceMonitor.super.sighting();
+      }
+
+      @Override
       public void close() {}
     };
   }

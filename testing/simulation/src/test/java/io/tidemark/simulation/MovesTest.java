@@ -55,6 +55,16 @@ class MovesTest {
   }
 
   @Test
+  void norMayItIfOnePartitionIsFarAhead() {
+    define(CLOSED.formatted("orders"));
+    send(0, 100, 200, 300);
+    send(1, 900);
+    createSource("again", 150);
+
+    assertRefused(CLOSED, "has closed further rows", "100", "200");
+  }
+
+  @Test
   void aShorterDelayMayNotMakeCountedEventsLate() {
     define(IN_TIME.formatted("orders"));
     send(0, 200, 195, 100);

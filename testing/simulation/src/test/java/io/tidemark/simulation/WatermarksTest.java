@@ -81,6 +81,16 @@ class WatermarksTest {
   }
 
   @Test
+  void itRisesAsLongAsThePartitionsAreKnown() {
+    log.showOnlyPartitions();
+
+    send(0, 100);
+    send(1, 100);
+
+    assertThat(watermark()).isEqualTo("90");
+  }
+
+  @Test
   void ifAllAreQuietTheGreatestCountsAndNotTheClock() {
     send(0, 15);
     pass(100);

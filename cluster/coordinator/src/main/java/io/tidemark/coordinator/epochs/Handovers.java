@@ -12,6 +12,7 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.WatermarkProgress;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -242,14 +244,21 @@ final class Handovers {
   /** Returns why a source that has all the events is not going to close the old one's rows. */
   private Optional<String> staysOpen(Catalog catalog, Move move, CommittedEpoch epoch) {
     WatermarkProgress own = epoch.watermarkOf(move.to());
+    WatermarkProgress old = epoch.watermarkOf(move.from());
+    // Such a partition trails by its rule, and will for as long as it is busy.
+    boolean trails =
+        IntStream.range(0, own.quietSinceMicros().length)
+            .filter(p -> own.at(move.to(), p) != Watermark.NONE)
+            .anyMatch(
+                p -> own.at(move.to(), p) < Math.min(old.at(move.from(), p), old.dueMicros()));
     long reachable =
-        stands(catalog, move.to())
+        trails || stands(catalog, move.to())
             ? own.dueMicros()
             : LongStream.of(own.cursors().getOrDefault(move.to(), new long[0]))
                 .reduce(own.dueMicros(), Math::max);
     return Optional.of(
             "the watermark of source %s stays behind that of source %s, which has closed further rows"
                 .formatted(catalog.get(move.to()).name(), catalog.get(move.from()).name()))
-        .filter(_ -> reachable < epoch.watermarkOf(move.from()).dueMicros());
+        .filter(_ -> reachable < old.dueMicros());
   }
 }

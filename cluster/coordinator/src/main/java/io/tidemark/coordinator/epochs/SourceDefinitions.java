@@ -9,12 +9,14 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +44,12 @@ final class SourceDefinitions {
 
   private final SourceUse old;
   private final SourceUse fresh;
+  private final List<Column> freshColumns;
 
   private SourceDefinitions(SourceUse old, SourceUse fresh) {
     this.old = old;
     this.fresh = fresh;
+    freshColumns = usedBy(fresh).toList();
   }
 
   /** Returns the first such difference. */
@@ -85,31 +89,43 @@ final class SourceDefinitions {
   }
 
   /** Returns the entries for the columns that matter. A further one only fills what was missing. */
-  private Set<String> aliasesOf(SourceUse use) {
-    Set<String> entries = new TreeSet<>();
-    Set<String> shared = sharedColumns();
-    for (String entry : use.source().options().getOrDefault("aliases", "").split(",", -1)) {
-      if (shared.contains(entry.split("=", -1)[0].strip())) {
-        entries.add(entry.replaceAll("\\s", ""));
-      }
-    }
-    return entries;
+  private Set<List<String>> aliasesOf(SourceUse use) {
+    List<String> shared =
+        usedBy(old)
+            .filter(column -> successorsOf(column).findAny().isPresent())
+            .map(column -> fieldOf(column.name()))
+            .toList();
+    return Stream.of(use.source().options().getOrDefault("aliases", "").split(",", -1))
+        .map(entry -> Stream.of(entry.split("=", -1)).map(name -> fieldOf(name.strip())).toList())
+        .filter(
+            sides -> shared.contains(sides.getFirst()) && !sides.getFirst().equals(sides.getLast()))
+        .collect(Collectors.toSet());
   }
 
-  /** Returns the columns that both versions use. */
-  private Set<String> sharedColumns() {
-    Set<String> shared = new TreeSet<>(old.columns());
-    shared.retainAll(fresh.columns());
-    return shared;
+  private static Stream<Column> usedBy(SourceUse use) {
+    Set<String> names = use.columns();
+    return use.source().columns().stream().filter(column -> names.contains(column.name()));
+  }
+
+  /** Returns the columns from which the new version gets the field of one of the old version's. */
+  private Stream<Column> successorsOf(Column before) {
+    List<Column> namesakes =
+        freshColumns.stream().filter(after -> after.name().equals(before.name())).toList();
+    return namesakes.isEmpty()
+        ? freshColumns.stream()
+            .filter(after -> fieldOf(after.name()).equals(fieldOf(before.name())))
+        : namesakes.stream();
+  }
+
+  /** Returns what all spellings of a name have in common. */
+  private static String fieldOf(String name) {
+    return name.toLowerCase(Locale.ROOT).replaceAll("(?<=.)[^\\p{L}\\p{N}]", "");
   }
 
   private Stream<String> ofColumns() {
-    Set<String> shared = sharedColumns();
-    return old.source().columns().stream()
-        .filter(before -> shared.contains(before.name()))
+    return usedBy(old)
         .flatMap(before ->
-            fresh.source().columns().stream()
-                .filter(after -> after.name().equals(before.name()))
+            successorsOf(before)
                 .flatMap(after -> Stream.ofNullable(cause(before, after)))
                 .map(cause -> "column \"%s\" by another %s".formatted(before.name(), cause)));
   }
@@ -129,7 +145,7 @@ final class SourceDefinitions {
       }
     }
     for (String part : PARTS) {
-      if (name.equals(valueOf(part, old)) != name.equals(valueOf(part, fresh))) {
+      if (name.equals(valueOf(part, old)) != after.name().equals(valueOf(part, fresh))) {
         return part;
       }
     }

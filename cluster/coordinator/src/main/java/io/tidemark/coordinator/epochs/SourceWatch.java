@@ -131,10 +131,14 @@ public final class SourceWatch implements AutoCloseable {
     return finding(source) instanceof SourceMonitor.Found found ? found : null;
   }
 
+  SourceMonitor.@Nullable Sighting sighting(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? null : entry.monitor.sighting();
+  }
+
   /** Returns a source's {@link SourceProgress#sightedMillis}. */
   long sightedMillis(RelationId source, String identity, long nowMillis) {
-    Watched entry = watched.get(source);
-    SourceMonitor.Sighting last = entry == null ? null : entry.monitor.sighting();
+    SourceMonitor.Sighting last = sighting(source);
     return last != null && last.identity().equals(identity) && last.askedMillis() <= nowMillis
         ? last.askedMillis()
         : 0;

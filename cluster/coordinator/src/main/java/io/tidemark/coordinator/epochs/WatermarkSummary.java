@@ -29,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param previous the commit before
  * @param log the leader's latest look at the source's log, if it can be reached
+ * @param sighting the latest word on its partitions, which needs only one broker
  */
 record WatermarkSummary(
     EpochPlan.Feed feed,
     WatermarkPlan plan,
     Watermark rule,
     CommittedEpoch previous,
-    SourceMonitor.@Nullable Found log) {
+    SourceMonitor.@Nullable Found log,
+    SourceMonitor.@Nullable Sighting sighting) {
 
   WatermarkProgress after(
       List<EpochResult.Reading> readings, long[] offsets, long timeMicros, long wallMillis) {
@@ -79,7 +81,7 @@ record WatermarkSummary(
     return new WatermarkProgress(
         Math.max(
             before.dueMicros(),
-            Math.min(due, ceilingMicros(offsets.length, seenMicros, wallMillis))),
+            Math.min(due, ceilingMicros(offsets.length, timeMicros, wallMillis))),
         plan.floorMicros(),
         plan.committed().floorMicros(),
         quietSince,
@@ -102,18 +104,18 @@ record WatermarkSummary(
    * before the leader sees a partition that was added meanwhile. All of that one's events would
    * then be late.
    */
-  private long ceilingMicros(int knownPartitions, long seenMicros, long wallMillis) {
-    if (log == null || log.ends().length > knownPartitions) {
+  private long ceilingMicros(int knownPartitions, long timeMicros, long wallMillis) {
+    if (sighting == null || sighting.partitions() > knownPartitions) {
       return Watermark.NONE;
     }
-    long ageMillis = wallMillis - log.askedMillis();
+    long ageMillis = wallMillis - sighting.askedMillis();
     if (ageMillis <= SourceWatch.RECENT_MILLIS) {
       return Long.MAX_VALUE;
     }
     // Over a slow link no look is recent. A partition that came since has no punctual event before
     // this.
     return ageMillis < SourceWatch.OUTAGE.toMillis()
-        ? seenMicros - rule.delayMicros()
+        ? timeMicros - 1000 * ageMillis - rule.delayMicros()
         : Watermark.NONE;
   }
 

@@ -263,7 +263,7 @@ final class TopicLink implements AutoCloseable {
       return OUTDATED;
     }
     layout = told;
-    sighting = new Sighting(told.identity(), answer.askedMillis());
+    sighting = new Sighting(told.identity(), told.partitions(), answer.askedMillis());
     return null;
   }
 
