@@ -227,7 +227,11 @@ public sealed interface ToCoordinator {
   }
 
   /** What a gateway has heard of, so that only what it lacks is sent. */
-  record Knowledge(long epoch, long catalogVersion, long placementVersion) {}
+  record Knowledge(HistoryPoint newest, long catalogVersion, long placementVersion) {
+    public long epoch() {
+      return newest.stamp().epoch();
+    }
+  }
 
   /**
    * A coordinator's heartbeat.

@@ -51,6 +51,16 @@ public sealed interface ToGateway {
       @Nullable Update update)
       implements ToGateway {}
 
+  /**
+   * Takes the place of any answer or update, if a coordinator does not know the generation of a
+   * gateway's newest epoch as the gateway does. Whichever has the later generation can tell whether
+   * the other is merely behind.
+   *
+   * @param own the start of the coordinator's generation
+   * @param isLost whether the coordinator can tell that the cluster has lost that epoch
+   */
+  record Unrecognised(HistoryPoint own, boolean isLost) implements ToGateway {}
+
   /** Another gateway's order, or this one's own, which goes to all of {@code gateways}. */
   record SessionsAsked(NodeId asker, long id, SessionOrder order, List<NodeId> gateways)
       implements ToGateway {}

@@ -1,5 +1,9 @@
 package io.tidemark.router;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.tidemark.protocol.HistoryPoint;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.SessionOrder;
@@ -44,7 +48,10 @@ public final class ClusterClient implements Cluster {
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
   private static final long IN_USE_NANOS = Duration.ofSeconds(4).toNanos();
 
-  private final Platform platform;
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
+
+private final AtomicBoolean hasLoggedLoss = new AtomicBoolean();
+private final Platform platform;
   private final LocalShards localShards;
   private final Loop loop;
   private final EpochFeed feed;
@@ -301,12 +308,28 @@ public final class ClusterClient implements Cluster {
         feed.accept(update);
         confirmer.spare(coordinator);
       }
+      case ToGateway.Unrecognised(HistoryPoint theirs, boolean isLost) -> {
+        if (isLost || theirs.contradicts(feed.placement())) {
+          giveUpLostEpochs();
+        }
+      }
       case ToGateway.Kept kept -> lease.keepLocally(kept.notice());
       case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
       case ToGateway.SessionsAsked asked ->
           loop.execute(() -> sessions.receive(coordinator, asked));
       case ToGateway.SessionsFound found -> loop.execute(() -> sessions.receive(found));
       case ToGateway.Settled answer -> loop.execute(() -> commands.settle(answer));
+    }
+  }
+
+  /** A gateway's caches, transactions and subscriptions go by numbers that now mean other rows. */
+  private void giveUpLostEpochs() {
+    String cause = "the cluster has lost commits that this node has served";
+    if (!localShards.areAWorkers()) {
+      platform.halt(new IllegalStateException(cause + "; start the node again"));
+    } else if (!hasLoggedLoss.getAndSet(true)) {
+      // A worker has to stay, since its word stops coordinators that have old disks.
+      LOG.error("No query is answered here, since {}. Restore them, or restart the node.", cause);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.router;
 
+import io.tidemark.types.Stamp;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Placement;
@@ -55,9 +57,13 @@ final class EpochFeed {
 
   /** Says what this gateway knows, with the given snapshot as its newest. */
   Knowledge knowledge(@Nullable EpochSnapshot snapshot) {
-    return snapshot == null
-        ? new Knowledge(0, -1, placement.version())
-        : new Knowledge(snapshot.epoch(), snapshot.catalog().version(), placement.version());
+    Placement known = placement;
+    if (snapshot == null) {
+      return new Knowledge(HistoryPoint.ORIGIN, -1, known.version());
+    }
+    Stamp stamp = snapshot.committed().stamp();
+    return new Knowledge(
+        new HistoryPoint(stamp, known.lineage().idOf(stamp.generation())), snapshot.catalog().version(), known.version());
   }
 
   /** Takes an update from any coordinator. Each is committed, though it may be outdated. */

@@ -20,7 +20,11 @@ public record LocalShards(
   /** For a node without replicas. */
   public static final LocalShards NONE = new LocalShards((_, _) -> null, () -> null, null);
 
-  /** Opens replicas. */
+  boolean areAWorkers() {
+return serving == null && !equals(NONE);
+}
+
+/** Opens replicas. */
   public interface Readers {
     /** Returns a reader of a committed epoch, or null if there is no replica here that holds it. */
     @Nullable ShardReader snapshot(int shard, Stamp stamp);

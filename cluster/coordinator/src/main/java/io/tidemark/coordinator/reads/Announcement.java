@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.reads;
 
+import io.tidemark.types.Stamp;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.Placements;
 import io.tidemark.coordinator.state.ReadableEpochs;
@@ -35,6 +38,18 @@ public record Announcement(
   /** Returns this with an earlier one's epoch. */
   Announcement withEpochOf(Announcement earlier) {
     return new Announcement(earlier.epoch, pinned, earlier.catalog, placements, earlier.isLeased);
+  }
+
+  /** Returns all that a gateway may be told, if it may have served commits that were since lost. */
+  ToGateway.@Nullable Unrecognised doubtAbout(Knowledge knowledge) {
+    Placement placement = placements.latest();
+    if (knowledge.newest().fits(placement)) {
+      return null;
+    }
+    long generation = placement.generation();
+    return new ToGateway.Unrecognised(
+        new HistoryPoint(new Stamp(generation, placement.base().epoch()), placement.lineage().idOf(generation)),
+        knowledge.newest().contradicts(placement));
   }
 
   /** Returns what a gateway lacks, or null if that is nothing. */

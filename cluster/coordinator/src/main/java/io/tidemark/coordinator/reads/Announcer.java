@@ -114,10 +114,13 @@ public final class Announcer {
   }
 
   public void tell(GatewayStatus gateway) {
-    ToGateway.Update update =
-        current == null ? null : current.updateFor(gateway.gateway(), gateway.knowledge());
-    if (update != null) {
-      network.send(gateway.gateway(), Channel.GATEWAY, update);
+    if (current == null) {
+      return;
+    }
+    ToGateway doubt = current.doubtAbout(gateway.knowledge());
+    ToGateway news = doubt == null ? current.updateFor(gateway.gateway(), gateway.knowledge()) : doubt;
+    if (news != null) {
+      network.send(gateway.gateway(), Channel.GATEWAY, news);
     }
   }
 

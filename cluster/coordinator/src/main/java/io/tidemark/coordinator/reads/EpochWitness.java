@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.reads;
 
+import java.util.concurrent.atomic.AtomicReference;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
@@ -19,8 +21,9 @@ final class EpochWitness {
   private final Network network;
   private final Clock clock;
   private final RoundPeriod period;
-  private final AtomicLong highestEpoch = new AtomicLong();
-  private volatile @Nullable Testimony testimony;
+  private final AtomicReference<HistoryPoint> highestTold = new AtomicReference<>(HistoryPoint.ORIGIN);
+  private volatile long highestAnnounced;
+private volatile @Nullable Testimony testimony;
 
   private record Testimony(int era, Announcement announcement) {}
 
@@ -35,7 +38,8 @@ final class EpochWitness {
    * witness, but all of that was committed, so catching up covers it.
    */
   void announce(int era, Announcement latest) {
-    testimony = new Testimony(era, latest);
+    highestAnnounced = Math.max(highestAnnounced, latest.epoch().epoch());
+testimony = new Testimony(era, latest);
   }
 
   /**
@@ -51,9 +55,18 @@ final class EpochWitness {
     Testimony current = testimony;
     if (current != null) {
       Announcement latest = current.announcement;
-      long highest =
-          highestEpoch.accumulateAndGet(
-              Math.max(request.knowledge().epoch(), latest.epoch().epoch()), Math::max);
+      ToGateway doubt = latest.doubtAbout(request.knowledge());
+      if (doubt != null) {
+        network.send(gateway, Channel.GATEWAY, doubt);
+        return;
+      }
+      // An epoch that was lost shows as such only once the next generation has begun.
+      HistoryPoint told =
+          highestTold.accumulateAndGet(
+              request.knowledge().newest(),
+              (old, next) ->
+                  old.stamp().epoch() < next.stamp().epoch() || old.contradicts(latest.placements().latest()) ? next : old);
+      long highest = Math.max(told.stamp().epoch(), highestAnnounced);
       network.send(
           gateway,
           Channel.CONFIRMED,

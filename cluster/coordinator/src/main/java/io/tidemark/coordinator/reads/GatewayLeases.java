@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.reads;
 
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.protocol.ToCoordinator;
@@ -101,7 +102,7 @@ public final class GatewayLeases {
                   gateway,
                   INHERITED,
                   0,
-                  new ToCoordinator.Knowledge(0, -1, -1),
+                  new ToCoordinator.Knowledge(HistoryPoint.ORIGIN, -1, -1),
                   history.floor(),
                   held,
                   List.of(),

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.reads;
 
+import io.tidemark.types.Stamp;
+import io.tidemark.protocol.HistoryPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.ReadableEpochs;
@@ -95,7 +97,7 @@ class PinTimersTest {
   private boolean lapsesWithin(int minutes) {
     GatewayStatus gateway =
         new GatewayStatus(
-            new NodeId("gateway"), 1, 1, new Knowledge(EPOCH, 0, 0), EPOCH, held, List.of(), null);
+            new NodeId("gateway"), 1, 1, new Knowledge(new HistoryPoint(new Stamp(1, EPOCH), 0), 0, 0), EPOCH, held, List.of(), null);
     for (int second = 0; second <= 60 * minutes; second++) {
       if (!timers.lapsed(List.of(pin), List.of(gateway)).isEmpty()) {
         return true;

@@ -1,0 +1,45 @@
+package io.tidemark.simulation;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.SimulatedDisk;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A serving node runs on while the rest of its cluster loses commits that it has served. */
+class SurvivingGatewaysTest {
+  private final Payments nodes = new Payments(SimulatedCluster.Shape.small(3).withServing(1));
+  private final SimulatedNode serving = nodes.simulation.nodes().getLast();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void itNeitherServesTheLostCommitsNorHoldsUpTheOthers(int lostGenerations) {
+    assertThat(nodes.pay(0, 1)).isTrue();
+    List<SimulatedDisk.Image> old = IntStream.range(0, 3).mapToObj(n -> nodes.disk(n).copy()).toList();
+    for (int generation = 0; generation < lostGenerations; generation++) {
+      nodes.kill(0, 1, 2);
+      nodes.start(0, 1, 2);
+      nodes.simulation.runFor(Duration.ofSeconds(10));
+    }
+    assertThat(nodes.pay(0, 500)).isTrue();
+    assertThat(nodes.count(nodes.cluster.sessionOn(serving))).contains(501);
+
+    nodes.kill(0, 1, 2);
+    IntStream.range(0, 3).forEach(n -> nodes.disk(n).restore(old.get(n)));
+    nodes.simulation.tolerateHalts(halt -> halt.node().equals(serving.id()));
+    nodes.start(0, 1, 2);
+    nodes.simulation.runFor(Duration.ofSeconds(10));
+    if (!serving.isRunning()) {
+      serving.start();
+      nodes.simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    assertThat(nodes.count(nodes.cluster.sessionOn(serving))).contains(1);
+    assertThat(nodes.pay(0, 1)).isTrue();
+    assertThat(nodes.count(nodes.cluster.sessionOn(serving))).contains(2);
+  }
+}
