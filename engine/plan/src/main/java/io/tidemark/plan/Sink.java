@@ -19,7 +19,7 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
   public static final String CONNECTOR = "connector";
   public static final String KEY = "key";
   private static final String ENVELOPE = "envelope";
-  private static final String SNAPSHOT = "snapshot";
+  static final String SNAPSHOT = "snapshot";
   private static final String MAX_BACKLOG = "max_backlog";
   private static final String PARALLELISM = "parallelism";
 

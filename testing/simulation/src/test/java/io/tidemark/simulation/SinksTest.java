@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -119,8 +121,36 @@ class SinksTest {
     assertThat(topics.rowsAt("out", Long.MAX_VALUE)).isEqualTo(nodes.query("TABLE payers"));
   }
 
-  @Test
-  void copiesOfOneRowMayFillSeveralTransactions() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void neitherWideningAColumnThatItLacksNorLeavingOutItsSnapshotNeedsHistory(boolean snapshot) {
+    EventLog wires = bank.logs.get("wires");
+    run(Bank.SCHEMA.getFirst());
+    run(PAYERS.formatted(0));
+    wires.append(0, 0, 0, 1);
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+    if (!snapshot) {
+      wires.expireAll();
+    }
+    sink("wires", "envelope = 'append', snapshot = '%s'".formatted(snapshot));
+    run("ALTER SOURCE wires ADD COLUMN fee INT");
+    wires.append(0, 1, 0, 1);
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+    wires.expireAll();
+
+    var widened = nodes.session(0).define("ALTER SOURCE wires ALTER COLUMN fee TYPE BIGINT");
+    for (int payer = 2; payer < 200; payer++) {
+      wires.append(0, payer, 0, 1);
+      nodes.simulation.runFor(Duration.ofMillis(5));
+    }
+    nodes.simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(widened).isCompleted();
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE))
+        .isEqualTo(IntStream.range(snapshot ? 0 : 1, 200).mapToObj(n -> n + " 0 1").sorted().toList());
+  }
+
+  @Test void copiesOfOneRowMayFillSeveralTransactions() {
     run(
         "CREATE MATERIALIZED VIEW ones AS SELECT a * b / (a * b) AS one FROM generate_series(1, 600) a, generate_series(1, 500) b");
     sink("ones", "envelope = 'append'");

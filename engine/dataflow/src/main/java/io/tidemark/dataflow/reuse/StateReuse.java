@@ -165,13 +165,24 @@ public final class StateReuse {
         replays += replaysOf(heir.view, heir.graph);
         tookRisks |= reuse.tookRisks;
         catalog = catalog.updating(GraphCodec.storeNew(heir.view, heir.graph));
-      } else if (view.graph() == null
-          && staged.views().anyMatch(reader -> reader.reads().contains(view.id()))) {
+      } else if (oldId != null
+          && catalog.get(oldId) instanceof Relation.View old
+          && old.isSink()
+          && old.reads().equals(view.reads())) {
+        catalog = catalog.updating(sparingItsInput(view, old, shardCount));
+      } else if (view.graph() == null && staged.views().anyMatch(reader -> reader.reads().contains(view.id()))) {
         // Its readers rely on where its rows lie, which compiling it again later could change.
         catalog = catalog.updating(NewViews.withGraph(view, catalog, shardCount));
       }
     }
     return new Heirs(catalog, replays, tookRisks);
+  }
+
+  /** A sink keeps its columns, so over the same input its two versions cannot differ. */
+  private static Relation.View sparingItsInput(Relation.View sink, Relation.View old, int shardCount) {
+    KeptState state =
+        new KeptState(old.id(), List.of(), List.copyOf(sink.reads()), List.of(), List.of(), shardCount);
+    return sink.inheriting(sink.plan(), sink.layoutVersion(), state).startingAt(old.starts());
   }
 
   /** Puts the build's relations back into the statement, under the ids that they had there. */
