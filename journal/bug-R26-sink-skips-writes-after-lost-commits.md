@@ -15,3 +15,6 @@ A sink that sent nothing of the lost commits goes on. Positions of release 0.4.0
 **Test.** `SinkHistoriesTest`.
 
 **Cost.** Positions have a new format, which 0.4.0 cannot read.
+
+**What is left.** A client holds a pin as a bare number. In `lost-pin-reads-another-history.py`, 46 of 50 lost pins were granted again, and read the new history's rows.
+That needs either pins that name their generation, which changes what clients store, or epochs that skip numbers. Neither was tried.

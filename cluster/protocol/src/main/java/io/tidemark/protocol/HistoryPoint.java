@@ -3,8 +3,8 @@ package io.tidemark.protocol;
 import io.tidemark.types.Stamp;
 
 /**
- * Names a committed epoch for what may outlive it. Its number is not enough: a
- * cluster that has lost commits, with its coordinators or their disks, uses their numbers again.
+ * Names a committed epoch for what may outlive it. Its number is not enough: a cluster that has
+ * lost commits, with its coordinators or their disks, uses their numbers again.
  *
  * @param stamp the epoch, with a generation that had it
  * @param generationId see {@link Lineage#ids}
@@ -12,7 +12,7 @@ import io.tidemark.types.Stamp;
 public record HistoryPoint(Stamp stamp, long generationId) {
   public static final HistoryPoint ORIGIN = new HistoryPoint(Stamp.ORIGIN, Lineage.NO_ID);
 
-/** Stands in what release 0.4.0 has stored, which only its epoch can give away. */
+  /** Stands in what release 0.4.0 has stored, which only its epoch can give away. */
   static final long UNKNOWN_GENERATION = -1;
 
   /** Returns whether it lies on the way to a cluster's latest placement and commit. */
@@ -26,7 +26,7 @@ public record HistoryPoint(Stamp stamp, long generationId) {
         && (stamp.generation() == UNKNOWN_GENERATION || placement.hasKept(stamp));
   }
 
-/** Returns whether it is certain to be of another history, however outdated the placement is. */
+  /** Returns whether it is certain to be of another history, however outdated the placement is. */
   public boolean contradicts(Placement placement) {
     return stamp.generation() <= placement.generation() && !fits(placement);
   }

@@ -1,9 +1,5 @@
 package io.tidemark.router;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import io.tidemark.protocol.HistoryPoint;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.SessionOrder;
@@ -13,6 +9,7 @@ import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.CostReport;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Placement;
@@ -37,10 +34,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A gateway's connection to the cluster. */
 public final class ClusterClient implements Cluster {
@@ -50,8 +50,8 @@ public final class ClusterClient implements Cluster {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClient.class);
 
-private final AtomicBoolean hasLoggedLoss = new AtomicBoolean();
-private final Platform platform;
+  private final AtomicBoolean hasLoggedLoss = new AtomicBoolean();
+  private final Platform platform;
   private final LocalShards localShards;
   private final Loop loop;
   private final EpochFeed feed;

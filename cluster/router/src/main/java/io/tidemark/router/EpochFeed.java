@@ -1,14 +1,14 @@
 package io.tidemark.router;
 
-import io.tidemark.types.Stamp;
-import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ToCoordinator.Knowledge;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Network;
+import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -63,7 +63,9 @@ final class EpochFeed {
     }
     Stamp stamp = snapshot.committed().stamp();
     return new Knowledge(
-        new HistoryPoint(stamp, known.lineage().idOf(stamp.generation())), snapshot.catalog().version(), known.version());
+        new HistoryPoint(stamp, known.lineage().idOf(stamp.generation())),
+        snapshot.catalog().version(),
+        known.version());
   }
 
   /** Takes an update from any coordinator. Each is committed, though it may be outdated. */

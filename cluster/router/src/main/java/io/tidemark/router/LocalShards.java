@@ -21,10 +21,10 @@ public record LocalShards(
   public static final LocalShards NONE = new LocalShards((_, _) -> null, () -> null, null);
 
   boolean areAWorkers() {
-return serving == null && !equals(NONE);
-}
+    return serving == null && !equals(NONE);
+  }
 
-/** Opens replicas. */
+  /** Opens replicas. */
   public interface Readers {
     /** Returns a reader of a committed epoch, or null if there is no replica here that holds it. */
     @Nullable ShardReader snapshot(int shard, Stamp stamp);

@@ -86,7 +86,9 @@ public final class ViewOptions {
 
   /** Returns whether a view's first build may start at whatever its sources still have. */
   public static boolean acceptMissingHistory(Map<String, String> options) {
-    return AVAILABLE.equals(options.get(HISTORY)) || discardHistory(options) || "false".equals(options.get(Sink.SNAPSHOT));
+    return AVAILABLE.equals(options.get(HISTORY))
+        || discardHistory(options)
+        || "false".equals(options.get(Sink.SNAPSHOT));
   }
 
   /** Returns whether a replacement may lose events that the old versions have counted. */

@@ -1,7 +1,5 @@
 package io.tidemark.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What sinks send, and when they wait, stop or are refused. */
 class SinksTest {
@@ -147,10 +147,12 @@ class SinksTest {
 
     assertThat(widened).isCompleted();
     assertThat(topics.rowsAt("out", Long.MAX_VALUE))
-        .isEqualTo(IntStream.range(snapshot ? 0 : 1, 200).mapToObj(n -> n + " 0 1").sorted().toList());
+        .isEqualTo(
+            IntStream.range(snapshot ? 0 : 1, 200).mapToObj(n -> n + " 0 1").sorted().toList());
   }
 
-  @Test void copiesOfOneRowMayFillSeveralTransactions() {
+  @Test
+  void copiesOfOneRowMayFillSeveralTransactions() {
     run(
         "CREATE MATERIALIZED VIEW ones AS SELECT a * b / (a * b) AS one FROM generate_series(1, 600) a, generate_series(1, 500) b");
     sink("ones", "envelope = 'append'");

@@ -1,9 +1,9 @@
 package io.tidemark.simulation;
 
-import io.tidemark.fakes.SimulatedNode;
-import io.tidemark.fakes.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.fakes.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +19,8 @@ class SurvivingGatewaysTest {
   @ValueSource(ints = {0, 1, 3})
   void itNeitherServesTheLostCommitsNorHoldsUpTheOthers(int lostGenerations) {
     assertThat(nodes.pay(0, 1)).isTrue();
-    List<SimulatedDisk.Image> old = IntStream.range(0, 3).mapToObj(n -> nodes.disk(n).copy()).toList();
+    List<SimulatedDisk.Image> old =
+        IntStream.range(0, 3).mapToObj(n -> nodes.disk(n).copy()).toList();
     for (int generation = 0; generation < lostGenerations; generation++) {
       nodes.kill(0, 1, 2);
       nodes.start(0, 1, 2);

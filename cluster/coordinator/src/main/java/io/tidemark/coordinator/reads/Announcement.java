@@ -1,16 +1,16 @@
 package io.tidemark.coordinator.reads;
 
-import io.tidemark.types.Stamp;
-import io.tidemark.protocol.Placement;
-import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.Placements;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.HistoryPoint;
+import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.Knowledge;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -48,7 +48,8 @@ public record Announcement(
     }
     long generation = placement.generation();
     return new ToGateway.Unrecognised(
-        new HistoryPoint(new Stamp(generation, placement.base().epoch()), placement.lineage().idOf(generation)),
+        new HistoryPoint(
+            new Stamp(generation, placement.base().epoch()), placement.lineage().idOf(generation)),
         knowledge.newest().contradicts(placement));
   }
 

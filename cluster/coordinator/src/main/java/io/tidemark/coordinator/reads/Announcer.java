@@ -118,7 +118,8 @@ public final class Announcer {
       return;
     }
     ToGateway doubt = current.doubtAbout(gateway.knowledge());
-    ToGateway news = doubt == null ? current.updateFor(gateway.gateway(), gateway.knowledge()) : doubt;
+    ToGateway news =
+        doubt == null ? current.updateFor(gateway.gateway(), gateway.knowledge()) : doubt;
     if (news != null) {
       network.send(gateway.gateway(), Channel.GATEWAY, news);
     }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.reads;
 
-import java.util.concurrent.atomic.AtomicReference;
 import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
@@ -8,7 +7,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +20,10 @@ final class EpochWitness {
   private final Network network;
   private final Clock clock;
   private final RoundPeriod period;
-  private final AtomicReference<HistoryPoint> highestTold = new AtomicReference<>(HistoryPoint.ORIGIN);
+  private final AtomicReference<HistoryPoint> highestTold =
+      new AtomicReference<>(HistoryPoint.ORIGIN);
   private volatile long highestAnnounced;
-private volatile @Nullable Testimony testimony;
+  private volatile @Nullable Testimony testimony;
 
   private record Testimony(int era, Announcement announcement) {}
 
@@ -39,7 +39,7 @@ private volatile @Nullable Testimony testimony;
    */
   void announce(int era, Announcement latest) {
     highestAnnounced = Math.max(highestAnnounced, latest.epoch().epoch());
-testimony = new Testimony(era, latest);
+    testimony = new Testimony(era, latest);
   }
 
   /**
@@ -65,7 +65,10 @@ testimony = new Testimony(era, latest);
           highestTold.accumulateAndGet(
               request.knowledge().newest(),
               (old, next) ->
-                  old.stamp().epoch() < next.stamp().epoch() || old.contradicts(latest.placements().latest()) ? next : old);
+                  old.stamp().epoch() < next.stamp().epoch()
+                          || old.contradicts(latest.placements().latest())
+                      ? next
+                      : old);
       long highest = Math.max(told.stamp().epoch(), highestAnnounced);
       network.send(
           gateway,

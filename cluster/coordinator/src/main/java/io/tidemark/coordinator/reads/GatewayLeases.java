@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.reads;
 
-import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.runtime.Clock;

@@ -1,14 +1,14 @@
 package io.tidemark.coordinator.reads;
 
-import io.tidemark.types.Stamp;
-import io.tidemark.protocol.HistoryPoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.protocol.ToCoordinator.Knowledge;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.Stamp;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,7 +97,14 @@ class PinTimersTest {
   private boolean lapsesWithin(int minutes) {
     GatewayStatus gateway =
         new GatewayStatus(
-            new NodeId("gateway"), 1, 1, new Knowledge(new HistoryPoint(new Stamp(1, EPOCH), 0), 0, 0), EPOCH, held, List.of(), null);
+            new NodeId("gateway"),
+            1,
+            1,
+            new Knowledge(new HistoryPoint(new Stamp(1, EPOCH), 0), 0, 0),
+            EPOCH,
+            held,
+            List.of(),
+            null);
     for (int second = 0; second <= 60 * minutes; second++) {
       if (!timers.lapsed(List.of(pin), List.of(gateway)).isEmpty()) {
         return true;

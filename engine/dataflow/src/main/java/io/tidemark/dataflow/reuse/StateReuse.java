@@ -170,7 +170,8 @@ public final class StateReuse {
           && old.isSink()
           && old.reads().equals(view.reads())) {
         catalog = catalog.updating(sparingItsInput(view, old, shardCount));
-      } else if (view.graph() == null && staged.views().anyMatch(reader -> reader.reads().contains(view.id()))) {
+      } else if (view.graph() == null
+          && staged.views().anyMatch(reader -> reader.reads().contains(view.id()))) {
         // Its readers rely on where its rows lie, which compiling it again later could change.
         catalog = catalog.updating(NewViews.withGraph(view, catalog, shardCount));
       }
@@ -179,9 +180,11 @@ public final class StateReuse {
   }
 
   /** A sink keeps its columns, so over the same input its two versions cannot differ. */
-  private static Relation.View sparingItsInput(Relation.View sink, Relation.View old, int shardCount) {
+  private static Relation.View sparingItsInput(
+      Relation.View sink, Relation.View old, int shardCount) {
     KeptState state =
-        new KeptState(old.id(), List.of(), List.copyOf(sink.reads()), List.of(), List.of(), shardCount);
+        new KeptState(
+            old.id(), List.of(), List.copyOf(sink.reads()), List.of(), List.of(), shardCount);
     return sink.inheriting(sink.plan(), sink.layoutVersion(), state).startingAt(old.starts());
   }
 
