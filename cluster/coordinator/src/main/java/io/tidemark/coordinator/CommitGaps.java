@@ -12,8 +12,10 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,16 @@ final class CommitGaps {
    */
   record Gap(long millis, @Nullable Cause stall, boolean hasEnded) {}
 
-  /** Counts from the last commit of the leader before, or from the end of its rest. */
-  CommitGaps(Platform platform, ClusterState state, WorkerHeartbeats workers, long nowMillis) {
+  /**
+   * Counts from the last commit of the leader before. If that rested, it counts from when the
+   * leader fell silent, or else from the end of the rest.
+   */
+  CommitGaps(
+      Platform platform,
+      ClusterState state,
+      WorkerHeartbeats workers,
+      long nowMillis,
+      Optional<Duration> leaderless) {
     clock = platform.clock();
     self = platform.network().self();
     this.state = state;
@@ -51,7 +61,8 @@ final class CommitGaps {
           TimeUnit.MILLISECONDS.toNanos(Math.max(0, nowMillis - latest.timeMicros() / 1000));
       onTimeNanos -=
           Math.max(
-              0, sinceNanos - (latest.precedesRest() ? PlacementLimits.LONGEST_REST_NANOS : 0));
+              Math.min(sinceNanos, leaderless.orElse(Duration.ZERO).toNanos()),
+              sinceNanos - (latest.precedesRest() ? PlacementLimits.LONGEST_REST_NANOS : 0));
       noteRecovery("no coordinator led, until %s took over".formatted(self));
     }
   }

@@ -17,7 +17,7 @@ final class Finalization {
   private Finalization() {}
 
   static boolean isAskedBy(Command command) {
-    return command instanceof Command.Define(Statement.Ddl ddl)
+    return command instanceof Command.Define(Statement.Ddl ddl, _)
         && ddl.parts().contains(new Statement.FinalizeUpgrade());
   }
 

@@ -176,7 +176,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     reach = new WorkerReach(clock, workers, register);
     rehearsals = new EarlyWarmUps(platform.network(), state, workers);
     proposed = origin.map(RestorePoint::epoch).orElse(state.history().latest()).stamp();
-    gaps = new CommitGaps(platform, state, workers, register.agreedWallMillis());
+    gaps =
+        new CommitGaps(
+            platform, state, workers, register.agreedWallMillis(), log.sinceOtherLeader());
     incidents =
         new IncidentRecorder(clock, state, new SourceReporter(state, watch, workers), gaps, this);
     gateways.inherit(state.history());

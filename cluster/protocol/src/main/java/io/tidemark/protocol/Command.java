@@ -1,6 +1,8 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.NodeId;
 import java.util.List;
@@ -9,8 +11,26 @@ import org.jspecify.annotations.Nullable;
 /** What a gateway asks of the coordinators. Each names the result of its {@link Outcome.Done}. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Command {
-  /** Changes the catalog. The result is the catalog version that has the change. */
-  record Define(Statement.Ddl ddl) implements Command {}
+  /**
+   * Changes the catalog. The result is the catalog version that has the change.
+   *
+   * @param author who must still have the right to it when it takes effect
+   */
+  record Define(Statement.Ddl ddl, @Nullable Principal author) implements Command {
+    public Define(Statement.Ddl ddl) {
+      this(ddl, null);
+    }
+
+    /** Fails unless a catalog lets its author commit it, and has the users that it means. */
+    public void requireUsers(Catalog catalog) {
+      if (author != null) {
+        author.requireMayCommit(catalog, ddl.parts(), false);
+      }
+      if (ddl instanceof Statement.Steps transaction) {
+        transaction.requireUsers(catalog);
+      }
+    }
+  }
 
   /**
    * Stops the same client's request with this sequence number, unless it has taken effect. That

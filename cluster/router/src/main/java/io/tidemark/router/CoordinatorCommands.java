@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;
@@ -14,6 +15,7 @@ import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Sends commands to the coordinators, and completes each one's future with its outcome. */
 final class CoordinatorCommands {
@@ -38,10 +40,12 @@ final class CoordinatorCommands {
   }
 
   /** Completes with the catalog version that has the change. */
-  CompletableFuture<Long> define(Statement.Ddl ddl, CompletableFuture<?> cancel) {
+  CompletableFuture<Long> define(
+      Statement.Ddl ddl, @Nullable Principal author, CompletableFuture<?> cancel) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     loop.execute(() -> {
-      Command stop = new Command.Cancel(submit(new Command.Define(ddl), Outcomes.UNKNOWN, result));
+      Command stop =
+          new Command.Cancel(submit(new Command.Define(ddl, author), Outcomes.UNKNOWN, result));
       var _ = cancel.thenCompose(_ -> run(stop, Long.class, Outcomes.UNKNOWN));
     });
     return result.thenApply(bytes -> Codec.decode(bytes, Long.class));

@@ -8,6 +8,7 @@ import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Principal;
 import io.tidemark.plan.RecountedColumns;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
@@ -191,15 +192,17 @@ final class DefinitionChanges {
   }
 
   private CompletableFuture<Void> apply(
-      Statement.Ddl ddl, boolean cautious, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
+      Statement.Ddl sent, boolean cautious, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
+    Principal author = sent instanceof Statement.Steps signed ? signed.author() : null;
+    Statement.Ddl ddl = sent instanceof Statement.Steps signed ? signed.unwrapped() : sent;
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return cluster
         .confirmed(loop)
         .thenCompose(snapshot ->
             ddl.parts().stream().anyMatch(Statement.Replace.class::isInstance)
                 ? planAside(ddl, cautious, snapshot, cancel)
-                    .thenComposeAsync(planned -> commands.define(planned, cancel), loop)
-                : commands.define(plan(ddl, cautious, snapshot), cancel))
+                    .thenComposeAsync(planned -> commands.define(planned, author, cancel), loop)
+                : commands.define(plan(ddl, cautious, snapshot), author, cancel))
         .thenCompose(version ->
             visibility.await(snapshot -> snapshot.catalog().version() >= version, ifUnseen));
   }

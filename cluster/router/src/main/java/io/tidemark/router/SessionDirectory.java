@@ -40,6 +40,11 @@ final class SessionDirectory {
   private volatile Cluster.Sessions own = _ -> CompletableFuture.completedFuture(List.of());
   private long lastId;
 
+  // Guarded by this.
+  private CompletableFuture<Batch> lastList =
+      CompletableFuture.completedFuture(SystemRows.batch(SystemRelations.SESSIONS, List.of()));
+  private boolean isNextListDue;
+
   private record Inquiry(
       SessionOrder order,
       SortedMap<NodeId, List<SessionRow>> answers,
@@ -69,7 +74,17 @@ final class SessionDirectory {
   }
 
   /** Returns the rows of {@link SystemRelations#SESSIONS}. Safe from any thread. */
-  CompletableFuture<Batch> rows() {
+  synchronized CompletableFuture<Batch> rows() {
+    // Each list takes megabytes on several nodes, so all who ask during one share the next.
+    if (!isNextListDue) {
+      isNextListDue = true;
+      lastList = lastList.handle((_, _) -> true).thenComposeAsync(_ -> list(), loop);
+    }
+    return lastList.copy();
+  }
+
+  private synchronized CompletableFuture<Batch> list() {
+    isNextListDue = false;
     return ask(SessionOrder.LIST)
         .thenApply(found -> {
           List<@Nullable Object[]> rows = new ArrayList<>();

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,16 @@ public sealed interface Statement {
       implements Ddl {
     public Steps(long token, List<Step> steps, boolean writes) {
       this(token, steps, writes, null, List.of());
+    }
+
+    /** Wraps a statement that is no part of a transaction, only so that it can name its author. */
+    public static Steps around(Ddl lone) {
+      return new Steps(0, List.of(new Step(lone, 0, 0, null, new TreeMap<>())), false);
+    }
+
+    /** Returns what {@link #around} has wrapped, or else this transaction. */
+    public Ddl unwrapped() {
+      return (steps.size() == 1 && steps.getFirst().firstId() == 0) ? steps.getFirst().ddl() : this;
     }
 
     public Steps with(List<Step> others) {

@@ -124,4 +124,7 @@ public interface ReplicatedLog {
 
   /** Invites another voter to lead. It declines if its log is behind, so call this repeatedly. */
   void handOverTo(NodeId voter);
+
+  /** Returns for how long no other leader has been heard, if one ever was. */
+  Optional<Duration> sinceOtherLeader();
 }

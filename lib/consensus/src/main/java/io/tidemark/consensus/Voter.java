@@ -45,6 +45,7 @@ final class Voter implements ReplicatedLog {
   private final int entriesPerSnapshot;
   private final ReplicatedLog.StateMachine machine;
   private final LogFile file;
+  private @Nullable Long leaderHeardNanos;
   private final long run;
   private final List<NodeId> named;
   private final Incidents incidents;
@@ -91,6 +92,12 @@ final class Voter implements ReplicatedLog {
           closeIncident();
         });
     return this;
+  }
+
+  @Override
+  public Optional<Duration> sinceOtherLeader() {
+    return Optional.ofNullable(leaderHeardNanos)
+        .map(heard -> Duration.ofNanos(platform.clock().nanos() - heard));
   }
 
   @Override
@@ -184,6 +191,9 @@ final class Voter implements ReplicatedLog {
         if (era != voters.era().number()) {
           compare(from, era);
         } else if (voters.all().contains(from) && active != null) {
+          if (message instanceof VoterMessage.Append) {
+            leaderHeardNanos = platform.clock().nanos();
+          }
           active.receive(from, message);
         } else if (voters.all().contains(from) && admission != null) {
           admission.receive(from, message);

@@ -90,6 +90,20 @@ class IncidentsAndCostsTest {
   }
 
   @Test
+  void aShortOutageOfARestingClusterIsRecorded() {
+    start(Shape.small(3));
+    work(2);
+    run(30);
+    cluster.node(cluster.nodesWhere("is_leader")[0]).pause();
+    run(15);
+
+    assertThat(incidents("kind = 'stall' AND ended_at - started_at > '1 s'"))
+        .first()
+        .asString()
+        .contains("no coordinator led");
+  }
+
+  @Test
   void anIncidentOutlastsLeadersAndRestartsAndIsForgottenAfterADay() {
     start(Shape.small(3));
     work(2);

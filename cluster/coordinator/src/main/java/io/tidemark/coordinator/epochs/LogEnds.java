@@ -7,6 +7,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.Stamp;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
@@ -114,9 +115,12 @@ final class LogEnds {
         >= Math.clamp(
             MOST_OFFSETS / Math.max(1, sample.offsets.length), LEAST_SAMPLES, MOST_SAMPLES)) {
       // A long backlog is remembered ever more coarsely, which only overstates staleness.
+      // The gaps stay even, since the oldest samples are the next to be reached.
       List<Sample> all = List.copyOf(samples);
-      samples.clear();
-      IntStream.range(0, all.size() / 2).forEach(i -> samples.add(all.get(2 * i)));
+      IntStream.range(1, all.size() - 1)
+          .boxed()
+          .min(Comparator.comparingLong(i -> all.get(i + 1).millis - all.get(i - 1).millis))
+          .ifPresent(closest -> samples.remove(all.get(closest)));
     }
     samples.add(sample);
   }

@@ -111,7 +111,9 @@ public final class Resumptions {
       }
     }
     return new CommitLogRecord.Submitted(
-        request.gateway(), request.id(), new Command.Define(transaction.with(steps)));
+        request.gateway(),
+        request.id(),
+        new Command.Define(transaction.with(steps), ((Command.Define) request.command()).author()));
   }
 
   /** Returns the source that a step resumes, unless its own transaction creates that. */

@@ -40,8 +40,9 @@ final class CatalogKeeper {
   /** Carries out a new request for DDL, or to cancel some. */
   void run(CommitLogRecord.Submitted request) {
     try {
-      if (request.command() instanceof Command.Define(var ddl)) {
-        draft.answer(request, define(request, ddl));
+      if (request.command() instanceof Command.Define command) {
+        command.requireUsers(draft.catalog());
+        draft.answer(request, define(request, command.ddl()));
       } else if (request.command() instanceof Command.Cancel(long sequence)) {
         cancel(request, sequence);
         draft.answer(request, LoggedOutcomes.done(sequence));
@@ -123,8 +124,8 @@ final class CatalogKeeper {
   private Outcome complete(Build build) {
     Catalog catalog = draft.catalog();
     try {
-      if (draft.requestOf(build).command() instanceof Command.Define(Statement.Steps transaction)) {
-        transaction.requireUsers(catalog);
+      if (draft.requestOf(build).command() instanceof Command.Define command) {
+        command.requireUsers(catalog);
       }
       if (build.transaction() != null && build.transaction().writes()) {
         draft.define(CatalogGuard.admitWrites(catalog, build));

@@ -62,6 +62,20 @@ class LogEndsTest {
         .hasSizeLessThan(10);
   }
 
+  @Test
+  void theStartOfALongBacklogIsRememberedAsFinelyAsItsEnd() {
+    long[][] offsets = new long[1600][1000];
+    for (int millis = 1; millis < offsets.length; millis++) {
+      offsets[millis][0] = millis;
+      ends.add(new Found("log", offsets[0], offsets[millis], millis));
+    }
+
+    for (int millis = 1; millis < offsets.length; millis++) {
+      reached = ends.reach("log", offsets[millis], offsets.length, reached);
+      assertThat(reached.completeMillis()).isBetween(millis - 250L, (long) millis);
+    }
+  }
+
   private void ask(long millis, long stable, long written) {
     ends.add(
         new Found(

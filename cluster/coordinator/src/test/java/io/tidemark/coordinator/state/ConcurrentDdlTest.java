@@ -216,6 +216,21 @@ class ConcurrentDdlTest {
     assertThat(log.catalog().user("ada").orElseThrow().administrator()).isFalse();
   }
 
+  @Test
+  void aLoneStatementFailsIfItsAuthorIsDemotedBeforeItTakesEffect() {
+    log.define(table("t"), ada(Statement.ChangeUser.Verb.CREATE, true));
+    Principal author = new Principal("ada", 7);
+    RequestId building =
+        log.submit(new Command.Define(view("v", "t").apply(log.catalog()), author));
+    log.define(ada(Statement.ChangeUser.Verb.ALTER, false));
+    log.finish(log.catalog().builds().getFirst());
+    RequestId late = log.submit(new Command.Define(table("u").apply(log.catalog()), author));
+
+    assertThat(log.failureOf(building)).isEqualTo(INSUFFICIENT_PRIVILEGE);
+    assertThat(log.failureOf(late)).isEqualTo(INSUFFICIENT_PRIVILEGE);
+    assertThat(log.published()).containsExactly("t");
+  }
+
   private static LoggedDdl.Text ada(Statement.ChangeUser.Verb verb, boolean administrator) {
     return _ -> new Statement.ChangeUser(verb, "ada", false, administrator, null, true, 7);
   }

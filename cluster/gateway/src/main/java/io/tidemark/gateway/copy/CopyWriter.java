@@ -1,6 +1,7 @@
 package io.tidemark.gateway.copy;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.gateway.format.RowSize;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -56,7 +57,7 @@ public final class CopyWriter {
   /** Returns a vector for the text of a result's row, which may take as much as one query. */
   public static BytesVector newRowText() {
     BytesVector text = new BytesVector();
-    text.maxBytes = (int) QueryMemory.DETACHED.queryLimitBytes();
+    text.maxBytes = RowSize.MAX_BYTES;
     return text;
   }
 

@@ -57,6 +57,16 @@ public record Restriction(String user, Catalog newest, Plan plan) {
     }
   }
 
+  /** A source's offsets are for those who may read it, or a view that shows its events. */
+  void requireMayFollow(String source) {
+    Relation named = newest.find(source).orElse(null);
+    if (named != null
+        && newest.withDependents(named.id()).stream()
+            .noneMatch(each -> mayRead(each, newest.grants()))) {
+      require(named, newest.grants());
+    }
+  }
+
   private boolean mayHideRows() {
     return plan.named().stream().anyMatch(Relation.PlainView.class::isInstance);
   }

@@ -251,8 +251,12 @@ final class SessionCalls {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "wait_for_offset() must come before a transaction's first query, which fixes its epoch; add COMMIT before it");
     }
-    planning.close();
     String source = text(arguments[0]);
+    Restriction restriction = Restriction.of(cluster, session.user(), planning.plan());
+    if (restriction != null) {
+      restriction.requireMayFollow(source);
+    }
+    planning.close();
     int partition = (int) number(arguments[1]);
     long offset = number(arguments[2]);
     OptionalLong pin = session.variables().current().readEpoch();

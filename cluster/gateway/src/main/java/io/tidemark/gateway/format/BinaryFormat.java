@@ -105,6 +105,7 @@ public final class BinaryFormat {
   }
 
   private static void writeArray(SqlType element, Vector array, ByteBuf out) {
+    int start = out.writerIndex();
     int dimensions = array.size == 0 ? 0 : 1;
     out.writeInt(dimensions).writeInt(array.hasNulls ? 1 : 0).writeInt(WireType.oidOf(element));
     if (dimensions > 0) {
@@ -113,6 +114,7 @@ public final class BinaryFormat {
     }
     for (int i = 0; i < array.size; i++) {
       write(element, array, i, out);
+      RowSize.check(out.writerIndex() - start);
     }
   }
 

@@ -1,10 +1,8 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Principal;
 import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -53,16 +51,14 @@ record DdlCommit(Services services, Principal author, CompletableFuture<?> cance
             .thenAccept(epoch -> user.requireMayCommit(epoch.catalog(), statements, writes));
   }
 
-  /** Even a lone statement about a user needs an author, or it could undo that one's demotion. */
+  /** Nobody can take the built-in user's rights, but a new user needs its id. */
   private Statement.Ddl signed(Statement.Ddl ddl) {
-    return switch (ddl) {
-      case Statement.Steps steps -> signed(steps);
-      case Statement.ChangeUser _ ->
-          signed(
-              new Statement.Steps(
-                  0, List.of(Transactions.step(Catalog.EMPTY, ddl, Catalog.EMPTY)), false));
-      default -> ddl;
-    };
+    if (ddl instanceof Statement.Steps steps) {
+      return signed(steps);
+    }
+    return (author.isBuiltIn() && !(ddl instanceof Statement.ChangeUser))
+        ? ddl
+        : signed(Statement.Steps.around(ddl));
   }
 
   /** Names the author for the coordinators to check, and gives each new user an id. */

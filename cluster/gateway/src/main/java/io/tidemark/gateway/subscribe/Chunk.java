@@ -8,11 +8,14 @@ import io.tidemark.types.Vector;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Some rows of a stream. Many subscribers may read it at once, and share its wire formats. */
 public final class Chunk {
   private final Batch rows;
   private final Map<Object, byte[]> encodings = new ConcurrentHashMap<>(2);
+  private final AtomicLong roomBytes = new AtomicLong();
 
   /** What a row of the stream says, by its name in lower case. */
   public enum Change {
@@ -54,8 +57,24 @@ public final class Chunk {
     return rows;
   }
 
-  /** Returns the messages for all rows that subscribers have made so far, by their formats. */
-  public Map<Object, byte[]> encodings() {
-    return encodings;
+  /** Lets it keep so many bytes of messages, which have been paid for. */
+  Chunk withRoom(long bytes) {
+    roomBytes.set(bytes);
+    return this;
+  }
+
+  public long roomBytes() {
+    return roomBytes.get();
+  }
+
+  /** Returns the messages for all rows, if a subscriber with the same formats has left them. */
+  public byte @Nullable [] encodedAs(Object encoding) {
+    return encodings.get(encoding);
+  }
+
+  /** Keeps the messages for all rows, if there is room. */
+  public void share(Object encoding, byte[] messages) {
+    encodings.computeIfAbsent(
+        encoding, _ -> roomBytes.addAndGet(-messages.length) < 0 ? null : messages);
   }
 }

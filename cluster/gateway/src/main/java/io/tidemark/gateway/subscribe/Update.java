@@ -62,11 +62,14 @@ final class Update {
           () -> {
             Vector[] columns = Batch.vectorsOf(types);
             RowCodec.of(types).decode(encoded, columns);
-            chunks.add(new Chunk(epoch.epoch(), change, new Batch(columns, encoded.size)));
-            bytes[0] +=
+            long charge =
                 BYTES_PER_CHUNK
                     + 2L * encoded.used
                     + (types.size() + 2L) * BYTES_PER_VALUE * encoded.size;
+            chunks.add(
+                new Chunk(epoch.epoch(), change, new Batch(columns, encoded.size))
+                    .withRoom(charge - encoded.used));
+            bytes[0] += charge;
             encoded.clear();
           };
       changes.forEach(
@@ -81,7 +84,8 @@ final class Update {
         cut.run();
       }
     }
-    chunks.add(Chunk.marker(epoch.epoch(), Chunk.Change.COMMIT, types.size()));
+    chunks.add(
+        Chunk.marker(epoch.epoch(), Chunk.Change.COMMIT, types.size()).withRoom(BYTES_PER_CHUNK));
     usedBytes.addAndGet(bytes[0]);
     return new Update(query, epoch, null, chunks, () -> usedBytes.addAndGet(-bytes[0]));
   }

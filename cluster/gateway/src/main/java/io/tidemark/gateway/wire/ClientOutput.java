@@ -12,7 +12,7 @@ import io.tidemark.gateway.session.QueryBatcher;
  */
 final class ClientOutput extends MessageWriter {
   private static final int FIRST_BUFFER_BYTES = 512;
-  private static final int CHUNK_BYTES = 32 << 10;
+  static final int CHUNK_BYTES = 32 << 10;
   private static final int STREAM_SOCKET_BYTES = 128 << 10;
 
   private final Channel channel;

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.format.BinaryFormat;
+import io.tidemark.gateway.format.RowSize;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -163,6 +164,7 @@ abstract class MessageWriter {
           text.clearAndShrink();
         }
       }
+      RowSize.check(out.writerIndex() - complete);
     }
     end();
   }
@@ -189,6 +191,11 @@ abstract class MessageWriter {
   byte[] record(Runnable writing) {
     int start = complete;
     writing.run();
+    return messagesFrom(start);
+  }
+
+  /** Returns the whole messages from an earlier value of {@link #complete} on. */
+  byte[] messagesFrom(int start) {
     return ByteBufUtil.getBytes(out, start, complete - start);
   }
 

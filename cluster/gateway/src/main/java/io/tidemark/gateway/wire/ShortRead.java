@@ -233,7 +233,8 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
       return;
     }
     byte[] written = out.record(() -> write(out, columns, result.rows(), result.rows().size()));
-    if (result.encodings().size() < SharedResult.MAX_ENCODINGS) {
+    if (result.encodings().size() < SharedResult.MAX_ENCODINGS
+        && written.length <= result.chargedBytes()) {
       result.encodings().put(encoding, written);
     }
   }

@@ -112,25 +112,32 @@ final class Streaming {
   private void send(Chunk from, long wanted) {
     Batch rows = from.rows();
     int count = (int) Math.min(wanted, rows.size() - row);
-    byte[] shared = count == rows.size() ? from.encodings().get(encoding) : null;
+    byte[] shared = count == rows.size() ? from.encodedAs(encoding) : null;
+    int first = row;
     if (shared != null) {
       client.out().repeat(shared);
-    } else if (count == rows.size()) {
-      from.encodings().put(encoding, client.out().record(() -> encode(rows, count)));
+      row += count;
+    } else if (count == rows.size() && from.roomBytes() > 0) {
+      int start = client.out().complete;
+      encode(rows, count, from.roomBytes());
+      if (row == count && client.out().complete - start <= from.roomBytes()) {
+        from.share(encoding, client.out().messagesFrom(start));
+      }
     } else {
-      encode(rows, count);
+      encode(rows, count, ClientOutput.CHUNK_BYTES);
     }
     subscription.rowsTaken();
-    row += count;
-    rowsSent += count;
+    rowsSent += row - first;
   }
 
-  private void encode(Batch rows, int count) {
-    for (int i = row; i < row + count; i++) {
+  /** Stops after so many bytes, since padding can make rows a thousand times their stored size. */
+  private void encode(Batch rows, int count, long bytes) {
+    long enough = client.out().complete + Math.max(0, bytes);
+    for (int end = row + count; row < end && client.out().complete <= enough; row++) {
       if (writer != null) {
-        client.out().copyRow(writer, rows, i);
+        client.out().copyRow(writer, rows, row);
       } else {
-        client.out().dataRow(columns, formats, zone, rows, i);
+        client.out().dataRow(columns, formats, zone, rows, row);
       }
     }
   }

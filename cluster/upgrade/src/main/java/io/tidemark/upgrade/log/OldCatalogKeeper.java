@@ -42,7 +42,7 @@ final class OldCatalogKeeper {
   /** Carries out what a new request does to the catalog. */
   void run(CommitLogRecord.Submitted request) {
     try {
-      if (request.command() instanceof Command.Define(var ddl)) {
+      if (request.command() instanceof Command.Define(var ddl, _)) {
         draft.answer(request, define(request, ddl));
       } else if (request.command() instanceof Command.Cancel(long sequence)) {
         cancel(request, sequence);
@@ -155,7 +155,8 @@ final class OldCatalogKeeper {
   private Outcome complete(Build build) {
     Catalog catalog = draft.catalog();
     try {
-      if (draft.requestOf(build).command() instanceof Command.Define(Statement.Steps transaction)) {
+      if (draft.requestOf(build).command()
+          instanceof Command.Define(Statement.Steps transaction, _)) {
         transaction.requireUsers(catalog);
       }
       if (build.transaction() != null && build.transaction().writes()) {

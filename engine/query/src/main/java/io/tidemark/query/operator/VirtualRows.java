@@ -3,18 +3,22 @@ package io.tidemark.query.operator;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a system table, which the gateway supplies. */
 public final class VirtualRows implements RowSource {
   private final OperatorContext execution;
   private final Relation.Virtual table;
+  private final OperatorContext.Reservation memory;
   private @Nullable CompletableFuture<Batch> rows;
 
   public VirtualRows(OperatorContext execution, Relation.Virtual table) {
     this.execution = execution;
     this.table = table;
+    memory = execution.newReservation();
   }
 
   @Override
@@ -33,6 +37,12 @@ public final class VirtualRows implements RowSource {
     Batch batch = Futures.resultOf(rows);
     rows = null;
     execution.spend(batch.size());
+    // A client that stops reading keeps them.
+    memory.set(
+        Arrays.stream(batch.columns())
+            .flatMapToLong(
+                column -> IntStream.range(0, batch.size()).mapToLong(column::memoryBytes))
+            .sum());
     return batch.size() == 0 ? Step.DONE : new Step.Rows(batch);
   }
 }

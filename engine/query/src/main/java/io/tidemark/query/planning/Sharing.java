@@ -171,7 +171,10 @@ final class Sharing {
                 + (long) BYTES_PER_COLUMN * shape.types().size()
                 + (question instanceof Question asked ? asked.parameters.capacity() : 0);
         cache.put(
-            question, since, new SharedResult(rows.batch(), new ConcurrentHashMap<>(2)), bytes);
+            question,
+            since,
+            new SharedResult(rows.batch(), new ConcurrentHashMap<>(2), bytes),
+            bytes);
         rows = null;
       }
       return step;

@@ -8,6 +8,8 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.ClassEntry;
+import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
+import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.CatalogType;
@@ -79,9 +81,10 @@ final class Descriptions {
           && entry.table() instanceof Relation.Derived view
           && !entry.schema().equals("tidemark")) {
         String sql = view.definition().sql();
-        QueryContext query =
-            ScriptParser.parse(sql).getFirst().definition().getChild(QueryContext.class, 0);
-        queries.put(entry.oid(), ScriptParser.sourceOf(query, sql) + ";");
+        DefinitionContext create = ScriptParser.parse(sql).getFirst().definition();
+        String query = ScriptParser.sourceOf(create.getChild(QueryContext.class, 0), sql);
+        boolean closes = create instanceof CreateViewContext stored && stored.emit != null;
+        queries.put(entry.oid(), query + (closes ? " EMIT ON WINDOW CLOSE;" : ";"));
       }
     }
     return queries;

@@ -3,6 +3,7 @@ package io.tidemark.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.LocalCluster;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -115,6 +116,20 @@ class GrantsTest {
                 "SELECT table_name FROM information_schema.tables"
                     + " WHERE table_schema IN ('public', 'tidemark')"))
         .containsExactlyInAnyOrder("mine", "own");
+  }
+
+  @Test
+  void onlyAReaderOfASourcesEventsMayWaitForItsOffsets() throws SQLException {
+    administer(
+        "CREATE SOURCE clicks (n int) WITH (connector = 'kafka', brokers = '127.0.0.1:%d', topic = 't', format = 'json')"
+            .formatted(FreePorts.range(1)),
+        "CREATE VIEW clicked AS TABLE clicks");
+    String wait = "SELECT wait_for_offset('clicks', -1, 0)";
+    assertThat(stateOf(() -> run(seller, wait))).isEqualTo(DENIED);
+
+    administer("GRANT SELECT ON clicked TO seller");
+    assertThat(stateOf(() -> run(seller, wait))).as("no such partition").isEqualTo("22023");
+    administer("DROP SOURCE clicks CASCADE");
   }
 
   @Test
