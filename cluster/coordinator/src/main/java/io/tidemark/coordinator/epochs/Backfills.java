@@ -246,6 +246,7 @@ final class Backfills {
     ReplayChecks checks = new ReplayChecks(catalog, epoch);
     for (RelationId view : epoch.builds().keySet()) {
       Relation.View relation = (Relation.View) catalog.get(view);
+      checks.truncation(relation).ifPresent(reason -> fail(view, reason));
       checks
           .misreading(relation, source -> firstOffsets(relation, source))
           .ifPresent(reason -> fail(view, reason));

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.TailDoubt;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -101,6 +102,20 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns why a view would wait for events that a paused source has read and its log has lost. */
+  Optional<String> truncation(Relation.View view) {
+    return view.backfills().stream()
+        .filter(id -> Backfills.isReplayed(catalog, id) && ((Relation.Source) catalog.get(id)).paused())
+        .filter(id -> {
+          SourceProgress read = epoch.sources().get(id);
+          return read != null && read.tailDoubts().containsValue(TailDoubt.TRUNCATED);
+        })
+        .findFirst()
+        .map(id ->
+            "the log of source %s seems to have been truncated after it was read; resume that source to find out"
+                .formatted(catalog.get(id).name()));
   }
 
   /** Returns why a view reads values differently than its sources did. */
