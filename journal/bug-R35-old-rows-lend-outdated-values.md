@@ -12,3 +12,4 @@
 
 **Not reproduced.** A backup of 0.2.0 lacks its sources' stops ([K2](bug-K2-restore-forgets-stop.md)), and was thought to resume them. K2's steps were run under 0.2.0, and the backup was restored with 0.4.0
 and with this release. The source stopped again, since it still stands before its gap, and nobody has watched the topic's settings since the backup.
+A backup of 0.1.0 is untried, since those steps did not show its source stopped.

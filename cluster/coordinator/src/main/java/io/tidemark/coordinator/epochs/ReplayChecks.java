@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.TailDoubt;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -8,6 +7,7 @@ import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -104,10 +104,13 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
     return Optional.empty();
   }
 
-  /** Returns why a view would wait for events that a paused source has read and its log has lost. */
+  /**
+   * Returns why a view would wait for events that a paused source has read and its log has lost.
+   */
   Optional<String> truncation(Relation.View view) {
     return view.backfills().stream()
-        .filter(id -> Backfills.isReplayed(catalog, id) && ((Relation.Source) catalog.get(id)).paused())
+        .filter(
+            id -> Backfills.isReplayed(catalog, id) && ((Relation.Source) catalog.get(id)).paused())
         .filter(id -> {
           SourceProgress read = epoch.sources().get(id);
           return read != null && read.tailDoubts().containsValue(TailDoubt.TRUNCATED);

@@ -561,7 +561,8 @@ class KafkaLogTest {
     second.kill();
     Files.write(second.logDir().resolve("regrown-0/00000000000000000000.log"), new byte[0]);
     second.restart();
-    assertThatThrownBy(() -> site.run("CREATE MATERIALIZED VIEW regrown_max AS SELECT max(n) FROM regrown"))
+    assertThatThrownBy(
+            () -> site.run("CREATE MATERIALIZED VIEW regrown_max AS SELECT max(n) FROM regrown"))
         .hasMessageContaining("truncated");
     put("regrown", "", 10);
     put("regrown", "", 100);
