@@ -28,5 +28,8 @@ Of 282 plans that the tests of replacements fit to kept state, six differed at f
 
 **Cost.** A mark goes by the definition, so the rows may be right. A view that 0.4.0 bound again after a closer overload was created is marked, although it kept its function on purpose.
 
-**Left.** A text that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted is not repaired by the same text. The formulas do not show in which order
+A tester of this fix found three faults. Plain views were switched to an overload that had come later, since a replacement gives them new ids. Only calls with an untyped argument change now (`OutdatedPlansTest`).
+A view whose text no longer binds over the right overload passed for sound, and is now marked. The third is open: sort keys that later fixes add to a collection or a ranking mark a view even where they decide nothing.
+
+**Left.** A plain view that met R30 under 0.4.0 keeps its overload. A corrected plain view still lists its old column types. A text without functions that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted is not repaired by the same text. The formulas do not show in which order
 conditions and outer joins apply, so a fix that changes only that needs a rule of its own.

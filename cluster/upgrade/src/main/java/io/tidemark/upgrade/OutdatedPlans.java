@@ -26,9 +26,20 @@ final class OutdatedPlans {
     if (view.isIndex() || view.isSink()) {
       return Optional.empty();
     }
-    return StoredTexts.planOf(view, catalog)
-        .filter(plan -> !meansTheSame(plan, view, catalog, graphs))
-        .map(_ -> DEFECT);
+    // A text that is refused now may have called the wrong overload, of another type.
+    boolean differs =
+        StoredTexts.planOf(view, catalog)
+            .map(plan -> !meansTheSame(plan, view, catalog, graphs))
+            .orElseGet(() -> callsFunction(view, catalog));
+    return differs ? Optional.of(DEFECT) : Optional.empty();
+  }
+
+  private static boolean callsFunction(Relation relation, Catalog catalog) {
+    return relation.dependencies().stream()
+        .flatMap(id -> catalog.find(id).stream())
+        .anyMatch(input ->
+            input instanceof Relation.SqlFunction
+                || (input instanceof Relation.PlainView && callsFunction(input, catalog)));
   }
 
   /**

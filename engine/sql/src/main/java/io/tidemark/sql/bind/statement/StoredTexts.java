@@ -5,13 +5,16 @@ import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.sql.bind.Binding;
+import io.tidemark.sql.bind.Inputs;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 
 /** Binds the texts that a catalog holds as today's release means them. */
 public final class StoredTexts {
@@ -19,14 +22,18 @@ public final class StoredTexts {
 
   /** Returns the plan for a view's text, unless that is no longer accepted. */
   public static Optional<Rel> planOf(Relation.View view, Catalog catalog) {
-    return bound(view, catalog, ViewBinder::planOf);
+    return bound(view, catalog, _ -> true, ViewBinder::planOf);
   }
 
   /** Returns a plain view's or a function's definition anew, if its calls mean other functions. */
   public static Optional<Definition> withOtherCalls(Relation.Derived old, Catalog catalog) {
+    // Nothing tells a widened argument from an overload that came later, and no mark would warn of
+    // a wrong guess. So only calls with an untyped argument, which were resolved wrongly, can
+    // change.
     return bound(
             old,
             catalog,
+            call -> call.arguments().contains(SqlType.UNKNOWN),
             (statement, binding) -> ViewBinder.bind(statement, old.definition().sql(), binding))
         .filter(fresh -> !fresh.dependencies().equals(old.dependencies()))
         .map(Relation.Derived::definition);
@@ -35,6 +42,7 @@ public final class StoredTexts {
   private static <T> Optional<T> bound(
       Relation.Derived relation,
       Catalog catalog,
+      Predicate<Inputs.CallShape> isInDoubt,
       BiFunction<DefinitionContext, Binding, T> binder) {
     try {
       DefinitionContext statement = Replacements.parse(relation.definition());
@@ -42,7 +50,10 @@ public final class StoredTexts {
           new Binding(catalog, new Parameters(List.of()), statement, relation.definition());
       binding.noteReplaced(relation);
       // Ids only rise, so these are the functions that the text could have meant.
-      binding.inputs().reveal((function, _) -> function.id().compareTo(relation.id()) < 0);
+      binding
+          .inputs()
+          .reveal((function, call) ->
+              isInDoubt.test(call) && function.id().compareTo(relation.id()) < 0);
       return Optional.of(binder.apply(statement, binding));
     } catch (SqlException | InvariantViolation _) {
       // No text may keep a cluster from starting.
