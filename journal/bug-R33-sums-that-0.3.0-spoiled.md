@@ -16,10 +16,10 @@
 suspicion into a mark or drops it. Nothing is served before that. It runs for folders and backups of 0.4.0 too.
 
 A tester of the fix found two faults in its first form. It overlooked the long values of `DISTINCT`, which lie in side tables. And it never settled the suspicion of a view that
-only a pin still had, so that pin gave `55000`. Such views are no longer suspected.
+only a pin still had, so that pin gave `55000`. Such views are no longer suspected. A first limit of 256 KiB for a shard also marked a right view of 64 rows in the stored clusters, so it is 1 MiB.
 
 **Test.** `StoredLongGroupsTest`, and `UpgradeTest.aViewThatOnlyAnEarlierCatalogHasIsNotSuspected`.
 
 **Cost.** After the upgrade, a cluster with such an aggregate answers only once an epoch has committed, which reads those groups once. Right views with many long keys are marked too.
 
-**What is left.** If the long groups have all been deleted since, the view has the very shape of one that never had any, and is not marked. Only a comparison with its input could tell.
+**What is left.** If the long groups have been deleted since, or were few and came from over eight lanes at once, the view has the very shape of one that never had any, and is not marked. Only a comparison with its input could tell.

@@ -19,7 +19,7 @@ import java.util.List;
  */
 final class LongGroups {
   private static final int LONG_BYTES = 200;
-  private static final int TELLING_BYTES = 256 << 10;
+  private static final int TELLING_BYTES = 1 << 20;
   private static final int PAGE_ROWS = 4096;
 
   private LongGroups() {}
