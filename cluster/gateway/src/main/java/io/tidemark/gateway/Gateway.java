@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.plan.SessionOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -66,6 +67,7 @@ public final class Gateway implements AutoCloseable {
   private static final int LEAST_RETIRED_PER_STEP = 50;
 
   private final MultiThreadIoEventLoopGroup loops;
+  private final Cluster cluster;
   private final Planners background;
   private final ExecutorService readers;
   private final Subscriptions subscriptions;
@@ -96,6 +98,7 @@ public final class Gateway implements AutoCloseable {
             Math.max(1, threads * limits.readers().count()),
             task -> reading.newThread(Linux.prompt(task)));
     Map<Executor, LoopState> states = new HashMap<>();
+    Map<Executor, Admission> admissions = new HashMap<>();
     Capacity capacity = new Capacity(limits.memory().sessions(), limits.scans());
     subscriptions =
         new Subscriptions(
@@ -113,7 +116,7 @@ public final class Gateway implements AutoCloseable {
               cluster::pressure,
               limits.cpuShare() / threads,
               CostlyCursor::takeCpuNanos);
-
+      admissions.put(loop, admission);
       Services services =
           new Services(
               cluster,
@@ -126,7 +129,13 @@ public final class Gateway implements AutoCloseable {
       var _ = services.rounds().pace().lastingCrowd().thenAccept(crowded::complete);
       states.put(loop, new LoopState(services, loop, epoll, readers, limits.readers()));
     }
-    cluster.serve(sessions);
+    this.cluster = cluster;
+    cluster.serve(order -> {
+      if (order.verb() == SessionOrder.Verb.EXPECT_MORE) {
+        admissions.forEach((loop, admission) -> loop.execute(admission::expectMoreClients));
+      }
+      return sessions.carryOut(order);
+    });
     listening =
         new ServerBootstrap()
             .group(loops)
@@ -189,6 +198,9 @@ public final class Gateway implements AutoCloseable {
    */
   public void retire(Duration patience) throws InterruptedException {
     listening.channel().close().awaitUninterruptibly();
+    if (sessions.size() > 0) {
+      var _ = cluster.signal(new SessionOrder(SessionOrder.Verb.EXPECT_MORE, List.of()));
+    }
     long start = System.nanoTime();
     // All at once, their clients' new logins would hold up the other gateways' queries.
     long steps = Math.max(1, patience.dividedBy(RETIRING_STEP) / 2);

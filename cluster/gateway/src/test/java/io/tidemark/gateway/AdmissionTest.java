@@ -48,6 +48,22 @@ class AdmissionTest {
   }
 
   @Test
+  void theClientsOfAGatewayThatStopsAreNoSpike() {
+    offer(5000, 40 * SECOND);
+    admission.expectMoreClients();
+    for (int logins = 0; logins < 10; logins++) {
+      pause(20_000, 300 * MILLI);
+      offer(20_000, 200 * MILLI);
+    }
+    offer(20_000, 20 * SECOND);
+    assertThat(refused).isZero();
+
+    refusalNanos = MICRO;
+    offer(200_000, 2 * SECOND);
+    assertThat(refused).isPositive();
+  }
+
+  @Test
   void aSpikeGetsItsRowsOrItsRefusalsQuicklyAndKeepsToTheShare() {
     answerNanos = 30 * MICRO;
     // Costlier refusals would not fit into the share.

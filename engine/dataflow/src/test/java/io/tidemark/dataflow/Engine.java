@@ -109,6 +109,7 @@ final class Engine {
   private long deadlineNanos = Long.MAX_VALUE;
   private long timeMicros;
   private long parcelBytes;
+  private long minLoadBytes;
   private ThrottledViews caution = ThrottledViews.NONE;
 
   Engine(int shardCount, long seed) {
@@ -135,6 +136,12 @@ final class Engine {
         ThrottledViews.NONE
             .slowing(Arrays.stream(names).map(name -> relation(name).id()).toList())
             .pacing(caution.paced());
+    return this;
+  }
+
+  /** Gives loads and slowed views the room of a real node, from the next change of the catalog. */
+  Engine withRealLoads() {
+    minLoadBytes = 2 << 20;
     return this;
   }
 
@@ -278,7 +285,7 @@ final class Engine {
             new MemoryLimits(
                 new ScratchBudget(Math.max(minScratchBytes, 1L << (10 + random.nextInt(20)))),
                 new EpochScheduler(fanOutBytes),
-                1L << (5 + random.nextInt(8)),
+                Math.max(minLoadBytes, 1L << (5 + random.nextInt(8))),
                 8 << 20),
             plan);
     lanes = Stream.generate(plan::newDataflow).limit(LANES).toList();

@@ -68,6 +68,27 @@ class SlowedViewsTest {
   }
 
   @Test
+  void theBurstOfOneKeyGetsTheShareOfIdleShards() {
+    int shards = 256;
+    long evenShare = Runtime.getRuntime().maxMemory() / 32 / shards;
+    int partners = (int) (40 * evenShare / 1000);
+    Engine wide =
+        new Engine(shards, 1)
+            .withRealLoads()
+            .create("CREATE TABLE notes (id int, note text)")
+            .create("CREATE TABLE t (k int, n int)")
+            .create("CREATE MATERIALIZED VIEW v AS SELECT n, note FROM notes JOIN t ON k = id")
+            .insert("t", IntStream.range(0, partners).mapToObj(n -> "1," + n).toArray(String[]::new))
+            .catchUp();
+    wide.slow("v").insert("notes", "1," + "x".repeat(1000)).step();
+    assertThat(wide.isBehind()).isTrue();
+
+    IntStream.range(0, 20).forEach(_ -> wide.step());
+    assertThat(wide.isBehind()).isFalse();
+    assertThat(wide.read("v")).hasSize(partners);
+  }
+
+  @Test
   void aLongListOfWideRowsHasShortSummaries() {
     engine.create("CREATE MATERIALIZED VIEW v AS SELECT * FROM u ORDER BY id DESC LIMIT 2000");
     engine.commit().insert("u", rows("x".repeat(200_000))).catchUp();

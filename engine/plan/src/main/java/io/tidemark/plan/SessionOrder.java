@@ -3,7 +3,7 @@ package io.tidemark.plan;
 import java.util.List;
 
 /**
- * What an operator asks of the sessions of all gateways.
+ * What an operator or a stopping gateway asks of the sessions of all gateways.
  *
  * @param pids the sessions to cancel or terminate
  */
@@ -14,6 +14,8 @@ public record SessionOrder(Verb verb, List<Integer> pids) {
   public enum Verb {
     LIST,
     CANCEL,
-    TERMINATE
+    TERMINATE,
+    /** Names no session. The asker is stopping, so its clients are about to come to the others. */
+    EXPECT_MORE
   }
 }

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param blocked the errors of the views that cannot even store their input
  * @param uncompiled those of them that workers cannot compile
  * @param paced those that take only the input that they have time for, the most urgent first
+ * @param busyShards in how many shards the last commit left work of a burst, or 0 if in none
  */
 public record ThrottledViews(
     List<RelationId> slowed,
@@ -27,14 +28,15 @@ public record ThrottledViews(
     SortedMap<RelationId, List<Integer>> waiting,
     List<ViewError> blocked,
     List<RelationId> uncompiled,
-    List<CatchUp> paced) {
+    List<CatchUp> paced,
+    int busyShards) {
   public static final ThrottledViews NONE =
       new ThrottledViews(
-          List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of(), List.of());
+          List.of(), List.of(), Collections.emptySortedMap(), List.of(), List.of(), List.of(), 0);
 
   /**
    * Returns the same with the operators waiting that come after a held one which is still behind.
-   * That one may yet delete the rows on which they have failed.
+   * That one may yet delete the rows on which they have failed. It also counts the busy shards.
    */
   public ThrottledViews resumingInTurn(Catalog catalog, List<ViewError> errors) {
     SortedMap<RelationId, List<Integer>> later = new TreeMap<>();
@@ -48,7 +50,15 @@ public record ThrottledViews(
                 .min()
                 .ifPresent(first ->
                     later.put(view, held.stream().filter(operator -> operator > first).toList())));
-    return new ThrottledViews(slowed, halted, later, blocked, uncompiled, paced);
+    return new ThrottledViews(slowed, halted, later, blocked, uncompiled, paced, busyShardsIn(errors));
+  }
+
+  /** Counts a shard once for each operator that has a burst in it. */
+  private static int busyShardsIn(List<ViewError> errors) {
+    return errors.stream()
+        .filter(error -> error.kind() == RelationState.BURSTING)
+        .mapToInt(error -> (int) error.rows())
+        .sum();
   }
 
   private static boolean delaysABuild(ViewError error, Catalog catalog) {
@@ -71,11 +81,12 @@ public record ThrottledViews(
         waiting,
         blocked,
         uncompiled,
-        paced);
+        paced,
+        busyShards);
   }
 
   public ThrottledViews pacing(List<CatchUp> views) {
-    return new ThrottledViews(slowed, halted, waiting, blocked, uncompiled, views);
+    return new ThrottledViews(slowed, halted, waiting, blocked, uncompiled, views, busyShards);
   }
 
   /** Returns for each paced view whether it {@linkplain CatchUp#stores stores} new input. */

@@ -80,6 +80,25 @@ class PinArchiveTest extends StoreStory {
     assertThat(shard().snapshot(withStock)).isNull();
   }
 
+  @Test
+  void deletionsThatWereHeldBackAreCollectedOverSeveralEpochs() {
+    List<String> keys = Rows.keys(300_000);
+    Rows.putAll(shard(), STOCK, keys, _ -> "1");
+    commit();
+    List<Stamp> deleting = new ArrayList<>();
+    for (int first = 0; first < keys.size(); first += 30_000) {
+      Rows.putAll(shard(), STOCK, keys.subList(first, first + 30_000), _ -> null);
+      deleting.add(seal().stamp());
+    }
+
+    commit();
+    commit();
+    assertThat(shard().snapshot(deleting.getFirst())).isNull();
+    assertThat(shard().snapshot(deleting.getLast())).isNotNull();
+    deleting.forEach(_ -> commit());
+    assertThat(shard().snapshot(deleting.getLast())).isNull();
+  }
+
   private Stamp rewriteAll(List<Stamp> pins) {
     String value = valueIn(shard().head().epoch() + 1);
     Rows.putAll(shard(), STOCK, KEYS, _ -> value);

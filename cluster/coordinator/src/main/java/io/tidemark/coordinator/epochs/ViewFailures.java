@@ -137,7 +137,8 @@ public final class ViewFailures {
         resuming.waiting(),
         blocks,
         blocked.uncompiled(),
-        List.of());
+        List.of(),
+        resuming.busyShards());
   }
 
   private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {

@@ -121,6 +121,11 @@ public final class Admission {
     }
   }
 
+  /** Keeps the clients of a gateway that stops from being taken for a spike. */
+  public void expectMoreClients() {
+    demand.forgetUsualRate(clock.nanos());
+  }
+
   /** Queues the next step of a long statement, which is never refused. */
   public void addLongStep(Runnable step) {
     longSteps.add(step);

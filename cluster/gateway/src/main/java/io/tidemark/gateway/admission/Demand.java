@@ -33,8 +33,10 @@ final class Demand {
   /** Refusals cost answers, so an overload that has lasted this long is left to wait. */
   private static final double LASTING_NANOS = 600.0 * SECOND_NANOS;
 
-  /** It starts above what a loop can do, so nothing is a spike until the code has been compiled. */
-  private double usualPerSecond = 200_000;
+  /** The usual rate starts above what a loop can do, so nothing is a spike until the code has been compiled. */
+  private static final double UNKNOWN_PER_SECOND = 200_000;
+
+  private double usualPerSecond = UNKNOWN_PER_SECOND;
 
   /** Statements beyond the allowed rate since the loop last kept up. A pause makes it negative. */
   private double excess;
@@ -60,6 +62,13 @@ final class Demand {
     crowdedNanos = nowNanos;
     lateNanos = nowNanos;
     windowNanos = nowNanos;
+  }
+
+  /** Learns the usual rate anew, as after a start. A spike that is under way stays one. */
+  void forgetUsualRate(long nowNanos) {
+    if (!isSpike(nowNanos)) {
+      usualPerSecond = UNKNOWN_PER_SECOND;
+    }
   }
 
   /** Returns whether a spike is under way. */

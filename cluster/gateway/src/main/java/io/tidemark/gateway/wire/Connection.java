@@ -202,7 +202,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
     session.activity().ranShortQuery(requireNonNull(shortPath).askedNanos());
     SessionRow row = session.activity().describe(session, client);
     switch (verb) {
-      case LIST -> {}
+      case LIST, EXPECT_MORE -> {}
       case CANCEL -> interrupt("user request");
       case TERMINATE -> {
         leaveShortPath();

@@ -170,7 +170,7 @@ public final class EpochScheduler {
 
   /** Names the views whose operators may emit only so much in a turn, and must watch the time. */
   public void slow(List<RelationId> views, long turnBytes) {
-    if (!views.equals(slowed.views)) {
+    if (!views.equals(slowed.views) || turnBytes != slowed.turnBytes) {
       slowed = new Slowed(views, turnBytes);
     }
   }

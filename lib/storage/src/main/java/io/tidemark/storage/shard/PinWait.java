@@ -23,6 +23,9 @@ final class PinWait {
   /** Saving the changes of more epochs to the history at once would hold up the next one. */
   private static final int CATCH_UP_EPOCHS = 4;
 
+  /** Removing so many tombstones takes about a tenth of a second on a slow CPU. */
+  private static final int CATCH_UP_DELETIONS = 50_000;
+
   private final Tables tables;
   private final EpochChain chain;
   private final Budget budget;
@@ -48,7 +51,27 @@ final class PinWait {
   Horizon limit(Horizon target, long rowMemory, boolean isNeeded) {
     wanted = target;
     needsArchive = false;
-    if (target.pins().length == 0 || budget.needsEviction()) {
+    return budget.needsEviction() ? target : fewDeletionsOf(byPins(target, rowMemory, isNeeded));
+  }
+
+  /**
+   * Each deletion that the horizon passes costs a look-up, and a pin or a checkpoint may have held
+   * back millions. It still passes two epochs, so that it gains on any stream of them.
+   */
+  private Horizon fewDeletionsOf(Horizon target) {
+    List<EpochState> passed = chain.between(chain.horizon().number(), target.epoch());
+    long deletions = 0;
+    for (int i = 1; i < passed.size() - 1; i++) {
+      deletions += passed.get(i).runs.stream().mapToLong(UndoRun::deletionCount).sum();
+      if (deletions > CATCH_UP_DELETIONS) {
+        return new Horizon(passed.get(i).number(), target.pins());
+      }
+    }
+    return target;
+  }
+
+  private Horizon byPins(Horizon target, long rowMemory, boolean isNeeded) {
+    if (target.pins().length == 0) {
       return target;
     }
     if (isNeeded) {

@@ -28,6 +28,10 @@ final class UndoRun {
     deletions[deletionCount++] = position;
   }
 
+  int deletionCount() {
+    return deletionCount;
+  }
+
   boolean deletes() {
     return deletionCount > 0;
   }
