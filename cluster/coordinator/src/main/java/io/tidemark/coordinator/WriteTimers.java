@@ -4,6 +4,7 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Build;
+import io.tidemark.plan.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
@@ -58,9 +59,10 @@ final class WriteTimers {
 
     // It may be the transaction's own write, or one that this has to wait for.
     CommittedEpoch latest = state.history().latest();
+    // One that is in doubt may stand still until its transaction is given up.
     boolean writing =
-        latest.errors().stream()
-            .anyMatch(error -> error.isLargeWrite() && !error.isInDoubtAt(latest.timeMicros()));
+        latest.errors().stream().anyMatch(ViewError::isLargeWrite)
+            && latest.errors().stream().noneMatch(error -> error.isInDoubtAt(latest.timeMicros()));
     List<CommitLogRecord> records = orphaned(state, gateways);
     for (Build build : waiting) {
       // A gateway that has restarted is heard again, but has lost the writes.

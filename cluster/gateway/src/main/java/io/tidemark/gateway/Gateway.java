@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.plan.SessionOrder;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -32,6 +31,7 @@ import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
+import io.tidemark.plan.SessionOrder;
 import io.tidemark.router.Cluster;
 import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Linux;

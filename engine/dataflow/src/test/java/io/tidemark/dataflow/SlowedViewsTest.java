@@ -78,7 +78,8 @@ class SlowedViewsTest {
             .create("CREATE TABLE notes (id int, note text)")
             .create("CREATE TABLE t (k int, n int)")
             .create("CREATE MATERIALIZED VIEW v AS SELECT n, note FROM notes JOIN t ON k = id")
-            .insert("t", IntStream.range(0, partners).mapToObj(n -> "1," + n).toArray(String[]::new))
+            .insert(
+                "t", IntStream.range(0, partners).mapToObj(n -> "1," + n).toArray(String[]::new))
             .catchUp();
     wide.slow("v").insert("notes", "1," + "x".repeat(1000)).step();
     assertThat(wide.isBehind()).isTrue();

@@ -50,7 +50,8 @@ public record ThrottledViews(
                 .min()
                 .ifPresent(first ->
                     later.put(view, held.stream().filter(operator -> operator > first).toList())));
-    return new ThrottledViews(slowed, halted, later, blocked, uncompiled, paced, busyShardsIn(errors));
+    return new ThrottledViews(
+        slowed, halted, later, blocked, uncompiled, paced, busyShardsIn(errors));
   }
 
   /** Counts a shard once for each operator that has a burst in it. */

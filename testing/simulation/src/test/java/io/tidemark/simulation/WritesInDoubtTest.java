@@ -61,13 +61,17 @@ class WritesInDoubtTest {
 
   @Test
   void aTableThatTheCheckDidNotFindNeverAppears() {
+    await(writer.define(CREATE.replace("loads", "others")));
     var _ = writer.commit(await(writer.latest()), 1, List.of(CREATE), List.of(LOAD), giveUp);
     awaitLock();
     loseRequests();
     letEpochTimePass();
     assertThatThrownBy(() -> count(writer)).hasMessageContaining("does not exist");
 
-    simulation.runFor(Duration.ofSeconds(45));
+    for (int round = 0; round < 3; round++) {
+      await(readers().getFirst().write(LOAD.replace("loads", "others").replace("200", "30"), 0));
+      simulation.runFor(Duration.ofSeconds(15));
+    }
     assertThatThrownBy(() -> count(writer)).hasMessageContaining("does not exist");
     assertThat(await(writer.latest()).catalog().builds()).isEmpty();
     assertThat(isLocked()).isFalse();
@@ -83,8 +87,9 @@ class WritesInDoubtTest {
     simulation
         .network()
         .dropIf(letter ->
-            letter.message() instanceof ShardRequest.Write
-                || letter.message() instanceof ToCoordinator.Submit);
+            letter.from().equals(simulation.nodes().get(1).id())
+                && (letter.message() instanceof ShardRequest.Write
+                    || letter.message() instanceof ToCoordinator.Submit));
   }
 
   private void awaitLock() {

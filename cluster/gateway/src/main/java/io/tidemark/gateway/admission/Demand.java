@@ -33,7 +33,10 @@ final class Demand {
   /** Refusals cost answers, so an overload that has lasted this long is left to wait. */
   private static final double LASTING_NANOS = 600.0 * SECOND_NANOS;
 
-  /** The usual rate starts above what a loop can do, so nothing is a spike until the code has been compiled. */
+  /**
+   * The usual rate starts above what a loop can do, so nothing is a spike until the code has been
+   * compiled.
+   */
   private static final double UNKNOWN_PER_SECOND = 200_000;
 
   private double usualPerSecond = UNKNOWN_PER_SECOND;

@@ -3,6 +3,7 @@ package io.tidemark.gateway.session;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.RelationState;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Tells which statements had better wait for a later epoch than run at this one. */
 public final class TableWaits {
@@ -33,7 +35,25 @@ public final class TableWaits {
     return !snapshot.errors().isEmpty()
         && snapshot.errors().stream()
             .filter(ViewError::isLargeWrite)
-            .anyMatch(lock -> stops(lock, plan, snapshot.catalog()) || pinMustWait(plan, snapshot));
+            .anyMatch(
+                lock -> stops(lock, plan, snapshot.catalog()) || holdsUpPin(lock, plan, snapshot));
+  }
+
+  /** No write need give way to a pin that another table's view is going to fail anyway. */
+  private static boolean holdsUpPin(ViewError lock, Plan plan, Snapshot snapshot) {
+    if (!calls(plan, SessionCall.Kind.PIN_EPOCH)) {
+      return false;
+    }
+    Predicate<RelationId> isFed = id -> feeds(lock.view(), List.of(id), snapshot.catalog());
+    List<RelationId> trailing =
+        snapshot.errors().stream()
+            .filter(
+                error -> error.kind().trailsItsSources() || error.kind() == RelationState.UNALIGNED)
+            .map(ViewError::view)
+            .filter(isFed.negate())
+            .toList();
+    return snapshot.whyUnfinished(isFed).isPresent()
+        && snapshot.whyUnfinished(trailing::contains).isEmpty();
   }
 
   /**

@@ -38,6 +38,9 @@ public final class Backup {
   private static final int ATTEMPTS = 120;
   private static final Duration PAUSE = Duration.ofMillis(500);
 
+  /** The second call has it wait for large writes, and not for views that are behind. */
+  private static final String PIN = "SELECT pin_epoch(), backup_origin()";
+
   private final DataSource gateway;
   private final BackupFolder folder;
   private final long id = new SecureRandom().nextLong();
@@ -56,8 +59,7 @@ public final class Backup {
       if (pinned.isPresent()) {
         readAt(control, pinned.getAsLong());
       }
-      // The second call has it wait for large writes.
-      long epoch = value(control, Long.class, "SELECT pin_epoch(), backup_origin()");
+      long epoch = value(control, Long.class, PIN);
       try {
         copy(control, epoch);
       } finally {
@@ -109,9 +111,9 @@ public final class Backup {
                 value(connection, byte[].class, "SELECT backup_page(?, ?)", shard, position);
             sink.add(page);
             position = BackupPages.next(page);
-            if (pages.incrementAndGet() % PAGES_PER_RENEWAL == 0) {
+            if (pages.getAndIncrement() % PAGES_PER_RENEWAL == 0) {
               // A pin lasts ten minutes from its last taking.
-              value(connection, Long.class, "SELECT pin_epoch()");
+              value(connection, Long.class, PIN);
               release(connection, epoch);
             }
           }
