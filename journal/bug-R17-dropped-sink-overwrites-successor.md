@@ -21,3 +21,6 @@ Now they go in random order, and leave out those that have been fenced.
 **Test.** `KafkaSliceWriterTest.aNewSinkFencesOnlyThoseOfItsTopicThatAreGone` and `SinkHistoriesTest.aWriterThatOpensAfterItsSinkWasDroppedSendsNothing`.
 
 **Cost.** Each opening waits for a commit. So while the cluster cannot commit, a writer that has to open again does not send its backlog.
+
+**What is left.** A tester of the fix created the successor before the `DROP`. It then spares the old sink, and never fences again. A slice should do so whenever a sink of its
+topic has gone. That was not tried.

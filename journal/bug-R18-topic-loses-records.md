@@ -16,4 +16,5 @@ after a commit, Kafka 4.4 logged the transaction as complete on its restart, and
 
 **Cost.** One more round trip in each transaction, and some 15 bytes for each partition in a position. It was not measured. An idle sink now shows `unreachable` when its brokers are away.
 
-**What is left.** Release 0.4.0 noted no offsets, so the loss of what it sent is not noticed.
+**What is left.** Release 0.4.0 noted no offsets, so the loss of what it sent is not noticed. A tester of the fix found that the loss of just a commit's marker
+is not either, since a mark lies before it. Requiring one more offset would be wrong, because a marker may rightly come in a later leader epoch. No fix was tried.
