@@ -15,3 +15,4 @@
 **Cost.** On a small heap, such tools are dropped and made again sooner.
 
 **Left.** The same dump had 37 MB of the coordinators' log, 33 MB of catalogs and 34 MB for the stores' 42,000 tables. Nothing refuses further views when those fill a heap.
+With 3,000 views the node still died, so the bug stays open (`views/small-write-under-many-views-kills-node.py`).
