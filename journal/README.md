@@ -4,7 +4,7 @@ The journal says why Tidemark is built as it is. Each page covers one design dec
 then gives the options with their numbers, what failed, and the wrong guesses. [The manual](../README.md) describes the product itself.
 
 To begin, read [the starting points](starting-points.md), [committing an epoch](commit-and-recovery.md) and [the shard store](shard-store.md).
-The [bugs](bugs.md) have a short page each.
+The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) says which parts have had a tester since release 0.4.0.
 
 ## Reading a page
 

@@ -18,7 +18,7 @@
 **Not chosen.** Doubting every change that looks older is simpler, but withholds the changes of a restored database that the key is known never to have had. Keeping the history across every
 tombstone fails if the replay begins with a delete: the insert after it would stay in doubt for good. So a tombstone starts the key afresh if the key remembers another record without a position.
 
-**Cost.** A real A, B, A at one position leaves its row unknown until the key's next change or a snapshot. Flattened events that have only a time share a position within each tick of that clock.
+**Cost.** A real A, B, A at one position leaves its row unknown until the key's next change or a snapshot. Flattened events that have only a time share a position within each tick of that clock. An older change at a new position is withheld too, if it has the time of one that the key had.
 
 **What is left.** A, B, A without positions is either a replay that has begun or a value that was set back, and every upsert topic has the second. The same holds for a snapshot's row, for a second tombstone,
 and for the first change after a record that left no position. `testing/known-bugs/sources/repeat-without-a-position-turns-a-row-back.case` shows it.

@@ -130,6 +130,13 @@ class RepeatedChangesTest {
   }
 
   @Test
+  void anOlderChangeAtTheTimeOfAKnownOneIsWithheld() {
+    changeOften();
+    send(event(Kind.WHOLE, "1,7,x", at(901)));
+    assertInDoubt();
+  }
+
+  @Test
   void aRepeatInAnotherSpellingIsWithheld() {
     send(event(Kind.WHOLE, "1,5,a", at(10)), event(Kind.WHOLE, "1,4,b", at(20)));
     send(event(Kind.WHOLE, "1,5,A", new ChangePosition(0, 3, 3, 3, 10, 0, -10, false)));
