@@ -41,7 +41,7 @@ The first covers the promises of 0.3.0. The second was written from the manual f
 
 | The promise | The manual |
 | --- | --- |
-| Each event counts once. | The [conditions](../docs/guarantees.md#conditions) name inputs that cannot be told apart, mostly from Debezium or compaction. Some give a wrong row and no error, as K12 does. |
+| Each event counts once. | The conditions name inputs that cannot be told apart, mostly from Debezium or compaction. Some give a wrong row and no error, as K12 does. |
 | A client's epoch never goes back. | It can across a restore, and with L4 and L5. |
 | What is committed is saved. | A restore loses its last seconds of confirmed writes. Too many lost disks lose data. A sink deletes a backlog beyond `max_backlog`, and says so. |
 | A query reads one epoch across all tables. | A view that is behind has no readable rows at that epoch. During a burst or a large write, nor has a critical one (B34). |
