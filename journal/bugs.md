@@ -312,3 +312,104 @@ Each page says how a bug was found, its cause and its fix, what was tried in vai
 - [A count over several joins wrapped around](bug-views-count-wraps.md)
 - [F9: a literal in front of IN was typed once](bug-F9-untyped-operand-of-in.md)
 - [Q42 and Q43: a parameter beside a char(n), and age() in the repeated hour](bug-Q42-Q43-padded-parameters-and-age.md)
+
+## Found in release 0.4.0
+
+Further work on older bugs is on their pages above.
+
+- [R1: the final check after 40003 missed a large commit](bug-R1-check-after-40003.md)
+- [R2: a move took closed rows back](bug-R2-move-takes-back-closed-rows.md)
+- [R3: a move dropped counted events as late](bug-R3-move-drops-events-as-late.md)
+- [R4: a move read old events in a new unit](bug-R4-move-reads-events-otherwise.md)
+- [R5: an old producer's events gave NULL after a rename](bug-R5-old-producer-after-a-rename.md)
+- [R6: one stalled answer of the registry hid a rename for good](bug-R6-registry-pause-hides-a-rename.md)
+- [R7: a column added for a renamed Protobuf field had its default](bug-R7-column-added-for-a-renamed-protobuf-field.md)
+- [R8: Avro's aliases were ignored in unions, and in chains](bug-R8-avro-aliases-in-unions-and-chains.md)
+- [R9 and R10: Protobuf messages were judged by their JSON, or not at all](bug-R9-protobuf-envelope-as-nulls.md)
+- [R11: `ADD COLUMN` changed the text of a key](bug-R11-added-column-changes-keys.md)
+- [R12: a widened column kept the defaults of values that were too large](bug-R12-widened-added-column.md)
+- [R13: widening a `varchar` key revived a deleted row](bug-R13-widened-varchar-key.md)
+- [R14: a Protobuf number that was used again filled the removed field's column](bug-R14-reused-protobuf-number.md)
+- [R15: a sink left out small commits beside a large write](bug-R15-sink-skips-rows-beside-large-write.md)
+- [R16: a broker that was cut off made a sink send changes twice](bug-R16-cut-off-broker-gives-old-position.md)
+- [R17: a dropped sink overwrote its successor's rows](bug-R17-dropped-sink-overwrites-successor.md)
+- [R18: a sink ran on after its topic had lost records](bug-R18-topic-loses-records.md)
+- [R19: an appending sink kept a row that its view had lost](bug-R19-append-sink-keeps-lost-row.md)
+- [R20: another registry changed an Avro sink's keys](bug-R20-other-registry-changes-keys.md)
+- [R21: a sink's transaction could commit without one of its records](bug-R21-commit-without-position.md)
+- [R22: a backup went on making points that needed a lost object](bug-R22-backup-builds-on-lost-object.md)
+- [R23: a second backup deleted a paused one's points](bug-R23-second-backup-takes-paused-prefix.md)
+- [R24: one refused request made a restore take an older point](bug-R24-refused-manifest-gives-older-point.md)
+- [R25: a store that does not sort its listings lost live manifests](bug-R25-unsorted-listings.md)
+- [R26: a serving node went on serving commits that the cluster had lost](bug-R26-serving-node-serves-lost-commits.md)
+- [R26: a sink skipped new writes after the cluster had lost commits](bug-R26-sink-skips-writes-after-lost-commits.md)
+- [R27: a backup made no points after the cluster had lost commits](bug-R27-backup-stands-still-after-lost-commits.md)
+- [R28: a subquery changed which tied row an as-of join took](bug-R28-subquery-changes-ties.md)
+- [R29: a quoted argument called the wrong overload](bug-R29-quoted-argument-overload.md)
+- [R30: a view called another overload than its own query](bug-R30-dependent-view-overload.md)
+- [R31: grouping sets took a part that nobody wrote for a key](bug-R31-hidden-part-taken-for-a-key.md)
+- [R32: a quoted function body kept its creator's zone](bug-R32-quoted-body-zone.md)
+- [R33: sums that 0.3.0 had spoiled were served unmarked](bug-R33-sums-that-0.3.0-spoiled.md)
+- [R34: views of earlier releases differed from their own text, and the same text did not repair them](bug-R34-stored-plans-differ-from-their-text.md)
+- [R35: a row of an earlier release lent an outdated large value](bug-R35-old-rows-lend-outdated-values.md)
+- [R36: a costly view over a table was never left behind](bug-R36-costly-view-over-a-table.md)
+- [R37: a large TRUNCATE made unrelated views stale](bug-R37-truncate-stalls-epochs.md)
+- [R38: intake collapsed when epochs were slow for another reason than their events](bug-R38-intake-collapses.md)
+- [R39, R40, R42 and R43: staleness and waits that are still open](bug-R39-R40-R42-R43-overload-not-traced.md)
+- [R41: a rolling restart refused queries for overload](bug-R41-moving-clients-taken-for-a-spike.md)
+- [R44: a view that nested a short function killed nodes, and again after a restart](bug-R44-nested-function-kills-nodes.md)
+- [R45: with groups, a cut between two zones stopped all commits](bug-R45-zone-cut-with-groups.md)
+- [R46: closing groups read past their keys](bug-R46-closing-groups-read-past-their-keys.md)
+- [R47: a small write under many views killed a node](bug-R47-many-small-views-fill-the-heap.md)
+- [R48: a view with hundreds of frames killed nodes](bug-R48-window-summaries-fill-the-heap.md)
+- [R49: many reads of pg_stat_activity at once killed a node](bug-R49-session-lists-kill-node.md)
+- [R50: an error quoted an invalid `sasl_extensions`](bug-R50-error-quotes-sasl-extensions.md)
+- [R50: a session token with a line break was shown](bug-R50-session-token-shown.md)
+- [R51: a backfill that was slower than its source never ended](bug-R51-backfill-never-ends.md)
+- [R52: a costly view slowed the backfills of others](bug-R52-costly-view-slows-other-backfills.md)
+- [R53: one user could take all pins](bug-R53-one-user-takes-all-pins.md)
+- [R54: a join of a real with another number compared every pair](bug-R54-join-of-a-real.md)
+- [R55: a backup stopped for good after 256 recoveries without an upload](bug-R55-backup-forgets-its-prefix.md)
+- [R57: memory that a query had not reserved counted against a view](bug-R57-query-memory-counts-against-a-view.md)
+- [R58: a view that ended in a full join got an internal error](bug-R58-full-join-view-internal-error.md)
+- [R59: a subquery that read a key of ROLLUP failed](bug-R59-subquery-of-a-rollup-key.md)
+- [R60: a sink blocked the widening of a column that it lacks](bug-R60-sink-blocks-widening.md)
+- [R60: a sink needed history that it would not send](bug-R60-sink-needs-history-that-it-does-not-send.md)
+- [R61: an INSERT that failed stopped a sink for good](bug-R61-failed-insert-stops-sink.md)
+- [R62: troubles with the progress topic](bug-R62-progress-topic-troubles.md)
+- [R63: a registry's 422 was retried for ever, without its reason](bug-R63-registry-refusal-retried.md)
+- [R64: a bucket with Object Lock took no backup](bug-R64-object-lock.md)
+- [R65: three displays misled](bug-R65-misleading-displays.md)
+- [R66: needless stops and refusals of sources](bug-R66-needless-stops-of-sources.md)
+- [R67: `start_at` began at a transaction's marker](bug-R67-start-at-a-marker.md)
+- [R69: a backfill counted a former leader's tail](bug-R69-former-leaders-tail.md)
+- [R70: `wait_for_offset` returned for an event below a truncation](bug-R70-wait-passes-after-truncation.md)
+- [R72 and R73: the padding of char(n) stalled a gateway, and killed a node](bug-R72-R73-padding-that-nothing-counts.md)
+- [R74: a partition that the leader had not seen yet lost its events as late](bug-R74-unseen-partition-is-late.md)
+- [R75: overlapping transactions had a partition fetched 30 times](bug-R75-markers-searched-many-times.md)
+- [R76: a percentile in a query reordered the collection beside it](bug-R76-percentile-reorders-collection.md)
+- [R77: `DISTINCT ON` in a view ignored the order of a `UNION ALL` or a ranking](bug-R77-distinct-on-in-a-view.md)
+- [R78: `(array_agg(x ORDER BY y))[1]` in a view was not the array's first element](bug-R78-first-element-in-a-view.md)
+- [R79: an alias for `__deleted` made every Protobuf upsert a delete](bug-R79-alias-of-the-deleted-flag.md)
+- [B34, pins: a granted pin could never read a view](bug-B34-pin-never-reads-a-view.md)
+- [B42: after an outage, a critical view waited behind another source's backlog](bug-B42-critical-source-after-an-outage.md)
+- [F3: events that are read before their rename is known have the default](bug-F3-rename-that-comes-late.md)
+- [H44: a slowed view took minutes over the burst of one key](bug-H44-slowed-burst-in-one-shard.md)
+- [K1: a setting that changes between two looks still hides a delete](bug-K1-setting-between-two-looks.md)
+- [K40: an unchanged array became NULL in flattened events without `__op`](bug-K40-null-array-without-op.md)
+- [K41: two of MongoDB's ids shared a row in flattened events](bug-K41-flattened-ids-share-a-row.md)
+- [K42: an old producer's values were read by a source's new option](bug-K42-value-of-a-former-unit.md)
+- [K45: an event that Kafka had lost passed for one of Redpanda's fences](bug-K45-loss-passes-for-a-fence.md)
+- [K46: a new copy of a compacted log hid a truncation](bug-K46-copy-hides-a-truncation.md)
+- [K48: a source that was resumed at once stopped again](bug-K48-quick-resume-stops-again.md)
+- [K49: large floats, escaped defaults and two versions of an import were misread](bug-K49-floats-defaults-and-imports.md)
+- [K50: a backfill dropped the events from before a change of `timestamp_unit`](bug-K50-backfill-drops-events-of-a-former-unit.md)
+- [K51: `RESUME` misjudged a stop at a bad event](bug-K51-resume-at-a-bad-event.md)
+- [K52: what 0.4.0 misread stays in its views, unmarked](bug-K52-misread-state-is-unmarked.md)
+- [K53: a repeat from before `start_at` turned a row back, if the topic was quiet at first](bug-K53-repeat-after-a-quiet-start.md)
+- [O5: repeats turned rows back although they showed signs of being repeats](bug-O5-repeats-that-showed-signs.md)
+- [O23: a new change that equals an old one is passed over](bug-O23-new-change-equals-an-old-one.md)
+- [Four leads on backups](bug-backup-leads.md)
+- [A RANGE frame that ended beyond the floats failed](bug-frame-beyond-the-floats.md)
+- [Two gaps in rights: a lone statement had no author, and offsets needed no grant](bug-rights-of-lone-ddl-and-offsets.md)
+- [A move lowered counts if a node died during its transaction](bug-views-move-lowers-counts-after-a-recovery.md)
