@@ -353,6 +353,8 @@ class StoredStateTest {
         sql,
         "SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source IN ('events', 'items')",
         Integer.toString(1 + 2 * count + 2 * sends));
+    // From 0.4.0 on, a view over two sources refuses reads while one of them has a backlog.
+    await(sql, "SELECT count(*) FROM tidemark.relations WHERE state = 'behind'", "0");
   }
 
   /** Returns a line for each query: its text, and the number and a digest of its rows. */
