@@ -11,7 +11,7 @@ leader, `GapRule` now judges that. The earlier guess was that any rule would sto
 
 **Test.** `KafkaLogTest.butEventsMayHaveGoneWithTheLastRecordRead`.
 
-**Cost.** One more needless stop of K47's kind, if a clean change of leader falls exactly at a resting source's offset and compaction removes the record before it.
+**Cost.** One more needless stop of K47's kind, if a clean change of leader falls exactly at a resting source's offset and compaction removes the record before it. A tester of the fix showed that with a restart of the broker during a full stop, where an upsert source stops too.
 
 **What is left.** Retention leaves no such sign. A log begins at the source's offset, under a later leader. Either a quiet topic has expired and its broker has restarted, or it was truncated,
 grew back and was trimmed to just that offset. The broker's answers are the same, and the first happens to every quiet topic. `testing/known-bugs/sources/retention-hides-a-truncation.py` shows it.

@@ -12,7 +12,7 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of sinks, pins and `40003` | 5f8026e1 | Three faults that were mended, and what is left of R17 and R18 |
 | The fixes of SQL, and the marking of outdated plans | 49a7201e | Three faults. Two wrong answers were mended, and needless marks remain (R34). |
 | The fixes of backfills, window summaries and appending sinks | e53a1da4 | Nothing, in 20 minutes on a very busy machine |
-| The fixes of gaps and of Debezium's repeats | e53a1da4 | T8 |
+| The fixes of gaps and of Debezium's repeats | e53a1da4 | No wrong answer, but new needless refusals: R80, and another form of K47 |
 
 **No tester yet:** the mending of the faults above, and the fixes of R36 to R38, R41, R45, B42, R49, R65, R72, R73, K53 and the two gaps in rights. Also small heaps, `--lost-coordinators`,
 sinks whose topics gain partitions, the quota of stored input, a real Debezium or schema registry, clocks and full disks.
@@ -29,4 +29,4 @@ sinks whose topics gain partitions, the quota of stored input, a real Debezium o
 - With one URL on two servers, a backup that 0.4.0 paused was refused `RESUME` after `SET (endpoint)`.
 
 **Tests that are still weaker than they once were.** `AggregateMemoryTest` lets 250,000 values spill, where they had to fit. `RestoreTest`, `OldDisksTest` and `WiderColumnsTest` are as 0.4.0 left them.
-The simulation's random clients no longer pin epochs at which a view is behind, as backups still do.
+Two cases of Debezium's repeats expect `55000` where they had a value (R80). The simulation's random clients no longer pin epochs at which a view is behind, as backups still do.

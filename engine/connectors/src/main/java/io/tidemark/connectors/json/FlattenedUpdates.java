@@ -21,6 +21,9 @@ public final class FlattenedUpdates {
   /** Debezium names its kind of database there, in its later releases. */
   public static final String CONNECTOR_HEADER = "__debezium.context.connectorName";
 
+  private static final String CONNECTOR_FIELD = "__connector";
+  private static final String SNAPSHOT_FIELD = "__snapshot";
+
   /** Those that Debezium may add to a row, and that no other producer is likely to. */
   static final Set<String> ADDED_FIELDS =
       Set.of(
@@ -30,7 +33,9 @@ public final class FlattenedUpdates {
           "__source_lsn",
           "__source_ts_ms",
           "__ts_ms",
-          "__table");
+          "__table",
+          CONNECTOR_FIELD,
+          SNAPSHOT_FIELD);
 
   /** The values of a record's {@link #OPERATION_FIELD} and {@link #CONNECTOR_HEADER}. */
   public record ChangeHeaders(@Nullable ByteBuffer operation, @Nullable ByteBuffer connector) {}
@@ -99,8 +104,10 @@ public final class FlattenedUpdates {
     if (!inHeader.isNull() || !inRow.isNull()) {
       return inHeader.text().equals("u") || inRow.text().equals("u");
     }
-    JsonValue connector = valueOf(headers.connector);
+    JsonValue connector =
+        headers.connector == null ? row.field(CONNECTOR_FIELD) : valueOf(headers.connector);
     return !row.field(Wrappers.DELETED_FIELD).text().equals("true")
+        && !row.field(SNAPSHOT_FIELD).text().equals("true")
         && (connector.isNull()
             ? ADDED_FIELDS.stream().anyMatch(name -> !row.field(name).isNull())
             : connector.text().equals("postgresql"));
