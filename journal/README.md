@@ -224,6 +224,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | --- | --- |
 | [What the foundations cost](cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
 | [What the fixes cost](cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
+| [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.0.md) | No cost to the main job stands out, and the upgrade takes a full stop. |
 | [The baseline](baseline.md) | Progress is measured against a fixed commit, in turn on one machine. |
 | [Where the main job's CPU goes](main-job-cpu.md) | The profile is flat, so the fixed costs were cut. Half of release 0.1.0's CPU time was not reached. |
 | [Giving Flink its best chance](flink-peer.md) | Flink runs rewritten SQL with the best settings that we found. |

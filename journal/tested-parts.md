@@ -19,6 +19,9 @@ sinks whose topics gain partitions, the quota of stored input, a real Debezium o
 
 **Leads that nobody has traced**
 
+- `ReplaceTest.aCancelEndsTheBuildAndChangesNothing` failed in one of three runs on full processors, because the plain aggregate `sales` had been left behind. `CostlyViews` may have
+  judged it by the manual's rules, or have misjudged the epochs in which a build starts and ends. The nodes' logs were not kept. The test is unchanged.
+- One node exited with status 70 as it started, at a load of 200.
 - A costly backfill seems to hold its source's live reader to the replay's rate.
 - `BackfillRace` compares only the ends of each minute, and `PacedViews.losesGround` counts stored input that stays the same as growing. No tester saw either fail a build.
 - Beside a costly replacement on busy processors, a write got `40003` without a fault. Two runs showed that once each.
