@@ -413,3 +413,5 @@ Further work on older bugs is on their pages above.
 - [A RANGE frame that ended beyond the floats failed](bug-frame-beyond-the-floats.md)
 - [Two gaps in rights: a lone statement had no author, and offsets needed no grant](bug-rights-of-lone-ddl-and-offsets.md)
 - [A move lowered counts if a node died during its transaction](bug-views-move-lowers-counts-after-a-recovery.md)
+- [R80: real changes are withheld where they look like repeats or lost values](bug-R80-real-changes-withheld.md)
+- [R81: a view was left behind while it was being replaced](bug-R81-replaced-view-left-behind.md)

@@ -14,13 +14,11 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of backfills, window summaries and appending sinks | e53a1da4 | Nothing, in 20 minutes on a very busy machine |
 | The fixes of gaps and of Debezium's repeats | e53a1da4 | No wrong answer, but new needless refusals: R80, and another form of K47 |
 
-**No tester yet:** the mending of the faults above, and the fixes of R36 to R38, R41, R45, B42, R49, R65, R72, R73, K53 and the two gaps in rights. Also small heaps, `--lost-coordinators`,
+**No tester yet:** the mending of the faults above, and the fixes of R36 to R38, R41, R45, B42, R49, R65, R72, R73, R81, K53 and the two gaps in rights. Also small heaps, `--lost-coordinators`,
 sinks whose topics gain partitions, the quota of stored input, a real Debezium or schema registry, clocks and full disks.
 
 **Leads that nobody has traced**
 
-- `ReplaceTest.aCancelEndsTheBuildAndChangesNothing` failed in one of three runs on full processors, because the plain aggregate `sales` had been left behind. `CostlyViews` may have
-  judged it by the manual's rules, or have misjudged the epochs in which a build starts and ends. The nodes' logs were not kept. The test is unchanged.
 - One node exited with status 70 as it started, at a load of 200.
 - A costly backfill seems to hold its source's live reader to the replay's rate.
 - `BackfillRace` compares only the ends of each minute, and `PacedViews.losesGround` counts stored input that stays the same as growing. No tester saw either fail a build.

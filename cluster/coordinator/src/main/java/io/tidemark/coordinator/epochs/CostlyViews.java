@@ -115,7 +115,13 @@ final class CostlyViews {
               Math.max(STORING_NANOS_PER_ROW * least.rows(), unreportedNanos));
       boolean costsFarMore =
           least.nanos() >= Math.max(FAR_MORE * others, DEAR_NANOS_PER_ROW * least.rows());
-      boolean costsMore = costsFarMore || (grows && fallsBehind && least.nanos() >= MORE * others);
+      // A backlog that grows beside a backfill proves nothing against an ordinary view.
+      boolean costsMore =
+          costsFarMore
+              || (grows
+                  && fallsBehind
+                  && catalog.builds().isEmpty()
+                  && least.nanos() >= MORE * others);
       // In a backlog that all share, leaving a view behind must really free the others.
       if (matters(least)
           && ((costsFarMore && fallsBehind)

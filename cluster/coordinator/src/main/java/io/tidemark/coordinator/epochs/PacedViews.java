@@ -121,10 +121,9 @@ final class PacedViews {
     Set<RelationId> overloaded = in(RelationState.OVERLOADED, latest);
     // A held operator must get the deletions that can mend it.
     overloaded.removeAll(catalog.suspended().keySet());
+    Set<RelationId> behind = in(RelationState.BEHIND, latest);
     Stream.of(
-            in(RelationState.BEHIND, latest).stream(),
-            blocked.stream(),
-            overloaded.stream().filter(catalog::mayLeaveBehind))
+            behind.stream(), blocked.stream(), overloaded.stream().filter(catalog::mayLeaveBehind))
         .flatMap(Function.identity())
         .flatMap(view -> catalog.find(view).stream())
         .forEach(view -> add(view, LEAST_ROWS, nowNanos));
@@ -139,10 +138,14 @@ final class PacedViews {
       Build build = heir == null ? null : catalog.buildOf(heir.id()).orElseThrow();
       boolean switches =
           build != null && (build.mayBeWritten() || switching.getOrDefault(build.id(), false));
+      // An old version that can be read stays so until the switch.
+      boolean mayFallBehind =
+          catalog.mayLeaveBehind(view)
+              && (behind.contains(view) || overloaded.contains(view) || !isReplaced(view, catalog));
       boolean stores =
           !switches
               && nowNanos - pace.neededNanos <= ViewFailures.REMEMBERED_NANOS
-              && (blocked.contains(view) || catalog.mayLeaveBehind(view));
+              && (blocked.contains(view) || mayFallBehind);
       pace.lastStoring = stores ? stamp : pace.lastStoring;
       if (overloaded.contains(view) && !pace.overloaded && !pace.sharesBursts) {
         pace.limit(Math.min(pace.rows, pace.takenRows) / 2);
@@ -158,6 +161,10 @@ final class PacedViews {
     all.sort(
         Comparator.comparing(each -> catalog.hasPriority(each.view(), ViewPriority.BACKGROUND)));
     return all;
+  }
+
+  private static boolean isReplaced(RelationId view, Catalog catalog) {
+    return catalog.builds().stream().anyMatch(build -> build.replaces().contains(view));
   }
 
   /** Returns whether other relations' operators feed a view, and would be slowed along with it. */
