@@ -75,3 +75,9 @@ folder reports its sums as well, until it knows of a commit in its generation. I
 
 **A name that was added again.** The first test above began to fail when timings shifted. The name had been added within a second of its removed process's last report, so that
 report put it into the placement. The stray then passed for a namesake, and was rebuilt instead of refused. Coordinators now forget such reports as the name is added.
+
+**A worker of another copy of one backup.** It has the same first epoch, so it passed for proof of an old log and stopped the running cluster. `RestoreTest.aStrayCoordinatorDoesNotTakeOverARestoredCopy` had been changed to
+expect that. Its first assertion is back, and was seen to fail. A worker now notes its lineage's lasting id, and in a cluster of 0.1.0 a namesake with another is left out. That is safe since [the roll call](bug-L5-mixed-histories.md):
+a log from before the upgrade draws an id only after that very worker has agreed with it. A worker with no place still stops the cluster, because of L4. It costs one more field in the file `generation`.
+
+`OldDisksTest.lateFoldersThatDoNotNameTheirClusterKeepTheLastCommit` starts three of five nodes again, with the others named in `--lost-workers`.

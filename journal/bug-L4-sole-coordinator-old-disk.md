@@ -23,8 +23,14 @@ every shard, enough of them have.
 **Tried in vain.** I expected the store to keep the last committed epoch, but it keeps only its horizon. Rolling forward to what the workers
 hold is no way out either: the offsets are only in the lost record.
 
-**What is left.** A node whose disk and options both predate the growth serves until another node reaches it. No fix is possible: it has the
-very bytes and options of a cluster of one node that was never grown, and hears from nobody.
+**What is left.** A node whose disk and options both predate the growth serves until another node reaches it. So do several, if their log gives no newer node a replica.
+Two situations give these nodes the same input:
+
+1. The cluster was stopped, and is started again. It must serve.
+2. It was stopped and copied, went on with further nodes, and the copies are started while those are down. It must not.
+
+The bytes and the options are the same, and nobody calls. Only a witness outside could tell. A continuous backup is one, if the old catalog has it and it has uploaded since. That was not built:
+it leaves the case above as it is, and every start would have to wait for the object store.
 
 **Cost.** A sole coordinator that restarts serves nothing until the other workers are back, if only with empty folders. Any other waits for
 one worker. With several workers, each commit is served only after a small file has been replaced, which takes two fsyncs.

@@ -68,6 +68,7 @@ public final class Coordinator {
   private final GatewayLeases gateways;
   private final Announcer announcer;
   private final ClusterReporter reporter;
+  private final RollCall rollCall;
   private final HistoryCheck historyCheck;
   private final DigestCheck digestCheck;
   private final Origins origins;
@@ -93,6 +94,7 @@ public final class Coordinator {
       Platform platform,
       String machine,
       SortedMap<NodeId, String> coordinators,
+      Set<NodeId> lostWorkers,
       Connectors connectors,
       PlacementManager.Formation formation,
       Migration migration) {
@@ -109,8 +111,17 @@ public final class Coordinator {
     gateways = new GatewayLeases(platform.clock());
     announcer = new Announcer(network, platform.clock(), gateways, () -> leader != null);
     reporter = new ClusterReporter(platform, workers, gateways);
-    historyCheck = new HistoryCheck(network.self(), machine, workers, formation.workers());
-    digestCheck = new DigestCheck(workers);
+    rollCall = new RollCall(network.self());
+    rollCall.giveUp(lostWorkers);
+    historyCheck =
+        new HistoryCheck(
+            network.self(),
+            machine,
+            workers,
+            rollCall,
+            formation.workers(),
+            platform::knowsItsCluster);
+    digestCheck = new DigestCheck(workers, rollCall);
     origins = new Origins(network.self(), platform.disk());
     tickedNanos = platform.clock().nanos();
     waitLog = new WaitLog(network.self(), platform.clock());
@@ -121,17 +132,20 @@ public final class Coordinator {
    *
    * @param coordinators those that the cluster was created with, or else any way to find it
    * @param lost the coordinators that the operator has given up on
+   * @param lostWorkers and the workers
    */
   public static void start(
       Platform platform,
       String machine,
       SortedMap<NodeId, String> coordinators,
       Loss lost,
+      Set<NodeId> lostWorkers,
       Connectors connectors,
       PlacementManager.Formation formation,
       Migration migration) {
     Coordinator coordinator =
-        new Coordinator(platform, machine, coordinators, connectors, formation, migration);
+        new Coordinator(
+            platform, machine, coordinators, lostWorkers, connectors, formation, migration);
     coordinator.loop.execute(() -> coordinator.open(lost));
   }
 
@@ -140,7 +154,7 @@ public final class Coordinator {
         ReplicatedLogs.open(platform, loop, List.copyOf(firstCoordinators.keySet()), new Applier());
     platform.offerProbe(loop, this::waitingFor);
     register = new NodeRegistry(platform, log, firstCoordinators);
-    log.proceedWithout(lost);
+    rollCall.giveUp(log.proceedWithout(lost));
     network.listen(Channel.COORDINATOR, ToCoordinator.class, loop, this::receive);
     network.listen(
         Channel.CONFIRM,
@@ -208,7 +222,7 @@ public final class Coordinator {
   /** Returns what keeps this node from answering gateways and from leading, or an empty string. */
   private String obstacle() {
     List<NodeId> voters = register().voters();
-    String history = historyCheck.obstacle(state, voters.size());
+    String history = historyCheck.obstacle(state, voters);
     if (!history.isEmpty()) {
       return history;
     }
@@ -277,6 +291,7 @@ public final class Coordinator {
         isFormed() ? null : origins.own(),
         platform.clock().wallMillis(),
         announcer.servedEpoch(),
+        rollCall.status(),
         register().ping());
   }
 
@@ -325,12 +340,16 @@ public final class Coordinator {
       case ToCoordinator.CoordinatorStatus status -> {
         reporter.accept(from, status);
         register().accept(from, status);
+        rollCall.accept(from, status.rollCall());
         if (log().isCaughtUp() && log().leader().equals(Optional.of(from))) {
           historyCheck.leaderServes(status.servedEpoch());
           announcer.reconsider();
         }
         if (!isFormed()) {
           origins.accept(from, status.origin());
+        }
+        if (leader == null) {
+          announce();
           reviewLead();
         }
       }
@@ -339,6 +358,7 @@ public final class Coordinator {
       case ToCoordinator.StandBy(int era) -> {
         if (era >= log().era().number()) {
           log().standBy();
+          rollCall.waive();
           network.send(from, Channel.COORDINATOR, status());
         }
       }
@@ -372,6 +392,7 @@ public final class Coordinator {
       }
       return;
     }
+    historyCheck.heard(state, worker);
     register().noteWorkersClock(worker, status.wallMillis());
     if (status.history() != null) {
       announcer.admit(worker);

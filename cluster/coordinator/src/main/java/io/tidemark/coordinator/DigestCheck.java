@@ -24,9 +24,11 @@ import java.util.TreeSet;
  */
 final class DigestCheck {
   private final WorkerHeartbeats workers;
+  private final RollCall rollCall;
   private final Set<NodeId> reporting = new TreeSet<>();
 
-  DigestCheck(WorkerHeartbeats workers) {
+  DigestCheck(WorkerHeartbeats workers, RollCall rollCall) {
+    this.rollCall = rollCall;
     this.workers = workers;
   }
 
@@ -79,11 +81,12 @@ final class DigestCheck {
       boolean isUnproven = replicas.size() == 1 && workers.status(replicas.firstKey()).anonymous();
       state.placement().shards().get(shard).inSync().stream()
           .filter(node -> isUnproven ? !workers.isUp(node) : workers.isLoading(node))
+          .filter(node -> !rollCall.isLost(node))
           .forEach(awaited::add);
     }
     return awaited.isEmpty()
         ? ""
-        : "the workers %s, to compare replicas whose folders do not name their cluster. Start them, or for one that is gone for good, a node of its name on an empty folder"
+        : "the workers %s, to compare replicas whose folders do not name their cluster. Start them, or if they are gone for good, name them in a coordinator's --lost-workers"
             .formatted(awaited);
   }
 

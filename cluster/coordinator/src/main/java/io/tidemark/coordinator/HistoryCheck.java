@@ -7,9 +7,8 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.types.NodeId;
 import java.util.List;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -21,16 +20,26 @@ final class HistoryCheck {
   private final NodeId self;
   private final String machine;
   private final WorkerHeartbeats workers;
+  private final RollCall rollCall;
   private final int startingWorkers;
+  private final BooleanSupplier knowsItsCluster;
   private boolean vouchedFor;
   private long servedByLeader;
 
   /** Takes the number of workers that this node's options say the cluster has. */
-  HistoryCheck(NodeId self, String machine, WorkerHeartbeats workers, int startingWorkers) {
+  HistoryCheck(
+      NodeId self,
+      String machine,
+      WorkerHeartbeats workers,
+      RollCall rollCall,
+      int startingWorkers,
+      BooleanSupplier knowsItsCluster) {
     this.self = self;
     this.machine = machine;
     this.workers = workers;
+    this.rollCall = rollCall;
     this.startingWorkers = startingWorkers;
+    this.knowsItsCluster = knowsItsCluster;
   }
 
   boolean isVouchedFor() {
@@ -42,34 +51,49 @@ final class HistoryCheck {
     servedByLeader = epoch;
   }
 
+  /** Takes note of a worker whose status has just come. */
+  void heard(ClusterState state, NodeId worker) {
+    if (!vouchedFor && agrees(state, worker)) {
+      rollCall.strikeOff(worker);
+    }
+  }
+
   /** Returns why this state must be neither served nor extended, or an empty string. */
-  String obstacle(ClusterState state, int voters) {
+  String obstacle(ClusterState state, List<NodeId> voters) {
     if (!state.workersAhead().isEmpty()) {
       return "an operator: the workers %s have seen commits that the coordinators' log lacks, so the log is from an old disk. Put the coordinators' current disks back, or give up those commits by starting these workers on empty folders. Do the same if their folders are those of another cluster with this id, and keep those aside"
           .formatted(state.workersAhead());
     }
-    if (vouchedFor || state.placement().version() == 0) {
+    rollCall.begin(state.placement(), worker -> agrees(state, worker));
+    if (state.placement().version() == 0) {
       return "";
     }
-    Set<NodeId> agreeing =
-        workers.known().stream()
-            .filter(
-                node -> !isStranger(state, node) && knows(node, known -> includes(state, known)))
-            .collect(Collectors.toSet());
-    vouchedFor = voters > 1 ? !agreeing.isEmpty() : suffice(agreeing, state.placement());
+    String absent = rollCall.obstacle(voters);
+    if (vouchedFor || !absent.isEmpty()) {
+      return absent;
+    }
+    // The log of a single node cannot know of later workers, but the options may.
+    int needed =
+        voters.size() <= 1 && state.placement().redundancy().replicas() == 1
+            ? Math.min(2, startingWorkers)
+            : 1;
+    vouchedFor = workers.known().stream().filter(worker -> agrees(state, worker)).count() >= needed;
     return vouchedFor
         ? ""
-        : "the workers to confirm that its log is current; %s have. Start the others, or for one that is gone for good, a node of its name on an empty folder"
-            .formatted(agreeing.isEmpty() ? "none" : agreeing.stream().sorted().toList());
+        : "the workers to confirm that its log is current; fewer than %d have. Start the others, or for one that is gone for good, a node of its name on an empty folder"
+            .formatted(needed);
+  }
+
+  private boolean agrees(ClusterState state, NodeId worker) {
+    return !isStranger(state, worker) && knows(worker, known -> includes(state, known));
   }
 
   /**
    * Returns whether a commit would be missed if the coordinators lost it, and so may be served.
    * That takes notes on the workers' disks, so many that no shard can commit again without one.
    *
-   * <p>Any workers that {@linkplain #suffice suffice} to vouch for a sole coordinator then include
-   * one with a note. Several coordinators also answer while a shard lacks workers, so for such a
-   * shard the notes of those that are up must do.
+   * <p>Several coordinators also answer while a shard lacks workers, so for such a shard the notes
+   * of those that are up must do.
    */
   boolean isWitnessed(long epoch, ClusterState state, int voters) {
     Placement placement = state.placement();
@@ -101,6 +125,10 @@ final class HistoryCheck {
   boolean isStranger(ClusterState state, NodeId worker) {
     Placement placement = state.placement();
     return knows(worker, known -> known.beganApartFrom(placement.lineage()))
+        // A worker with no place may have joined a cluster of which this is an old, lone node.
+        || (!knowsItsCluster.getAsBoolean()
+            && placement.addresses().containsKey(worker)
+            && knows(worker, known -> known.wasNamedApartFrom(placement.lineage())))
         || (placement.version() > 0
             && (!placement.addresses().containsKey(worker)
                 || knows(worker, placement::partedBeforeIds))
@@ -143,18 +171,6 @@ final class HistoryCheck {
     return placement.follows(known)
         && (placement.version() == 0
             || known.committed().epoch() <= state.history().latest().epoch());
-  }
-
-  /**
-   * Returns whether one of these would know of any later commit, because some shard cannot commit
-   * without them. This node's own worker has the same disk as the log, and so proves nothing.
-   */
-  private boolean suffice(Set<NodeId> agreeing, Placement placement) {
-    if (placement.redundancy().replicas() == 1) {
-      return agreeing.size() >= Math.min(2, startingWorkers);
-    }
-    Predicate<NodeId> others = node -> sharesDisk(node, placement) || !agreeing.contains(node);
-    return placement.shards().stream().anyMatch(shard -> !couldCommit(placement, shard, others));
   }
 
   /** Where commits need two machines, the nodes of one may have one disk. */

@@ -62,7 +62,8 @@ class HistoryCheckTest {
             0),
         true);
 
-    HistoryCheck check = new HistoryCheck(new NodeId("c"), "c", workers, 1);
+    NodeId self = new NodeId("c");
+    HistoryCheck check = new HistoryCheck(self, "c", workers, new RollCall(self), 1, () -> false);
 
     assertThat(check.isStranger(state, WORKER)).isEqualTo(isStranger);
     assertThat(check.ahead(state)).isEqualTo(isStranger ? List.of() : List.of(WORKER));

@@ -12,40 +12,52 @@ import org.jspecify.annotations.Nullable;
  * @param committed an epoch that had committed when its generation ended, or has by now
  * @param keptEpoch the newest commit that it would still know of after a restart
  * @param originEpoch as in {@link Lineage#originEpoch}
+ * @param lastingId as in {@link Lineage#lastingId}
  */
 public record KnownHistory(
     long generation,
     long generationId,
     Stamp committed,
     long keptEpoch,
-    @Nullable Long originEpoch) {
+    @Nullable Long originEpoch,
+    long lastingId) {
   /** What a worker with an empty folder knows. */
-  public static final KnownHistory NONE = new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN, 0, null);
+  public static final KnownHistory NONE =
+      new KnownHistory(0, Lineage.NO_ID, Stamp.ORIGIN, 0, null, Lineage.NO_ID);
 
   /** Adds that a generation has begun. */
   public KnownHistory entering(long number, long id) {
     return number > generation
-        ? new KnownHistory(number, id, committed, keptEpoch, originEpoch)
+        ? new KnownHistory(number, id, committed, keptEpoch, originEpoch, lastingId)
         : this;
   }
 
   /** Adds that an epoch has committed. */
   public KnownHistory committing(Stamp stamp) {
     return stamp.epoch() > committed.epoch()
-        ? new KnownHistory(generation, generationId, stamp, keptEpoch, originEpoch)
+        ? new KnownHistory(generation, generationId, stamp, keptEpoch, originEpoch, lastingId)
         : this;
   }
 
   /** Adds that a commit is noted on the disk. */
   public KnownHistory keeping(long epoch) {
     return new KnownHistory(
-        generation, generationId, committed, Math.max(keptEpoch, epoch), originEpoch);
+        generation, generationId, committed, Math.max(keptEpoch, epoch), originEpoch, lastingId);
   }
 
   /** Tells whether this is surely another cluster's history, and no old or new part of that one. */
   public boolean beganApartFrom(Lineage lineage) {
     Long theirs = lineage.originEpoch();
     return originEpoch != null && theirs != null && !originEpoch.equals(theirs);
+  }
+
+  /**
+   * Tells whether this history has another lasting id. A log draws one only once its workers have
+   * agreed with it, so an old copy beside newer workers has the same id or none.
+   */
+  public boolean wasNamedApartFrom(Lineage lineage) {
+    long theirs = lineage.lastingId();
+    return lastingId != Lineage.NO_ID && theirs != Lineage.NO_ID && lastingId != theirs;
   }
 
   /** Adds what follows from an epoch having been sealed. */

@@ -249,8 +249,17 @@ public sealed interface ToCoordinator {
       @Nullable RestorePoint origin,
       long wallMillis,
       long servedEpoch,
+      RollCallStatus rollCall,
       Ping ping)
       implements ToCoordinator {}
+
+  /**
+   * The part of a heartbeat about the workers that a coordinator must hear after its start.
+   *
+   * @param isOver whether it waits for none any more
+   * @param lostWorkers those that its options say not to wait for
+   */
+  record RollCallStatus(boolean isOver, List<NodeId> lostWorkers) {}
 
   /**
    * The part of a heartbeat that measures round trips.

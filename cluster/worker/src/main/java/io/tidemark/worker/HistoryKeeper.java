@@ -46,15 +46,21 @@ final class HistoryKeeper {
   /** The newest generation that the worker has entered, and a commit that it has heard of. */
   @Stored("generation-file")
   record Saved(
-      int format, long generation, long id, @Nullable Stamp committed, @Nullable Long originEpoch) {
+      int format,
+      long generation,
+      long id,
+      @Nullable Stamp committed,
+      @Nullable Long originEpoch,
+      long lastingId) {
     Saved committing(Stamp stamp) {
       return committed != null && committed.epoch() >= stamp.epoch()
           ? this
-          : new Saved(format, generation, id, stamp, originEpoch);
+          : new Saved(format, generation, id, stamp, originEpoch, lastingId);
     }
 
     KnownHistory known() {
-      KnownHistory entered = new KnownHistory(generation, id, Stamp.ORIGIN, 0, originEpoch);
+      KnownHistory entered =
+          new KnownHistory(generation, id, Stamp.ORIGIN, 0, originEpoch, lastingId);
       return committed == null ? entered : entered.committing(committed).keeping(committed.epoch());
     }
   }
@@ -73,9 +79,12 @@ final class HistoryKeeper {
     placed = platform.knowsItsCluster() || known.generationId() != Lineage.NO_ID;
   }
 
-  /** Returns null while the replicas may have more to tell. */
+  /**
+   * Returns null while only the replicas can tell. Notes will do without them, since restarted
+   * coordinators wait for every worker, and this one's store may be slow to open or never do so.
+   */
   @Nullable KnownHistory known() {
-    return hasReadStore ? known : null;
+    return hasReadStore || (platform.knowsItsCluster() && loaded.keptEpoch() > 0) ? known : null;
   }
 
   /** Returns whether the replicas are known to be this cluster's. Safe from any thread. */
@@ -156,7 +165,8 @@ final class HistoryKeeper {
               id,
               known.committed(),
               known.keptEpoch(),
-              placement.lineage().originEpoch());
+              placement.lineage().originEpoch(),
+              placement.lineage().lastingId());
       save();
       aside.execute(this::closeToEarlierReleases);
     }
@@ -178,7 +188,8 @@ final class HistoryKeeper {
             known.generation(),
             known.generationId(),
             known.committed(),
-            known.originEpoch());
+            known.originEpoch(),
+            known.lastingId());
     aside.execute(() -> {
       try {
         files.write(saved);

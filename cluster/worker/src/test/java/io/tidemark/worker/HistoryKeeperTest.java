@@ -65,7 +65,7 @@ class HistoryKeeperTest {
 
   private static HistoryKeeper.Saved saved(long generation, long epoch) {
     return new HistoryKeeper.Saved(
-        HistoryFiles.FORMAT, generation, 77 * generation, new Stamp(generation, epoch), 0L);
+        HistoryFiles.FORMAT, generation, 77 * generation, new Stamp(generation, epoch), 0L, 5);
   }
 
   @Test

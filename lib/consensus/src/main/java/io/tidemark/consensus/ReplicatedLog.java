@@ -102,8 +102,10 @@ public interface ReplicatedLog {
    * The operator's override: gives up on what these voters' disks held, so that this voter, which
    * may be one of them, need not wait for them. Records that only they held are lost. It lasts
    * until the voters have a leader again, and does nothing to a voter that already votes.
+   *
+   * @return those voters, or none if this one knows their loss to be over
    */
-  void proceedWithout(Loss loss);
+  Set<NodeId> proceedWithout(Loss loss);
 
   /** Returns the latest era that this node knows to have begun, or {@link Era#NONE}. */
   Era era();

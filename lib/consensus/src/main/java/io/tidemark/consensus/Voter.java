@@ -130,8 +130,9 @@ final class Voter implements ReplicatedLog {
   }
 
   @Override
-  public void proceedWithout(Loss loss) {
+  public Set<NodeId> proceedWithout(Loss loss) {
     incidents.declare(loss);
+    return incidents.givenUp();
   }
 
   @Override

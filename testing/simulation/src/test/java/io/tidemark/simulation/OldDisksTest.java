@@ -101,6 +101,7 @@ class OldDisksTest {
     assertThat(six.pay(0, 2)).isTrue();
     IntStream.range(0, 6).forEach(n -> six.node(n).crash());
 
+    six.giveUp(3, 4);
     six.start(0, 1, 2, 5);
 
     assertThat(six.count(0)).contains(2);
@@ -209,6 +210,7 @@ class OldDisksTest {
       four.node(node).forgetCluster();
     }
 
+    four.giveUp(3);
     four.start(0, 1, 2);
     assertThat(four.count(0)).contains(5);
     assertThat(four.pay(0, 1)).isTrue();
@@ -229,17 +231,13 @@ class OldDisksTest {
       five.disk(node).root().delete("generation");
       five.node(node).forgetCluster();
     }
-    List<SimulatedDisk.Image> late = List.of(five.disk(3).copy(), five.disk(4).copy());
-    five.disk(3).wipe();
-    five.disk(4).wipe();
+    five.giveUp(3, 4);
     // Some shards start with one replica, and copying them takes long.
     five.simulation.network().dropIf(sent -> sent.channel() == Channel.COPY);
-    five.start(0, 1, 2, 3, 4);
+    five.start(0, 1, 2);
     five.simulation.runFor(Duration.ofSeconds(60));
 
-    five.kill(failing, 3, 4);
-    five.disk(3).restore(late.get(0));
-    five.disk(4).restore(late.get(1));
+    five.kill(failing);
     five.disk(failing).wipe();
     five.simulation.network().heal();
     five.start(failing, 3, 4);
@@ -315,9 +313,85 @@ class OldDisksTest {
     assertThat(five.count(0)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void oldDisksServeNothingWhileTheOnlyNewerWorkerIsDown(int coordinators) {
+    Payments four = stoppedWithThreeOldDisks(coordinators);
+
+    four.start(0, 1, 2);
+
+    IntStream.range(0, 3).forEach(n -> assertThat(four.count(n)).isEmpty());
+    assertThat(four.pay(0, 1)).isFalse();
+  }
+
   @Test
-  void aHistoryThatWentOnFromOldDisksStopsWhenAWorkerOfTheLostOneReturns() {
+  void aCoordinatorThatSleptThroughTheLostCommitsDoesNotVouchForOldDisks() {
+    Payments five = new Payments(Shape.small(5));
+    assertThat(five.pay(0, 1)).isTrue();
+    List<SimulatedDisk.Image> old =
+        IntStream.range(0, 4).mapToObj(n -> five.disk(n).copy()).toList();
+    NodeId asleep = five.node(2).id();
+    five.simulation
+        .network()
+        .dropIf(sent -> sent.from().equals(asleep) != sent.to().equals(asleep));
+    five.simulation.runFor(Duration.ofSeconds(10));
+    assertThat(five.pay(0, 5)).isTrue();
+    five.kill(0, 1, 3, 4);
+    IntStream.of(0, 1, 3).forEach(n -> five.disk(n).restore(old.get(n)));
+
+    five.simulation.network().heal();
+    five.start(0, 1, 3);
+    five.simulation.runFor(Duration.ofSeconds(60));
+    IntStream.range(0, 4).forEach(n -> assertThat(five.count(n)).isEmpty());
+
+    // It has not moved the missing worker's replicas away either.
+    five.kill(0, 1);
+    five.start(0, 1);
+    assertThat(five.count(0)).isEmpty();
+  }
+
+  @Test
+  void coordinatorsThatRestartInTurnDoNotWaitForADeadWorker() {
+    Payments six = new Payments(new Shape(6, 6, WorkerGroups.GROUPED_FROM, 2));
+    six.kill(3);
+
+    for (int node = 0; node < 3; node++) {
+      six.kill(node);
+      six.start(node);
+      six.simulation.runFor(Duration.ofSeconds(5));
+      assertThat(six.pay(node, 1)).isTrue();
+    }
+
+    assertThat(six.count(0)).contains(3);
+  }
+
+  @Test
+  void newCoordinatorsDoNotWaitForADeadWorker() {
+    Payments four = new Payments(Shape.small(4).withCoordinators(1));
+    four.kill(3);
+
+    assertThat(four.administer(NodeVerb.SET_COORDINATORS, 0, 1, 2)).isCompleted();
+
+    assertThat(four.pay(1, 1)).isTrue();
+    assertThat(four.count(2)).contains(1);
+  }
+
+  @Test
+  void aWorkerWhoseReplicasHadMovedBeforeTheStopIsNotAwaited() {
     Payments four = new Payments(Shape.small(4));
+    four.kill(3);
+    four.simulation.runFor(Duration.ofSeconds(40));
+    assertThat(four.pay(0, 1)).isTrue();
+
+    four.kill(0, 1, 2);
+    four.start(0, 1, 2);
+
+    assertThat(four.count(0)).contains(1);
+  }
+
+  /** Node 3 knows of six payments, and the others of one. */
+  private static Payments stoppedWithThreeOldDisks(int coordinators) {
+    Payments four = new Payments(Shape.small(4).withCoordinators(coordinators));
     assertThat(four.pay(0, 1)).isTrue();
     four.kill(0, 1, 2, 3);
     List<SimulatedDisk.Image> old =
@@ -327,8 +401,15 @@ class OldDisksTest {
     assertThat(four.pay(0, 5)).isTrue();
     four.kill(0, 1, 2, 3);
     IntStream.range(0, 3).forEach(n -> four.disk(n).restore(old.get(n)));
+    return four;
+  }
+
+  @Test
+  void aHistoryThatWentOnFromOldDisksStopsWhenAWorkerOfTheLostOneReturns() {
+    Payments four = stoppedWithThreeOldDisks(3);
 
     // The other history gets as many generations as the lost one, and more epochs.
+    four.giveUp(3);
     four.start(0, 1, 2);
     assertThat(four.count(0)).contains(1);
     assertThat(four.pay(0, 50)).isTrue();

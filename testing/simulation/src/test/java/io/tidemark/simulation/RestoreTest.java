@@ -111,9 +111,7 @@ class RestoreTest {
     three.start(2);
     three.simulation.runFor(Duration.ofSeconds(20));
 
-    // The worker of another copy knows more than the log, which may therefore be an old one.
-    assertThat(three.count(0))
-        .isEqualTo(othersRestart || isOfACopy ? Optional.empty() : Optional.of(1));
+    assertThat(three.count(0)).isEqualTo(othersRestart ? Optional.empty() : Optional.of(1));
     assertThat(three.count(2)).isEmpty();
 
     three.kill(2);

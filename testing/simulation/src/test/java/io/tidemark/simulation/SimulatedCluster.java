@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,10 @@ final class SimulatedCluster {
   private static final String SERVING = "serving";
 
   final SinkTopics topics;
+
+  /** The option of the first node, which reads it as it starts. */
+  final Set<NodeId> lostWorkers = new HashSet<>();
+
   private final Simulation simulation;
   private final Map<NodeId, Platform> stopping = new HashMap<>();
   private final Map<NodeId, NodeLifecycle> lifecycles = new HashMap<>();
@@ -116,6 +121,7 @@ final class SimulatedCluster {
               InetSocketAddress.createUnresolved("unused", 0),
               coordinators,
               Loss.NONE,
+              name.equals(names.getFirst()) ? lostWorkers : Set.of(),
               shape.machine(names.indexOf(name)),
               shape.zone().apply(names.indexOf(name)),
               2,

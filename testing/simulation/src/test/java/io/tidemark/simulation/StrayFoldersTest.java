@@ -48,6 +48,7 @@ class StrayFoldersTest {
 
   @Test
   void aLateStrayIsLeftOutAndTheRightFolderJoins() {
+    own.giveUp(3);
     own.start(0, 1, 2);
     assertOwnRowsAt(0);
 
@@ -136,6 +137,7 @@ class StrayFoldersTest {
   private static void nameFoldersWithoutACommit(Payments cluster) {
     cluster.simulation.network().dropIf(sent -> sent.channel() == Channel.DATA);
     IntStream.range(0, 3).forEach(node -> cluster.node(node).recallCluster());
+    cluster.giveUp(3);
     cluster.start(0, 1, 2);
     cluster.simulation.runFor(Duration.ofSeconds(5));
     cluster.kill(0, 1, 2);

@@ -6,6 +6,7 @@ import io.tidemark.server.local.ClusterFolder;
 import io.tidemark.server.local.ClusterLayout;
 import io.tidemark.server.local.NodeStatus;
 import io.tidemark.server.local.RollingChanges;
+import io.tidemark.types.NodeId;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +120,16 @@ final class ClusterCommand {
         description = "Has a new cluster ready sooner, and slower in its first minute of load.")
     boolean noWarmUp;
 
+    // As for the command node, which says what it gains and when it is needed.
+    @Option(
+        names = "--lost-workers",
+        converter = NodeCommand.NameConverter.class,
+        paramLabel = "NAME",
+        split = ",",
+        description =
+            "Workers that are gone for good, so that the coordinators which this starts need not wait for them.")
+    Set<NodeId> lostWorkers = Set.of();
+
     @Mixin HostsOptions hosts = new HostsOptions();
 
     @Override
@@ -125,7 +137,7 @@ final class ClusterCommand {
       if (serving != null && serving < 0) {
         throw new CommandFailure("--serving cannot be negative");
       }
-      ClusterFolder folder = where.folder();
+      ClusterFolder folder = new ClusterFolder(where.dir, lostWorkers);
       try (Closeable _ = folder.lock()) {
         ClusterDescription cluster;
         boolean isNew = !folder.holdsCluster() && (hosts.create || !hosts.areGiven());

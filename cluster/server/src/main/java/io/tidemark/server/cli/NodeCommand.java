@@ -195,6 +195,18 @@ final class NodeCommand implements Callable<Integer> {
           "With --lost-coordinators: this is the cluster's Nth such loss. Once it is over, the option does nothing. Default: ${DEFAULT-VALUE}.")
   int incident = 1;
 
+  // Lets a cluster start again without some workers. It is off because only they may know that the
+  // other disks are old. Turn it on for workers that are gone for good. See
+  // journal/bug-L5-mixed-histories.md.
+  @Option(
+      names = "--lost-workers",
+      converter = NameConverter.class,
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Workers that are gone for good, so that the restarted coordinators need not wait for them. Give it only if no other disk is an old copy.")
+  Set<NodeId> lostWorkers = Set.of();
+
   @Option(
       names = "--shards",
       paramLabel = "N",
@@ -291,6 +303,7 @@ final class NodeCommand implements Callable<Integer> {
         sql.resolve(),
         addresses,
         lostCoordinators.isEmpty() ? Loss.NONE : new Loss(lostCoordinators, incident),
+        lostWorkers,
         Objects.requireNonNullElse(machine, advertised.host()),
         zone,
         lanes,

@@ -124,7 +124,7 @@ public record ClusterDescription(
   /** Fills the new nodes' folders from a backup. */
   public void restore(RestoreSource backup, Path folder) {
     List<NodeConfig> all =
-        IntStream.range(0, nodes).mapToObj(index -> nodeConfig(index, folder)).toList();
+        IntStream.range(0, nodes).mapToObj(index -> nodeConfig(index, folder, Set.of())).toList();
     List<NodeConfig> workers =
         all.stream().filter(node -> node.roles().contains(Role.WORKER)).toList();
     Restore.sideBySide(
@@ -148,7 +148,7 @@ public record ClusterDescription(
     return index < nodes ? layout.name(index) : layout.servingName(index - nodes);
   }
 
-  NodeConfig nodeConfig(int index, Path folder) {
+  NodeConfig nodeConfig(int index, Path folder, Set<NodeId> lostWorkers) {
     boolean serves = index >= nodes;
     SortedMap<NodeId, String> coordinators = new TreeMap<>();
     layout.coordinators().forEach((name, address) -> coordinators.put(new NodeId(name), address));
@@ -164,6 +164,7 @@ public record ClusterDescription(
         new InetSocketAddress(layout.host(), peerPort(index) - 1),
         coordinators,
         Loss.NONE,
+        lostWorkers,
         Objects.requireNonNullElse(layout.machine(), name.name()),
         layout.zone(),
         Math.ceilDiv(processors, serves ? serving.nodes() : nodes),

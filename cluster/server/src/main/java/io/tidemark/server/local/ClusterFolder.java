@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -39,8 +40,15 @@ public final class ClusterFolder {
 
   private final Path root;
   private final Path descriptionFile;
+  private final Set<NodeId> lostWorkers;
 
   public ClusterFolder(Path root) {
+    this(root, Set.of());
+  }
+
+  /** Takes the workers that the nodes which it starts are not to wait for. */
+  public ClusterFolder(Path root, Set<NodeId> lostWorkers) {
+    this.lostWorkers = lostWorkers;
     this.root = root.toAbsolutePath().normalize();
     descriptionFile = this.root.resolve(DESCRIPTION);
   }
@@ -159,6 +167,10 @@ public final class ClusterFolder {
       throws IOException, InterruptedException {
     List<NodeProcess> missing =
         nodes(description()).stream().filter(node -> node.running().isEmpty()).toList();
+    if (!lostWorkers.isEmpty() && missing.size() < nodes().size()) {
+      throw new CommandFailure(
+          "running nodes would go on without --lost-workers; run cluster down first");
+    }
     if (!missing.isEmpty()) {
       checkThisBuildCanJoin();
     }
@@ -255,7 +267,8 @@ public final class ClusterFolder {
 
   private List<NodeProcess> nodes(ClusterDescription cluster) {
     return IntStream.range(0, cluster.allNodes())
-        .mapToObj(i -> new NodeProcess(cluster.nodeConfig(i, root), cluster.peerPort(i), root))
+        .mapToObj(i ->
+            new NodeProcess(cluster.nodeConfig(i, root, lostWorkers), cluster.peerPort(i), root))
         .toList();
   }
 }

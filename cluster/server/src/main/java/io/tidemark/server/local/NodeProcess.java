@@ -138,6 +138,7 @@ record NodeProcess(NodeConfig config, int peerPort, Path clusterFolder) {
     if (warmUp) {
       command.add("--warm-up");
     }
+    config.lostWorkers().forEach(worker -> command.add("--lost-workers=" + worker));
     if (servesSql()) {
       command.add("--http=" + httpAddress());
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators every coordinator's advertised address
  * @param lostCoordinators those that the operator says are gone for good, with all that only they
  *     held
+ * @param lostWorkers those that the operator says not to wait for after a restart
  * @param machine replicas of a shard go on different machines where there are enough
  * @param zone and in different zones
  * @param lanes how many threads run the dataflow
@@ -36,6 +37,7 @@ public record NodeConfig(
     InetSocketAddress sqlAddress,
     SortedMap<NodeId, String> coordinators,
     Loss lostCoordinators,
+    Set<NodeId> lostWorkers,
     String machine,
     String zone,
     int lanes,

@@ -37,6 +37,7 @@ public final class Roles {
             config.machine(),
             config.coordinators(),
             config.lostCoordinators(),
+            config.lostWorkers(),
             connectors,
             new PlacementManager.Formation(config.shards(), config.workers(), config.groupedFrom()),
             new Upgrade()));

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -140,6 +141,7 @@ public final class ScratchCluster implements AutoCloseable {
               new InetSocketAddress(InetAddress.getLoopbackAddress(), sqlPorts.get(i)),
               coordinators,
               Loss.NONE,
+              Set.of(),
               name(i).name(),
               "",
               1,

@@ -50,7 +50,7 @@ public final class Incidents {
     learn(loss.incident());
   }
 
-  Set<NodeId> givenUp() {
+  public Set<NodeId> givenUp() {
     return loss.incident() > over ? loss.voters() : Set.of();
   }
 }
