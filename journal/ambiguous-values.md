@@ -73,9 +73,9 @@ another subject, the other contexts are asked too, and the source waits if one h
 **MongoDB's keys.** A tombstone has only `{"id": "\"a\""}`, which a table could have sent as well. A primary key named `_id` settles it without
 an option, and without looking at other records. Ids of two types can have one text. Rejecting strings that look like another type would lose
 collections whose ids are all such strings, so only a `jsonb` key keeps them apart.
-In any other column, each key stores its id's type in three spare bits of its note, and a key that meets a second type is unknown for good (K41). Allowing one type
-for each column would need no state, but would refuse numbers or UUIDs in a `text` column, although they collide with nothing. A deletion does not end the doubt, since
-the two ids may lie in different partitions, and one row cannot keep the order of both.
+In any other column, each key stores its id's type in three spare bits of its note, and a key that meets a second type is unknown (K41). Allowing one type
+for each column would need no state, but would refuse numbers or UUIDs in a `text` column, although they collide with nothing. At first no deletion ended the doubt, since
+the two ids may lie in different partitions. Now [the key follows both](bug-R80-real-changes-withheld.md).
 
 **Values that are lost before Kafka (K40).** A flattened event with `"__op": "u"` is now doubted like any update. In each case that is left, two situations give the same bytes.
 The second is ordinary input, so a refusal would stop most sources. They are a [known issue](bug-K40-null-array-without-op.md).

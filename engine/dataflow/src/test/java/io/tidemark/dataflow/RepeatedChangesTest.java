@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither Debezium's repeats nor its placeholders turn a row back. */
 class RepeatedChangesTest {
@@ -38,6 +39,7 @@ class RepeatedChangesTest {
           .create(Sql.upsertSource("items", "id int PRIMARY KEY, stock int, body text"))
           .create("CREATE MATERIALIZED VIEW copy AS SELECT * FROM items");
   private int offset;
+  private long millis;
 
   private static ChangePosition at(int number) {
     return new ChangePosition(0, number / 3, number / 3, number / 3, number, 0, number, false);
@@ -45,9 +47,10 @@ class RepeatedChangesTest {
 
   private String event(Change change, int keyHash, long wholeSince) {
     RecordNote note = new RecordNote(keyHash, 0, OtherFields.NONE, change.position);
-    return "%s,0,0,%d,%s,%s,%s,%d,0,\\x%s"
+    return "%s,0,%d,%d,%s,%s,%s,%d,0,\\x%s"
         .formatted(
             change.row,
+            millis,
             offset++,
             change.kind == Kind.DELETE,
             change.kind == Kind.WITHOUT_BODY ? "\\x04" : "NULL",
@@ -302,5 +305,79 @@ class RepeatedChangesTest {
     assertThat(engine.lookUp("copy", "1")).containsExactly("1,4,old");
     assertThat(engine.lookUp("copy", "2")).containsExactly("2,4,old");
     assertThatThrownBy(() -> engine.lookUp("copy", "3")).hasMessageContaining("\"body\"");
+  }
+
+  private Engine sendTombstone() {
+    return send(event(Kind.DELETE, "1,NULL,NULL", null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 1000})
+  void aReplayMayBeginAtAnOldTombstone(int last) {
+    send(event(Kind.WHOLE, "1,0,first", at(0)));
+    sendTombstone();
+    send(event(Kind.WHOLE, "1,0,large", at(4)));
+    sendUpdates(6, last);
+    sendTombstone();
+    send(event(Kind.WHOLE, "1,0,large", at(4)));
+    assertInDoubt();
+    sendUpdates(6, last - 2);
+    assertInDoubt();
+    assertThat(sendUpdates(last, last).read("copy")).containsExactly("1," + last + ",large");
+  }
+
+  @Test
+  void orAtTheTombstoneOfADelete() {
+    send(event(Kind.DELETE, "1,NULL,NULL", at(10)));
+    for (int round = 0; round < 2; round++) {
+      sendTombstone();
+      assertThat(send(event(Kind.WHOLE, "1,4,b", at(20))).read("copy")).containsExactly("1,4,b");
+    }
+  }
+
+  @Test
+  void aTombstoneWithinAReplayIsARepeatToo() {
+    send(event(Kind.WHOLE, "1,5,a", at(10)));
+    sendTombstone();
+    send(event(Kind.WHOLE, "1,4,b", at(20)), event(Kind.WHOLE, "1,5,a", at(10)));
+    assertThat(sendTombstone().read("copy")).containsExactly("1,4,b");
+    send(event(Kind.WHOLE, "1,4,b", at(20)));
+    assertThat(sendTombstone().read("copy")).isEmpty();
+    assertThat(send(event(Kind.WHOLE, "1,5,a", at(10))).read("copy")).isEmpty();
+    sendTombstone();
+    send(event(Kind.WHOLE, "1,4,b", at(20)));
+    assertInDoubt();
+    assertThat(sendTombstone().read("copy")).isEmpty();
+  }
+
+  /** Time passes only in a restart. Changes that have only a time share it in threes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyFinishedReplayLeavesTheRightRow(boolean hasOnlyTimes) {
+    millis = 1;
+    Random random = new Random(1);
+    for (int key = 0; key < 300; key++) {
+      List<Change> changes = new ArrayList<>();
+      for (int n = 0, count = random.nextInt(2, 12); n < count; n++) {
+        int value = random.nextInt(2);
+        int tick = 1 + n / 3;
+        ChangePosition position =
+            hasOnlyTimes
+                ? new ChangePosition(0, tick, -1, tick, tick, -1, 2L * tick + value, true)
+                : at(10 + n);
+        changes.add(
+            n > 0 && changes.getLast().kind == Kind.WHOLE && random.nextInt(3) == 0
+                ? new Change(Kind.DELETE, key + ",NULL,NULL", null)
+                : new Change(Kind.WHOLE, key + "," + value + ",x", position));
+        send(event(changes.getLast(), 0, NO_HOLE));
+        while (n % 3 == 2 && random.nextBoolean()) {
+          millis += 10_000;
+          changes.stream().skip(random.nextInt(n + 1)).forEach(c -> send(event(c, 0, NO_HOLE)));
+        }
+        assertThat(engine.lookUp("copy", "" + key))
+            .isEqualTo(
+                changes.getLast().kind == Kind.DELETE ? List.of() : List.of(changes.getLast().row));
+      }
+    }
   }
 }

@@ -26,6 +26,7 @@ public record ChangePosition(
     long fingerprint,
     boolean isPartial) {
   public static final long UNKNOWN = -1;
+  public static final long NO_FINGERPRINT = 0;
 
   private static final Comparator<ChangePosition> IN_LOG =
       Comparator.comparingLong(ChangePosition::change)
@@ -34,12 +35,22 @@ public record ChangePosition(
 
   /** Returns the position of a row that a snapshot has read, which has only a time. */
   public static ChangePosition ofSnapshot(int log, long micros) {
-    return new ChangePosition(log, micros, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, 0, false);
+    return new ChangePosition(
+        log, micros, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, NO_FINGERPRINT, false);
   }
 
   /** Returns a position for a record that has none, and that came next to this change. */
   public ChangePosition ofNeighbour() {
-    return new ChangePosition(log, micros, transaction, commit, change, step, 0, isPartial);
+    return withFingerprint(NO_FINGERPRINT);
+  }
+
+  public ChangePosition withFingerprint(long other) {
+    return new ChangePosition(log, micros, transaction, commit, change, step, other, isPartial);
+  }
+
+  /** Returns whether several changes of one key can lie here. An LSN names a single one. */
+  public boolean mayBeShared() {
+    return transaction == UNKNOWN && (commit != UNKNOWN || step != UNKNOWN);
   }
 
   public boolean isOfSnapshot() {

@@ -75,9 +75,15 @@ public final class FlattenedUpdates {
       return null;
     }
     try {
-      return members.isConnects()
-          ? arrays.doubtAbout(JsonValue.NULL, connect.unwrap(members), connect.arrays(), changesKey)
-          : arrays.doubtAbout(JsonValue.NULL, event, inAvro, changesKey);
+      String doubt =
+          members.isConnects()
+              ? arrays.doubtAbout(
+                  JsonValue.NULL, connect.unwrap(members), connect.arrays(), changesKey)
+              : arrays.doubtAbout(JsonValue.NULL, event, inAvro, changesKey);
+      return doubt == null || changesKey || hasOperation(members, headers)
+          ? doubt
+          : doubt
+              + ". This row may also be an insert, which op in the transformation's add.fields would show";
     } catch (UnreadableEvent _) {
       // It is rejected when it is added.
       return null;
@@ -99,10 +105,9 @@ public final class FlattenedUpdates {
     if (row == null) {
       return false;
     }
-    JsonValue inHeader = valueOf(headers.operation);
-    JsonValue inRow = row.field(OPERATION_FIELD);
-    if (!inHeader.isNull() || !inRow.isNull()) {
-      return inHeader.text().equals("u") || inRow.text().equals("u");
+    if (hasOperation(event, headers)) {
+      return valueOf(headers.operation).text().equals("u")
+          || row.field(OPERATION_FIELD).text().equals("u");
     }
     JsonValue connector =
         headers.connector == null ? row.field(CONNECTOR_FIELD) : valueOf(headers.connector);
@@ -113,7 +118,13 @@ public final class FlattenedUpdates {
             : connector.text().equals("postgresql"));
   }
 
+  private static boolean hasOperation(Envelope event, ChangeHeaders headers) {
+    Envelope row = event.unwrapped();
+    return !valueOf(headers.operation).isNull()
+        || (row != null && !row.field(OPERATION_FIELD).isNull());
+  }
+
   private static JsonValue valueOf(@Nullable ByteBuffer header) {
-    return header == null ? JsonValue.NULL : FlattenedPosition.headerValue(header);
+    return header == null ? JsonValue.NULL : FlattenedPosition.headerValue(header.duplicate());
   }
 }

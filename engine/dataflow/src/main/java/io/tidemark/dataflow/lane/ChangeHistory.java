@@ -18,21 +18,46 @@ final class ChangeHistory {
   /** Twice the time after which Kafka Connect stores a connector's position by default. */
   private static final long RECENT_MICROS = TimeUnit.MINUTES.toMicros(2);
 
-  private record Entry(long micros, long fingerprint) {}
+  /** What else the key remembers. Each is stored in the bit of its ordinal. */
+  enum Fact {
+    /** A change has come since the latest that may be new and may be a repeat. */
+    IN_DOUBT,
+    /** Debezium may have restarted since the last change that was surely new. */
+    MAY_HAVE_RESTARTED,
+    /** The last record was a delete without a position, which may have been a repeat. */
+    ENDS_IN_TOMBSTONE,
+    /** Such a delete has taken the row's values, and a replay is bringing them back. */
+    REFILLS,
+    /** No tombstone came before the entries. Release 0.4.0 did not note that. */
+    BEGINS_BEFORE_TOMBSTONES,
+    /** A delete with a position has had a tombstone, which has no entry. */
+    HAS_UNLISTED_TOMBSTONES;
+
+    @SuppressWarnings("EnumOrdinal")
+    private int bit() {
+      return 1 << ordinal();
+    }
+  }
+
+  private record Entry(long micros, long fingerprint) {
+    boolean isOfNeighbour() {
+      return fingerprint == ChangePosition.NO_FINGERPRINT;
+    }
+  }
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private long forgottenMicros = -1;
 
-  /** Whether a change has come since the latest that may be new and may be a repeat. */
-  boolean inDoubt;
+  private int facts;
 
   /** Decodes what {@link #toBytes} made. No bytes are no history. */
   ChangeHistory(byte[] bytes) {
     if (bytes.length == 0) {
+      set(Fact.BEGINS_BEFORE_TOMBSTONES, true);
       return;
     }
     ByteBuffer in = ByteBuffer.wrap(bytes);
-    inDoubt = bytes[0] != 0;
+    facts = bytes[0];
     forgottenMicros = Varints.read(bytes, 1);
     long micros = forgottenMicros;
     for (int at = Varints.skip(bytes, 1); at < bytes.length; at += Long.BYTES) {
@@ -45,7 +70,7 @@ final class ChangeHistory {
   byte[] toBytes() {
     byte[] bytes = new byte[(1 + entries.size()) * (Varints.MAX_BYTES + Long.BYTES)];
     ByteBuffer out = ByteBuffer.wrap(bytes);
-    bytes[0] = (byte) (inDoubt ? 1 : 0);
+    bytes[0] = (byte) facts;
     int at = Varints.write(bytes, 1, forgottenMicros);
     long micros = forgottenMicros;
     for (Entry entry : entries) {
@@ -57,6 +82,14 @@ final class ChangeHistory {
     return Arrays.copyOf(bytes, at);
   }
 
+  boolean is(Fact fact) {
+    return (facts & fact.bit()) != 0;
+  }
+
+  void set(Fact fact, boolean holds) {
+    facts = holds ? facts | fact.bit() : facts & ~fact.bit();
+  }
+
   boolean has(ChangePosition change) {
     for (Entry entry : entries) {
       if (entry.fingerprint == change.fingerprint()) {
@@ -64,6 +97,34 @@ final class ChangeHistory {
       }
     }
     return false;
+  }
+
+  /** Returns whether a record without a position came right after a change. */
+  boolean hasTombstoneAfter(ChangePosition change) {
+    return hasInTurn(change.fingerprint(), ChangePosition.NO_FINGERPRINT);
+  }
+
+  boolean mayHaveTombstoneBefore(ChangePosition change) {
+    boolean isFirst = !has(change) || entries.element().fingerprint == change.fingerprint();
+    return is(Fact.HAS_UNLISTED_TOMBSTONES)
+        || (isFirst && !is(Fact.BEGINS_BEFORE_TOMBSTONES))
+        || hasInTurn(ChangePosition.NO_FINGERPRINT, change.fingerprint());
+  }
+
+  private boolean hasInTurn(long first, long second) {
+    boolean followsFirst = false;
+    for (Entry entry : entries) {
+      if (followsFirst && entry.fingerprint == second) {
+        return true;
+      }
+      followsFirst = entry.fingerprint == first;
+    }
+    return false;
+  }
+
+  /** Takes the newest entry back, and returns its fingerprint. */
+  long removeNewest() {
+    return entries.removeLast().fingerprint;
   }
 
   boolean hasTimeOf(ChangePosition change) {
@@ -96,6 +157,10 @@ final class ChangeHistory {
   }
 
   private void forgetOldest() {
-    forgottenMicros = Math.max(forgottenMicros, entries.remove().micros);
+    Entry oldest = entries.remove();
+    forgottenMicros = Math.max(forgottenMicros, oldest.micros);
+    if (oldest.isOfNeighbour()) {
+      set(Fact.BEGINS_BEFORE_TOMBSTONES, false);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.lane.RepeatedChanges.Verdict;
 import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.dataflow.layout.RowReader.FailedRow;
 import io.tidemark.expression.Evaluator;
@@ -28,10 +29,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one key's records in turn, where some leave values out, were rejected or are repeats. A
- * value that is left out is taken from the key's row only if no record in between can have changed
- * it. Otherwise it is unknown, as is all that a rejected record may have changed. The row then has
- * a {@link Flaw}.
+ * Applies one key's records in turn, where some leave values out, were rejected, are repeats or
+ * have {@link MixedIds}. A value that is left out is taken from the key's row only if no record in
+ * between can have changed it. Otherwise it is unknown, as is all that a rejected record may have
+ * changed. The row then has a {@link Flaw}.
  */
 final class PartialUpdates {
   /** Stands for the key's stored record where a row of the batch is expected. */
@@ -53,10 +54,11 @@ final class PartialUpdates {
    * What becomes of a key.
    *
    * @param record one row of what is to be stored, or null if the stored record stays
+   * @param note is encoded
    */
   record Outcome(
       Vector @Nullable [] record,
-      @Nullable RecordNote note,
+      byte @Nullable [] note,
       @Nullable Flaw flaw,
       boolean isDeleted,
       UnknownColumns doubts) {}
@@ -89,15 +91,22 @@ final class PartialUpdates {
       List<Integer> rows,
       Vector[] stored,
       int key,
-      @Nullable RecordNote note,
+      BytesVector notes,
       @Nullable Flaw flaw,
       BytesVector storedRows,
       BytesVector tombstones) {
     boolean hasRow = !storedRows.isNull(key);
     boolean isStored = hasRow || !tombstones.isNull(key);
-    KeyState state = new KeyState(batch, stored, key, new RepeatedChanges(note, isStored), hasRow);
+    int owner = isStored ? (int) field(stored, Upserts.PARTITION, key) : -1;
+    KeyState state =
+        new KeyState(
+            batch,
+            stored,
+            key,
+            new RepeatedChanges(RecordNote.of(notes, key), isStored),
+            new MixedIds(notes, key, owner, hasRow, flaw != null && !flaw.exists()));
     if (isStored) {
-      state.owner = field(stored, Upserts.PARTITION, key);
+      state.owner = owner;
       state.millis = field(stored, Upserts.TIME_MILLIS, key);
     }
     if (hasRow && !tombstones.isNull(key)) {
@@ -106,7 +115,6 @@ final class PartialUpdates {
     }
     if (flaw != null) {
       state.error = flaw.error();
-      state.mayBeDeleted = !flaw.exists();
     }
     inOrder(batch.columns(), rows).forEach(state::take);
     return state.outcome();
@@ -138,6 +146,7 @@ final class PartialUpdates {
     private final Vector[] stored;
     private final int key;
     private final RepeatedChanges repeats;
+    private final MixedIds ids;
 
     /** For each column, the row that has its value. */
     private final int[] givers = new int[width];
@@ -155,12 +164,14 @@ final class PartialUpdates {
     private long millis = Long.MIN_VALUE;
     private UnknownColumns doubts = new UnknownColumns();
 
-    KeyState(Batch batch, Vector[] stored, int key, RepeatedChanges repeats, boolean hasRow) {
+    KeyState(Batch batch, Vector[] stored, int key, RepeatedChanges repeats, MixedIds ids) {
       this.repeats = repeats;
       this.batch = batch;
       this.stored = stored;
       this.key = key;
-      this.hasRow = hasRow;
+      this.ids = ids;
+      hasRow = ids.heldExists();
+      mayBeDeleted = ids.wasInDoubt();
       columns = batch.columns();
       Arrays.fill(givers, STORED);
     }
@@ -171,21 +182,40 @@ final class PartialUpdates {
       BitSet given = new BitSet();
       given.set(0, width);
       given.andNot(leftOut);
-      if (!step.supersedes(owner, millis)) {
+      RecordNote note = RecordNote.of(notes(), step.row);
+      boolean deletes = field(columns, Upserts.TOMBSTONE, step.row) != 0;
+      boolean isRejected = field(columns, Upserts.UNREAD, step.row) != 0;
+      MixedIds.Document document =
+          ids.identify(
+              new MixedIds.Document(
+                  RecordNote.idTypeOf(notes(), step.row),
+                  note == null ? 0 : note.keyHash(),
+                  (int) step.partition,
+                  !deletes));
+      boolean supersedes = step.supersedes(owner, millis);
+      if (ids.isOfAnother(document)) {
+        boolean isWhole = !deletes && !isRejected && leftOut.isEmpty();
+        if (!supersedes || !isWhole || judge(step, note, false) != Verdict.APPLY) {
+          ids.passOver(document);
+          changed = true;
+          return;
+        }
+      } else if (!supersedes) {
         lend(step, leftOut);
         return;
+      } else {
+        Verdict verdict = judge(step, note, deletes);
+        if (verdict == Verdict.REFILL) {
+          refill(step.row, given, !deletes && !isRejected);
+        } else if (verdict == Verdict.DOUBT && (hasRow || !deletes)) {
+          withhold(step.row);
+        }
+        if (verdict != Verdict.APPLY) {
+          changed = true;
+          return;
+        }
       }
-      RecordNote note = RecordNote.of((BytesVector) columns[width + Upserts.NOTE], step.row);
-      boolean deletes = field(columns, Upserts.TOMBSTONE, step.row) != 0;
-      RepeatedChanges.Verdict verdict =
-          repeats.take(note, deletes, mayPrecedeHole(millis, step.row), followsGap(step));
-      if (verdict == RepeatedChanges.Verdict.DOUBT && (hasRow || !deletes)) {
-        withhold(step.row);
-      }
-      if (verdict != RepeatedChanges.Verdict.APPLY) {
-        changed = true;
-        return;
-      }
+      ids.hold(document, hasRow);
       boolean keepsLentValues = keepsLentValues(step.row, given);
       leftOut.stream().filter(column -> !isKnown(column, step.row)).forEach(doubts.outdated::set);
       if (mayHaveMissed(step, note) || repeats.mayHaveMissed(note)) {
@@ -202,7 +232,7 @@ final class PartialUpdates {
       repeats.applied(note, deletes, hasRow, keepsLentValues);
       owner = step.partition;
       millis = Math.max(millis, step.millis);
-      mayBeDeleted = field(columns, Upserts.UNREAD, step.row) != 0;
+      mayBeDeleted = isRejected;
       if (mayBeDeleted) {
         forget(given, step.row);
         return;
@@ -213,6 +243,18 @@ final class PartialUpdates {
       }
     }
 
+    private BytesVector notes() {
+      return (BytesVector) columns[width + Upserts.NOTE];
+    }
+
+    private Verdict judge(Step step, @Nullable RecordNote note, boolean deletes) {
+      boolean followsPause =
+          RepeatedChanges.leavesTimeForRestart(
+              millis, field(columns, Upserts.TIME_MILLIS, step.row));
+      return repeats.take(
+          note, deletes, followsPause, mayPrecedeHole(millis, step.row), followsGap(step));
+    }
+
     /** Fails reads of the key. Its values stay, for a replay whose last change leaves some out. */
     private void withhold(int row) {
       if (!hasRow) {
@@ -220,6 +262,17 @@ final class PartialUpdates {
       }
       mayBeDeleted = true;
       blame(row, MAY_REPEAT);
+    }
+
+    /** Puts a repeat's values under a withheld row, since the replay's end may leave them out. */
+    private void refill(int row, BitSet given, boolean hasValues) {
+      withhold(row);
+      if (!hasValues || mayPrecedeHole(millis, row)) {
+        assumeUnknownRow();
+      }
+      if (hasValues) {
+        give(row, given);
+      }
     }
 
     private void assumeUnknownRow() {
@@ -359,7 +412,7 @@ final class PartialUpdates {
 
     Outcome outcome() {
       if (!changed) {
-        return new Outcome(null, null, null, !hasRow, doubts);
+        return new Outcome(null, null, null, isDeleted(), doubts);
       }
       Vector[] record = Batch.vectorsOf(storedTypes);
       for (int column = 0; column < width; column++) {
@@ -371,28 +424,39 @@ final class PartialUpdates {
       }
       ((LongVector) record[width + Upserts.PARTITION]).add(owner);
       ((LongVector) record[width + Upserts.TIME_MILLIS]).add(millis);
-      return new Outcome(record, repeats.noteToStore(), flawOf(record), !hasRow, doubts);
+      RecordNote note = repeats.noteToStore();
+      return new Outcome(
+          record,
+          note == null ? null : ids.encode(note, hasRow, mayBeDeleted),
+          flawOf(record),
+          isDeleted(),
+          doubts);
+    }
+
+    private boolean isDeleted() {
+      return !hasRow && !ids.hideRow();
     }
 
     private @Nullable Flaw flawOf(Vector[] record) {
-      if (!mayBeDeleted && (!hasRow || doubts.outdated.isEmpty())) {
+      boolean mayBeGone = mayBeDeleted || ids.hideRow();
+      if (!mayBeGone && (!hasRow || doubts.outdated.isEmpty())) {
         return null;
       }
       int[] keyColumns = source.primaryKey().stream().mapToInt(Integer::intValue).toArray();
       BitSet unknown = (BitSet) doubts.outdated.clone();
-      if (mayBeDeleted) {
+      if (mayBeGone) {
         unknown.set(0, width);
         source.primaryKey().forEach(unknown::clear);
       }
       return new Flaw(
-          error != null
+          error != null && !ids.hideRow()
               ? error
               : new SqlException(
                   SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                  Placeholders.whyUnknown(firstUnknown())),
+                  ids.hideRow() ? MixedIds.REASON : Placeholders.whyUnknown(firstUnknown())),
           FailedRow.shortened(ErrorLog.describe(storedTypes, new Batch(record, 1), 0, keyColumns)),
           unknown,
-          !mayBeDeleted);
+          !mayBeGone);
     }
   }
 }

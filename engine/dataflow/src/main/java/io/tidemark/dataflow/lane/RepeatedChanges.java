@@ -1,7 +1,11 @@
 package io.tidemark.dataflow.lane;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.dataflow.lane.ChangeHistory.Fact;
 import io.tidemark.plan.ChangePosition;
 import io.tidemark.plan.RecordNote;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +19,16 @@ final class RepeatedChanges {
     APPLY,
     REPEAT,
     /** It may be a repeat, but it may also set a value back, or come from a restored database. */
-    DOUBT
+    DOUBT,
+    /** It is in doubt too, and has values that the row needs once the replay has ended. */
+    REFILL
   }
+
+  /**
+   * The changes of one tick, which lasts up to a second, are written less far apart than this.
+   * Debezium needs longer to come back from a crash.
+   */
+  private static final long RESTART_MILLIS = Duration.ofSeconds(2).toMillis();
 
   private final ChangeHistory history;
   private @Nullable RecordNote latest;
@@ -50,54 +62,99 @@ final class RepeatedChanges {
     ChangePosition position = positionOf(next);
     if ((position == null || position.isOfSnapshot())
         ? known != null
-        : judge(position, true) != Verdict.APPLY) {
+        : isLatest(position) || judge(position, true, true) != Verdict.APPLY) {
       return false;
     }
     applied(next, false, true, false);
     return true;
   }
 
+  /** Returns whether Debezium may have restarted between two records, by their times. */
+  static boolean leavesTimeForRestart(long earlierMillis, long millis) {
+    return earlierMillis <= 0 || millis < earlierMillis || millis - earlierMillis >= RESTART_MILLIS;
+  }
+
   /**
    * Returns what to do with the key's next record.
    *
+   * @param followsPause whether Debezium may have restarted since the last record that was applied
    * @param followsHole whether records of the key may be missing just before it
    * @param followsGap whether they may be missing anywhere before it
    */
   Verdict take(
-      @Nullable RecordNote next, boolean deletes, boolean followsHole, boolean followsGap) {
-    ChangePosition position = positionOf(next);
-    Verdict verdict;
-    if (position == null) {
-      verdict = deletes && expectsTombstone && !followsHole ? Verdict.REPEAT : Verdict.APPLY;
-    } else {
-      verdict = judge(position, followsGap);
+      @Nullable RecordNote next,
+      boolean deletes,
+      boolean followsPause,
+      boolean followsHole,
+      boolean followsGap) {
+    if (followsPause) {
+      history.set(Fact.MAY_HAVE_RESTARTED, true);
     }
-    expectsTombstone = verdict != Verdict.APPLY && deletes && position != null;
-    history.inDoubt |= verdict == Verdict.DOUBT;
-    return verdict;
+    ChangePosition position = positionOf(next);
+    if (position == null) {
+      boolean repeats = deletes && expectsTombstone && !followsHole;
+      expectsTombstone = false;
+      return repeats ? Verdict.REPEAT : Verdict.APPLY;
+    }
+    Verdict verdict = judge(position, history.is(Fact.MAY_HAVE_RESTARTED), followsGap);
+    if (verdict != Verdict.APPLY
+        && history.is(Fact.ENDS_IN_TOMBSTONE)
+        && (followsHole || history.mayHaveTombstoneBefore(position))) {
+      takeTombstoneBack();
+    }
+    if (verdict == Verdict.APPLY || isLatest(position)) {
+      return Verdict.APPLY;
+    }
+    expectsTombstone =
+        deletes || (verdict == Verdict.REPEAT && history.hasTombstoneAfter(position));
+    history.set(Fact.MAY_HAVE_RESTARTED, true);
+    history.set(Fact.ENDS_IN_TOMBSTONE, false);
+    if (verdict == Verdict.DOUBT) {
+      history.set(Fact.IN_DOUBT, true);
+    }
+    return history.is(Fact.REFILLS) ? Verdict.REFILL : verdict;
   }
 
-  private Verdict judge(ChangePosition next, boolean followsGap) {
-    if (known == null || next.isOfSnapshot() || next.fingerprint() == known.fingerprint()) {
+  /**
+   * A replay may have begun at the last tombstone, and then ends at the change before that. If the
+   * tombstone was new after all, the replay brings it again.
+   */
+  private void takeTombstoneBack() {
+    known = requireNonNull(known).withFingerprint(history.removeNewest());
+    history.set(Fact.IN_DOUBT, true);
+    history.set(Fact.REFILLS, true);
+  }
+
+  private Verdict judge(ChangePosition next, boolean mayHaveRestarted, boolean followsGap) {
+    if (known == null || next.isOfSnapshot() || isLatest(next)) {
       return Verdict.APPLY;
     } else if (history.has(next)) {
-      return next.isPartial() || next.tiesWith(known) ? Verdict.DOUBT : Verdict.REPEAT;
+      if (next.tiesWith(known)) {
+        return mayHaveRestarted || !next.mayBeShared() ? Verdict.DOUBT : Verdict.APPLY;
+      }
+      return next.isPartial() ? Verdict.DOUBT : Verdict.REPEAT;
     }
     boolean mayBeForgotten = (followsGap || history.mayHaveForgotten(next)) && next.precedes(known);
-    boolean mayBeRespelled = next.mayPrecede(known) && history.hasTimeOf(next);
+    // One server's files also hold the changes of other primaries, with the times of their clocks.
+    boolean isOfAnotherPrimary =
+        !mayHaveRestarted && next.log() != known.log() && next.commit() > known.commit();
+    boolean mayBeRespelled =
+        !isOfAnotherPrimary && next.mayPrecede(known) && history.hasTimeOf(next);
     return !next.isPartial() && (mayBeForgotten || mayBeRespelled) ? Verdict.DOUBT : Verdict.APPLY;
   }
 
+  private boolean isLatest(ChangePosition next) {
+    return known != null && next.fingerprint() == known.fingerprint();
+  }
+
   private boolean isAtLatest(@Nullable ChangePosition next) {
-    return known != null
-        && next != null
-        && (next.fingerprint() == known.fingerprint() || next.tiesWith(known));
+    return known != null && next != null && (isLatest(next) || next.tiesWith(known));
   }
 
   /** Returns whether a change in doubt may have replaced the values that a record leaves out. */
   boolean mayHaveMissed(@Nullable RecordNote next) {
     ChangePosition position = positionOf(next);
-    return history.inDoubt
+    return history.is(Fact.IN_DOUBT)
         && (known == null
             || position == null
             || position.fingerprint() != known.fingerprint()
@@ -123,29 +180,36 @@ final class RepeatedChanges {
                 && keepsLentValues
                 && known != null
                 && position.micros() >= known.micros();
-    if (!isNoChange || history.inDoubt) {
-      moveTo(position == null && deletes ? placeOfTombstone() : position);
+    boolean isTombstone = position == null && deletes;
+    if (!isNoChange || history.is(Fact.IN_DOUBT)) {
+      moveTo(isTombstone ? placeOfTombstone() : position);
+      history.set(Fact.ENDS_IN_TOMBSTONE, isTombstone && known != null);
+    } else if (isTombstone && known != null && !isLatest(known.ofNeighbour())) {
+      history.set(Fact.HAS_UNLISTED_TOMBSTONES, true);
     }
     hasPast = true;
     latest = next;
     expectsTombstone = false;
-    history.inDoubt = false;
+    history.set(Fact.IN_DOUBT, false);
+    history.set(Fact.REFILLS, false);
   }
 
   /**
    * Puts a delete without a position beside the key's latest change, so that no repeat revives the
-   * row. If the key has had such a record before, this one may be its repeat, and the changes since
-   * are needed again.
+   * row.
    */
   private @Nullable ChangePosition placeOfTombstone() {
-    return known == null || known.isOfSnapshot() || history.has(known.ofNeighbour())
-        ? null
-        : known.ofNeighbour();
+    return known == null || known.isOfSnapshot() ? null : known.ofNeighbour();
   }
 
   private void moveTo(@Nullable ChangePosition next) {
     ChangePosition last = known;
     boolean goesOn = isAtLatest(next);
+    if (next != null
+        && next.fingerprint() != ChangePosition.NO_FINGERPRINT
+        && history.is(Fact.MAY_HAVE_RESTARTED)) {
+      history.set(Fact.MAY_HAVE_RESTARTED, isLatest(next) || history.has(next));
+    }
     if (last != null
         && !last.isOfSnapshot()
         && (next == null || next.fingerprint() != last.fingerprint())) {

@@ -57,7 +57,6 @@ final class UpsertRunner implements NodeRunner {
 
   private final OperatorNode.Upserting node;
   private final PartialUpdates partialUpdates;
-  private final MixedIds mixedIds;
   private final RowReader reader;
 
   private final CountedRows events;
@@ -78,7 +77,6 @@ final class UpsertRunner implements NodeRunner {
   UpsertRunner(
       OperatorNode.Upserting node, Relation source, RowReader reader, Consumer<Batch> rejections) {
     partialUpdates = new PartialUpdates(source, rejections);
-    mixedIds = new MixedIds((Relation.Source) source);
     this.node = node;
     this.reader = reader;
     List<SqlType> types = node.input().types();
@@ -117,8 +115,10 @@ final class UpsertRunner implements NodeRunner {
       StoredNotes.addNote(notes, known, key, format.endOf(key));
     }
     Map<Integer, RepeatedChanges> changes = new HashMap<>();
+    IdType[] idTypes =
+        MixedIds.typesOf(notes, (BytesVector) batch.column(width + Upserts.NOTE), numbers);
     Map<Integer, List<Integer>> partial =
-        keysWithPartialUpdates(batch, known, followChanges(batch, known, notes, changes));
+        keysWithPartialUpdates(batch, known, idTypes, followChanges(batch, known, notes, changes));
     changes.keySet().removeAll(partial.keySet());
     Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
     partial.forEach((key, rows) ->
@@ -129,16 +129,10 @@ final class UpsertRunner implements NodeRunner {
                 rows,
                 stored,
                 key,
-                RecordNote.of(notes, key),
+                notes,
                 Flaw.after(known, key, format.endOf(key)),
                 before,
                 tombstones)));
-    IdType[] idTypes = mixedIds.typesAfter(batch, numbers, notes);
-    for (int row = 0; row < batch.size(); row++) {
-      if (idTypes[numbers[row]] == IdType.MIXED) {
-        outcomes.put(numbers[row], mixedIds.outcomeOf(batch, row));
-      }
-    }
     BytesVector merged = new BytesVector();
     // The format lends out one vector for all its encodings, so these are copied first.
     for (int key = 0; !outcomes.isEmpty() && key < keys.size; key++) {
@@ -147,7 +141,7 @@ final class UpsertRunner implements NodeRunner {
       if (outcome == null || record == null) {
         merged.addFrom(known, key);
       } else {
-        BytesVector rest = encode(record, outcome.note(), idTypes[key]);
+        BytesVector rest = encode(record, outcome.note());
         merged.addFrom(outcome.flaw() == null ? rest : outcome.flaw().appendedTo(rest), 0);
       }
     }
@@ -179,21 +173,20 @@ final class UpsertRunner implements NodeRunner {
     new ValueChanges(keys, before, after).apply(turn.state(), node.table(), reader, activeRoutes);
   }
 
-  private BytesVector encode(Vector[] record, @Nullable RecordNote note, IdType idType) {
+  private BytesVector encode(Vector[] record, byte @Nullable [] note) {
     BytesVector rest = format.encodeRests(record, null, 1);
     BytesVector joined = new BytesVector();
-    addWithNote(joined, rest, 0, note, idType);
+    addWithNote(joined, rest, 0, note);
     return joined;
   }
 
-  private void addWithNote(
-      BytesVector to, BytesVector rests, int row, @Nullable RecordNote note, IdType idType) {
+  private void addWithNote(BytesVector to, BytesVector rests, int row, byte @Nullable [] note) {
     if (note == null) {
       to.addFrom(rests, row);
       return;
     }
     encodedNote.clear();
-    encodedNote.add(note.toBytes(idType));
+    encodedNote.add(note);
     StoredNotes.addJoined(to, rests, row, encodedNote, 0);
   }
 
@@ -217,13 +210,14 @@ final class UpsertRunner implements NodeRunner {
 
   /** Returns the batch's rows of those keys for which the last record may not tell everything. */
   private Map<Integer, List<Integer>> keysWithPartialUpdates(
-      Batch batch, BytesVector known, BitSet mayRepeat) {
+      Batch batch, BytesVector known, IdType[] idTypes, BitSet mayRepeat) {
     Map<Integer, List<Integer>> rows = new TreeMap<>();
     mayRepeat.stream().forEach(key -> rows.put(key, new ArrayList<>()));
     for (int row = 0; row < batch.size(); row++) {
       int key = numbers[row];
       if (!batch.column(width + Upserts.LEFT_OUT).isNull(row)
           || field(batch.columns(), Upserts.UNREAD, row) != 0
+          || idTypes[key] == IdType.MIXED
           || (!tombstones.isNull(key)
               && (!before.isNull(key) || Flaw.after(known, key, format.endOf(key)) != null))) {
         rows.putIfAbsent(key, new ArrayList<>());
@@ -314,8 +308,10 @@ final class UpsertRunner implements NodeRunner {
       RepeatedChanges followed = changes.isEmpty() ? null : changes.get(key);
       if (latest[key] == STORED) {
         winners.addFrom(known, key);
-      } else if (followed != null) {
-        addWithNote(winners, rests, key, followed.noteToStore(), idTypes[key]);
+      } else if (followed != null || idTypes[key] != RecordNote.idTypeOf(notes, latest[key])) {
+        RecordNote note =
+            followed != null ? followed.noteToStore() : RecordNote.of(notes, latest[key]);
+        addWithNote(winners, rests, key, note == null ? null : note.toBytes(idTypes[key]));
       } else {
         StoredNotes.addJoined(winners, rests, key, notes, latest[key]);
       }
