@@ -10,6 +10,9 @@
 
 **A name that passes on.** `{price = 2}` becomes `{net = 2, price = 3}` both when a person renames a field and when a converter meets a new column. That gave NULL in `net`. It can be seen, so the source now stops and asks.
 
-**What cannot be seen.** A converter that drops the last column and adds one of the same type in one version writes just what a rename does. Protobuf defines that as one field, and so does the source.
+**A type that only has the same encoding.** A last field `int64 discount` that became `bool flagged` was still taken for a rename. The source now stops there and asks too.
 
-**Test.** `protobuf-renames.case`.
+**What cannot be seen.** `{id = 1, int64 amount = 2}` becomes `{id = 1, int64 cents = 2}` in two situations. Either the field, or a table's column, was renamed. Or a converter met a table that had lost its last column and gained another.
+The first is the ordinary rename that the manual offers, and Protobuf defines it as one field, so the source does not ask.
+
+**Test.** `protobuf-renames.case`, and `protobuf-renames-beside-other-changes.case`, which was seen to fail first. `testing/known-bugs/sources/replaced-last-field-fills-its-column.case` shows what is left.

@@ -25,7 +25,6 @@ sinks whose topics gain partitions, the quota of stored input, a real Debezium o
 - Beside a costly replacement on busy processors, a write got `40003` without a fault. Two runs showed that once each.
 - One `PIN EVERY` stream was silent for 40 s after a kill, while its view was failing for memory.
 - Kafka, killed just after a commit, left a hanging transaction in the progress topic, behind which a sink could not open. One unreachable broker may block new sinks.
-- Two Protobuf names that move on at once, or a package that changes before a rename, give NULL.
 - A function whose body equals another key of grouping sets gives other rows than PostgreSQL.
 - With one URL on two servers, a backup that 0.4.0 paused was refused `RESUME` after `SET (endpoint)`.
 

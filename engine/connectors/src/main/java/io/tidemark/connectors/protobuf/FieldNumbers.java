@@ -7,14 +7,21 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of one version of a message. People keep a field's number and may change its name. A
  * converter keeps the names, and numbers a table's columns from 1 in each version.
+ *
+ * @param message its full name
  */
-record FieldNumbers(SortedMap<Integer, Numbered> byNumber, Map<String, Numbered> byName) {
+record FieldNumbers(
+    String message, SortedMap<Integer, Numbered> byNumber, Map<String, Numbered> byName) {
+  /** What Kafka Connect's converter calls the rows of Debezium, and those that have no name. */
+  private static final Pattern CONVERTED = Pattern.compile("Key|Value|ConnectDefault\\d+");
+
   /** One field. Its type's name has no scope. */
   record Numbered(int number, String name, String type) {
     Numbered(FieldElement field) {
@@ -31,6 +38,17 @@ record FieldNumbers(SortedMap<Integer, Numbered> byNumber, Map<String, Numbered>
       return own.wireType() == others.wireType();
     }
 
+    /** Returns what its values are, whatever their width. */
+    private String meaning() {
+      return switch (FieldType.scalar(type)) {
+        case UNKNOWN -> "named";
+        case BOOL -> "truth";
+        case FLOAT, DOUBLE -> "float";
+        case STRING, BYTES -> "text";
+        default -> "integer";
+      };
+    }
+
     /** An enum can become an integer, and a message bytes. */
     private static boolean mayStandForNamedType(FieldType type) {
       return type == FieldType.UNKNOWN
@@ -39,8 +57,8 @@ record FieldNumbers(SortedMap<Integer, Numbered> byNumber, Map<String, Numbered>
     }
   }
 
-  static FieldNumbers of(MessageElement message) {
-    FieldNumbers numbers = new FieldNumbers(new TreeMap<>(), new HashMap<>());
+  static FieldNumbers of(String name, MessageElement message) {
+    FieldNumbers numbers = new FieldNumbers(name, new TreeMap<>(), new HashMap<>());
     Stream.concat(
             message.getFields().stream(),
             message.getOneOfs().stream().flatMap(oneOf -> oneOf.getFields().stream()))
@@ -69,23 +87,59 @@ record FieldNumbers(SortedMap<Integer, Numbered> byNumber, Map<String, Numbered>
     }
     boolean namesMove =
         (sameName != null && field.fits(sameName)) || byName.containsKey(sameNumber.name);
-    return namesMove && countsFromOne() && next.countsFromOne() ? sameName : sameNumber;
+    return (namesMove && countsFromOne() && next.countsFromOne())
+            || mayGiveWay(field, sameNumber, next)
+        ? sameName
+        : sameNumber;
+  }
+
+  /** Returns whether more than its name has changed, so that its number may be another field's. */
+  private boolean mayGiveWay(Numbered field, Numbered sameNumber, FieldNumbers next) {
+    return !hasNameOf(next)
+        || (countsFromOne()
+            && next.countsFromOne()
+            && !field.meaning().equals(sameNumber.meaning())
+            // Had a converter dropped the column, the later ones would have moved.
+            && byNumber.tailMap(field.number).values().stream()
+                .noneMatch(each -> next.byName.containsKey(each.name)));
+  }
+
+  /** Returns whether two messages differ at most in their package. */
+  boolean hasNameOf(FieldNumbers other) {
+    return simple(message).equals(simple(other.message));
+  }
+
+  /** Returns whether a message of another name may be a version of this one. */
+  boolean resembles(FieldNumbers other) {
+    return fields().stream().anyMatch(other.byNumber::containsValue) && keepsTypesIn(other);
+  }
+
+  private boolean keepsTypesIn(FieldNumbers other) {
+    return fields().stream()
+        .allMatch(each -> each.fits(other.byNumber.getOrDefault(each.number, each)));
   }
 
   /**
-   * Returns the new field of the next version that has got the number of one of these, whose name
-   * alone has moved, or null. A person's rename and a converter's new column can both give that.
+   * Returns the field of the version before or after that has the number of one of these and a name
+   * of its own, if it may or may not be the same. A person's renames and a converter's new columns
+   * can both make names move on.
    */
-  @Nullable Numbered rivalOf(Numbered field, FieldNumbers next) {
+  @Nullable Numbered rivalOf(Numbered field, FieldNumbers next, boolean isLater) {
     Numbered sameNumber = next.byNumber.get(field.number);
-    return sameNumber != null
-            && !byName.containsKey(sameNumber.name)
-            && field.fits(sameNumber)
-            && countsFromOne()
-            && next.countsFromOne()
-            && fields().stream().allMatch(each -> next.hasMoved(each) == each.equals(field))
-        ? sameNumber
-        : null;
+    if (sameNumber == null
+        || byName.containsKey(sameNumber.name)
+        || !field.fits(sameNumber)
+        || sameNumber.equals(counterpartOf(field, next))) {
+      return null;
+    }
+    boolean mayHavePassedOn = isLater && keepsTypesIn(next) && !isConvertedLike(next);
+    return mayHavePassedOn || mayGiveWay(field, sameNumber, next) ? sameNumber : null;
+  }
+
+  /** No person gives new numbers to the fields that Debezium adds. */
+  private boolean isConvertedLike(FieldNumbers next) {
+    return CONVERTED.matcher(simple(message)).matches()
+        || fields().stream().anyMatch(each -> each.name.startsWith("__") && next.hasMoved(each));
   }
 
   private boolean hasMoved(Numbered earlier) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.protobuf;
 
+import static java.util.Objects.requireNonNull;
+
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.TypeElement;
@@ -12,10 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows each message's fields through the versions of a subject, from each to the next. */
 final class MessageVersions {
-  /** By a message's full name, from the oldest. */
+  /** The messages of each version by their full names, from the oldest version. */
+  private final List<Map<String, FieldNumbers>> files = new ArrayList<>();
+
+  /** By a message's full name, from the oldest, with its versions under other names. */
   private final Map<String, List<FieldNumbers>> byMessage = new LinkedHashMap<>();
 
   /** The types that are fields of other messages, without their scopes. */
@@ -25,18 +31,71 @@ final class MessageVersions {
     for (String text : texts) {
       try {
         ProtoFileElement file = ProtoSchema.parse(text);
+        files.add(new LinkedHashMap<>());
         collect(ProtoSchema.scopeOf(file), file.getTypes());
       } catch (RuntimeException | StackOverflowError _) {
         // The records of such a version are rejected, and those of the others go on.
       }
     }
+    files.forEach(
+        file -> file.keySet().forEach(name -> byMessage.computeIfAbsent(name, this::versionsOf)));
+  }
+
+  private List<FieldNumbers> versionsOf(String message) {
+    List<FieldNumbers> versions = new ArrayList<>();
+    for (String name :
+        Stream.of(renamesOf(message, -1).reversed(), List.of(message), renamesOf(message, 1))
+            .flatMap(List::stream)
+            .toList()) {
+      files.forEach(file -> Stream.ofNullable(file.get(name)).forEach(versions::add));
+    }
+    return versions;
+  }
+
+  /** Returns a message's later or earlier names. Each is first used where the one before ends. */
+  private List<String> renamesOf(String message, int step) {
+    List<String> names = new ArrayList<>();
+    for (String name = heirOf(message, step); name != null; name = heirOf(name, step)) {
+      names.add(name);
+    }
+    return names;
+  }
+
+  private @Nullable String heirOf(String message, int step) {
+    int last = endOf(message, step);
+    int next = last + step;
+    if (next < 0 || next >= files.size()) {
+      return null;
+    }
+    FieldNumbers own = requireNonNull(files.get(last).get(message));
+    List<FieldNumbers> fresh =
+        files.get(next).values().stream()
+            .filter(each -> endOf(each.message(), -step) == next)
+            .toList();
+    List<FieldNumbers> heirs = fresh.stream().filter(own::hasNameOf).toList();
+    if (heirs.isEmpty() && isOutermost(message)) {
+      heirs =
+          fresh.stream()
+              .filter(each -> isOutermost(each.message()) && own.resembles(each))
+              .toList();
+    }
+    return heirs.size() == 1 ? heirs.getFirst().message() : null;
+  }
+
+  /** Returns the last version that has a message, or for a step back the first. */
+  private int endOf(String message, int step) {
+    int at = step > 0 ? files.size() - 1 : 0;
+    while (!files.get(at).containsKey(message)) {
+      at -= step;
+    }
+    return at;
   }
 
   private void collect(String scope, List<TypeElement> types) {
     for (TypeElement type : types) {
       if (type instanceof MessageElement message) {
-        FieldNumbers numbers = FieldNumbers.of(message);
-        byMessage.computeIfAbsent(scope + type.getName(), _ -> new ArrayList<>()).add(numbers);
+        FieldNumbers numbers = FieldNumbers.of(scope + type.getName(), message);
+        files.getLast().put(numbers.message(), numbers);
         numbers.fields().stream()
             .map(field -> field.type().replaceAll("^map<.*, *|>$", ""))
             .filter(name -> !name.equals(type.getName()))
@@ -66,19 +125,20 @@ final class MessageVersions {
         .flatMap(message ->
             message.getValue().stream()
                 .distinct()
-                .flatMap(numbers -> fieldsOf(message.getKey(), numbers).values().stream()));
+                .flatMap(numbers -> fieldsOf(numbers).values().stream()));
   }
 
   /** Returns a message's fields by number. One that no version has counts as the newest. */
-  Map<Integer, FieldHistory> fieldsOf(String message, FieldNumbers own) {
-    List<FieldNumbers> versions = byMessage.getOrDefault(message, List.of());
+  Map<Integer, FieldHistory> fieldsOf(FieldNumbers own) {
+    List<FieldNumbers> versions = byMessage.getOrDefault(own.message(), List.of());
     int at = versions.contains(own) ? versions.indexOf(own) : versions.size();
     Map<Integer, FieldHistory> fields = new LinkedHashMap<>();
     for (Numbered field : own.fields()) {
       List<String> doubtful = new ArrayList<>();
       List<String> earlier =
-          namesOf(field, own, versions.subList(0, at).reversed(), new ArrayList<>());
-      List<String> later = namesOf(field, own, versions.subList(at, versions.size()), doubtful);
+          namesOf(field, own, versions.subList(0, at).reversed(), false, doubtful);
+      List<String> later =
+          namesOf(field, own, versions.subList(at, versions.size()), true, doubtful);
       fields.put(
           field.number(),
           new FieldHistory(field.name(), earlier, List.of(), true, later, doubtful));
@@ -86,23 +146,38 @@ final class MessageVersions {
     return fields;
   }
 
-  /** A field that a version has removed comes back only with both its number and its name. */
+  /**
+   * A field that a version has removed comes back only with both its number and its name.
+   *
+   * @param doubtful takes the names that may be another field's. It is null if all of them may.
+   */
   private static List<String> namesOf(
-      Numbered start, FieldNumbers own, List<FieldNumbers> others, List<String> doubtful) {
+      Numbered start,
+      FieldNumbers own,
+      List<FieldNumbers> others,
+      boolean areLater,
+      @Nullable List<String> doubtful) {
     List<String> names = new ArrayList<>();
     Numbered field = start;
     FieldNumbers version = own;
     boolean isRemoved = false;
-    for (FieldNumbers next : others) {
-      Numbered rival = isRemoved ? null : version.rivalOf(field, next);
+    List<String> into = names;
+    for (int i = 0; i < others.size(); i++) {
+      FieldNumbers next = others.get(i);
+      Numbered rival = isRemoved ? null : version.rivalOf(field, next, areLater);
       Numbered same = version.counterpartOf(field, next);
-      if (rival != null && !rival.equals(same)) {
+      if (doubtful != null && rival != null) {
         doubtful.add(rival.name());
+        doubtful.addAll(namesOf(rival, next, others.subList(i + 1, others.size()), areLater, null));
+      }
+      if (doubtful != null && !version.hasNameOf(next) && !version.byName().equals(next.byName())) {
+        // It may be another type of event.
+        into = doubtful;
       }
       isRemoved = same == null || (isRemoved && !same.equals(field));
       if (same != null && !isRemoved) {
         if (!same.name().equals(field.name())) {
-          names.add(same.name());
+          into.add(same.name());
         }
         field = same;
         version = next;

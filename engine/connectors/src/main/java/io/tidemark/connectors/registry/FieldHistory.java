@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param aliases those that only a schema's word gives it
  * @param isComplete whether all earlier versions are known, so that no record has had an alias
  * @param later those of later versions
- * @param doubtful those of later fields that may be this one, or new ones
+ * @param doubtful those of other versions' fields that may or may not be this one
  */
 public record FieldHistory(
     String name,

@@ -74,21 +74,27 @@ public final class LateRenames {
             .flatMap(FieldHistory::allNames)
             .flatMap(this::columnOf)
             .collect(Collectors.toSet());
-    return fields.stream()
-        .flatMap(field ->
-            field.doubtful().stream()
-                .flatMap(this::columnOf)
-                .map(column -> new Alias(column, field.name())))
-        .filter(alias -> !filled.contains(alias.column()) && !known.settle(alias.column()))
+    List<Alias> open =
+        fields.stream()
+            .flatMap(field ->
+                field.doubtful().stream()
+                    .flatMap(this::columnOf)
+                    .map(column -> new Alias(column, field.name())))
+            .filter(alias -> !filled.contains(alias.column()) && !known.settle(alias.column()))
+            .toList();
+    return open.stream()
         .findFirst()
         .map(alias ->
-            ("has a field \"%s\" that a later schema has either renamed to \"%s\", or moved to make room for that; "
+            ("has a field \"%s\" whose number another schema gives to \"%s\", which is either the same field or a different one; "
                     + "run ALTER SOURCE ... SET (aliases = '%s') for the first or SET (aliases = '%s') for the second, and RESUME")
                 .formatted(
                     alias.field(),
                     alias.column(),
-                    known.optionWith(List.of(alias)),
-                    known.optionWith(List.of(new Alias(alias.column(), alias.column())))));
+                    known.optionWith(open),
+                    known.optionWith(
+                        open.stream()
+                            .map(each -> new Alias(each.column(), each.column()))
+                            .toList())));
   }
 
   /** Looks for a former name of a column's field, under which the stored rows were not read. */
