@@ -99,6 +99,11 @@ public record LogHoles(
 
     private static final long UNDATED = Long.MAX_VALUE;
 
+    /** Returns the hole before an offset at which reading begins, or begins again. */
+    public static Hole beforeStart(int partition, long offset) {
+      return new Hole(partition, offset, Long.MAX_VALUE, BEFORE_READING);
+    }
+
     /** Returns the hole before an offset, whose time the next fetch will tell. */
     public static Hole ofRetention(int partition, long offset) {
       return new Hole(partition, offset, Long.MAX_VALUE, UNDATED);

@@ -122,7 +122,7 @@ final class HoleFinder {
       return;
     }
     if (first && offset > 0) {
-      add(new LogHoles.Hole(partition, offset, Long.MAX_VALUE, LogHoles.Hole.BEFORE_READING));
+      add(LogHoles.Hole.beforeStart(partition, offset));
     }
     long earlierMillis = first ? 0 : greatestMillisBefore(partition, offset);
     // Producers' clocks may go back. A time that is still ahead must not put all rows in doubt.
