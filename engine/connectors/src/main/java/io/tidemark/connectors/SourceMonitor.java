@@ -32,6 +32,11 @@ public interface SourceMonitor extends AutoCloseable {
     return new TreeMap<>();
   }
 
+  /** Returns the marks to commit for these places, with what later readers must know of the log. */
+  default int[] marksAt(Places read) {
+    return read.marks();
+  }
+
   @Override
   void close();
 

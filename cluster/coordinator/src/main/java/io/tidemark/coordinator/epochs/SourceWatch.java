@@ -152,6 +152,12 @@ public final class SourceWatch implements AutoCloseable {
         : entry.monitor.doubtsAbout(new SourceMonitor.Places(offsets, marks));
   }
 
+  /** See {@link SourceMonitor#marksAt}. */
+  int[] marksAt(RelationId source, long[] offsets, int[] marks) {
+    Watched entry = watched.get(source);
+    return entry == null ? marks : entry.monitor.marksAt(new SourceMonitor.Places(offsets, marks));
+  }
+
   /** Notes that the topics' settings are being seen, also while no epoch is planned. */
   public void noteSettings() {
     watched

@@ -77,6 +77,9 @@ final class SourcePosition implements AutoCloseable {
         if (reader != null) {
           seek(reader, partition, position);
         }
+      } else if (reader == null && position == starts[partition] && partition < startMarks.length) {
+        // The leader adds to a mark what it sees of the log while nobody reads.
+        marks.put(partition, startMarks[partition]);
       }
     }
     marks.keySet().retainAll(positions.keySet());

@@ -53,13 +53,18 @@ final class FetchAnswers {
           partition.searchOffset());
     }
 
+    static Asked forCheck(PartitionBuffer partition) {
+      return new Asked(
+          partition, partition.fetchOffset(), partition.continuity.epochToCheck(), null, false, -1);
+    }
+
     static Asked forEvents(PartitionBuffer partition) {
       return new Asked(
           partition,
           partition.fetchOffset(),
-          partition.lastFetchedEpoch().orElse(SourceReader.NO_MARK),
+          partition.continuity.epochToName().orElse(SourceReader.NO_MARK),
           partition.deletesKnown(),
-          partition.looksBack(),
+          partition.continuity.looksBack(),
           -1);
     }
   }
@@ -150,7 +155,7 @@ final class FetchAnswers {
       throw UnreadableLog.truncated(endOffset, asked.offset());
     }
     synchronized (partitions) {
-      asked.partition().hideLastEpoch();
+      asked.partition().continuity.hideLastEpoch(asked.offset());
     }
     return Next.GO_ON;
   }
@@ -256,7 +261,7 @@ final class FetchAnswers {
       }
       holes.search(
           partition.index,
-          partition.firstUnread(asked.offset()),
+          partition.continuity.firstUnread(asked.offset()),
           fetched,
           data.highWatermark(),
           sent.wallMillis(),
@@ -295,7 +300,7 @@ final class FetchAnswers {
     for (RecordBatch batch : fetched.all()) {
       int epoch = batch.partitionLeaderEpoch();
       if ((batch.baseOffset() < end && epoch > Marks.leaderEpoch(mark))
-          || (batch.nextOffset() >= end && Marks.isExact(mark) && epoch < mark)) {
+          || (batch.nextOffset() >= end && Marks.isExact(mark) && epoch < Marks.leaderEpoch(mark))) {
         throw UnreadableLog.truncated(Math.min(batch.baseOffset(), end - 1), end);
       }
     }

@@ -130,6 +130,11 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   @Override
+  public int[] marksAt(Places read) {
+    return tails.marksAt(read);
+  }
+
+  @Override
   public void hasBegunAt(long[] offsets) {
     began = new Places(offsets, new int[0]);
   }

@@ -41,10 +41,10 @@ final class LeaderEpochCheck {
       for (PartitionBuffer partition : led) {
         int leaderEpoch = layout.leaderEpoch(partition.index);
         if (partition.needsCheckUnder(leaderEpoch)) {
-          asked.put(partition.index, Asked.forEvents(partition));
+          asked.put(partition.index, Asked.forCheck(partition));
           topic
               .partitions()
-              .add(TopicQuestions.endOfEpoch(partition.index, partition.lastEpoch(), leaderEpoch));
+              .add(TopicQuestions.endOfEpoch(partition.index, partition.continuity.epochToCheck(), leaderEpoch));
         }
       }
     }
@@ -92,7 +92,8 @@ final class LeaderEpochCheck {
     }
     synchronized (partitions) {
       try {
-        if (isCurrent.test(asked)) {
+        // A former leader's answer may come when another question is open.
+        if (isCurrent.test(asked) && asked.leaderEpoch() == partition.continuity.epochToCheck()) {
           partition.checkUnder(layout.leaderEpoch(partition.index), end.endOffset());
         }
       } catch (UnreadableLog e) {

@@ -65,10 +65,7 @@ final class PartitionBuffer {
   /** The offset of a fetch whose gaps have turned out not to be all fences, or -1. */
   volatile long lossAfter = -1;
 
-  /**
-   * The offset at which the log has only a later leader's word that it was not truncated, or -1.
-   */
-  private volatile long unprovenAt = -1;
+  final Continuity continuity = new Continuity();
 
   private final Object lock;
   private final FetchBudget budget;
@@ -100,18 +97,7 @@ final class PartitionBuffer {
   private long endSeenMillis;
 
   private long lastMillis = Backlog.UNKNOWN;
-  private int fetchedMark = SourceReader.NO_MARK;
   private int deliveredMark = SourceReader.NO_MARK;
-  private int leastNextEpoch = SourceReader.NO_MARK;
-
-  /** Whether the record before the fetch offset has to be looked at again before any other. */
-  private boolean looksBack;
-
-  /** The epoch of the latest leader whose log is known to have all that was fetched. */
-  private int checkedEpoch = SourceReader.NO_MARK;
-
-  /** The epoch of the record after the fetch offset, in case the metadata names no such leader. */
-  private int shownEpoch = SourceReader.NO_MARK;
 
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
@@ -132,7 +118,7 @@ final class PartitionBuffer {
   }
 
   void expect(int mark) {
-    fetchedMark = mark;
+    continuity.moveTo(mark);
     deliveredMark = mark;
   }
 
@@ -158,84 +144,30 @@ final class PartitionBuffer {
     return heldBytes;
   }
 
-  /** Returns the leader epoch under which the record before the fetch offset was written, or -1. */
-  int lastEpoch() {
-    return Marks.leaderEpoch(fetchedMark);
-  }
-
-  /** Returns that epoch, if a fetch is to name it. */
-  Optional<Integer> lastFetchedEpoch() {
-    return Optional.of(lastEpoch()).filter(epoch -> epoch >= 0 && leastNextEpoch < 0 && !looksBack);
-  }
-
   /**
    * Returns whether a leader has to pass the {@link LeaderEpochCheck} before the next fetch for
    * events. A search comes first, since its end may move the fetch offset.
    */
   boolean needsCheckUnder(int leaderEpoch) {
-    return lastEpoch() >= 0
-        && Math.max(leaderEpoch, shownEpoch) > Math.max(lastEpoch(), checkedEpoch)
-        && searchOffset() < 0;
+    return continuity.needsCheckUnder(leaderEpoch) && searchOffset() < 0;
   }
 
   /** Returns whether a fetch's first batch shows a leader that has yet to pass that check. */
   boolean needsCheckBefore(@Nullable RecordBatch first) {
-    shownEpoch = first == null ? SourceReader.NO_MARK : first.partitionLeaderEpoch();
-    return needsCheckUnder(shownEpoch);
+    continuity.seeNext(first);
+    return needsCheckUnder(SourceReader.NO_MARK);
   }
 
-  /** Takes where the {@link #lastEpoch} ends in a leader's log, or -1 if that has no such place. */
+  /** See {@link Continuity#checkUnder}. */
   void checkUnder(int leaderEpoch, long endOffset) throws UnreadableLog {
-    if (Math.max(0, endOffset) < fetchOffset) {
-      throw endOffset < 0 ? truncation() : UnreadableLog.truncated(endOffset, fetchOffset);
-    }
+    continuity.checkUnder(leaderEpoch, endOffset, fetchOffset);
     transactions.forgetAll();
-    checkedEpoch = Math.max(leaderEpoch, shownEpoch);
-    // A log that never had that epoch names the end of an earlier one.
-    beginLookBack();
   }
 
-  /**
-   * Stops naming the last leader epoch in fetches, since the broker has no record of it. The
-   * batches on both sides of the fetch offset then have to show that the log is the same.
-   */
-  void hideLastEpoch() {
-    leastNextEpoch = lastEpoch();
-    beginLookBack();
-  }
-
-  private void beginLookBack() {
-    looksBack = fetchOffset > 0;
-  }
-
-  boolean looksBack() {
-    return looksBack;
-  }
-
-  /** Takes the batch that now holds or follows the last record read, or null if there is none. */
+  /** See {@link Continuity#lookedBack}. */
   void lookedBack(@Nullable RecordBatch batch) throws UnreadableLog {
-    if (batch != null && Marks.isExact(fetchedMark) && batch.partitionLeaderEpoch() < lastEpoch()) {
-      throw truncation();
-    }
-    if (batch != null && batch.partitionLeaderEpoch() > lastEpoch()) {
-      unprovenAt = fetchOffset;
-    }
-    looksBack = false;
-  }
-
-  /**
-   * Returns from where a gap counts in a fetch at an offset. A copy of a compacted log dates a
-   * leader by its first record that is left. So if the last record read is gone, the next leader
-   * may have begun before it, with records that nobody has read.
-   */
-  long firstUnread(long offset) {
-    return offset == unprovenAt ? offset - 1 : offset;
-  }
-
-  private UnreadableLog truncation() {
-    return new UnreadableLog(
-        SourceFailure.Kind.TRUNCATED,
-        "the log was truncated after it had been read up to " + fetchOffset);
+    continuity.lookedBack(batch, fetchOffset);
+    deliveredMark = Marks.withTruncation(deliveredMark, false);
   }
 
   boolean isHeldBack(long horizonMillis) {
@@ -289,10 +221,7 @@ final class PartitionBuffer {
   void append(
       FetchedBatches fetched, long lastStableOffset, long logEnd, Moment asked, boolean first)
       throws UnreadableLog {
-    if (!fetched.all().isEmpty()
-        && fetched.all().getFirst().partitionLeaderEpoch() < leastNextEpoch) {
-      throw truncation();
-    }
+    continuity.requireOrder(fetched, fetchOffset);
     heldBytes += fetched.heapBytes();
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
@@ -321,8 +250,7 @@ final class PartitionBuffer {
     if (!fetched.all().isEmpty()) {
       RecordBatch last = fetched.all().getLast();
       fetchOffset = Math.max(fetchOffset, last.nextOffset());
-      fetchedMark = last.partitionLeaderEpoch();
-      leastNextEpoch = SourceReader.NO_MARK;
+      continuity.moveTo(last.partitionLeaderEpoch());
       blockedMillis = NOT_BLOCKED;
       undecided = false;
       parked = false;
@@ -384,10 +312,10 @@ final class PartitionBuffer {
     endSeenMillis = fetchOffset == position ? endSeenMillis : 0;
     unsettled = null;
     fences.rewind();
-    fetchOffset = position;
-    fetchedMark = deliveredMark;
-    leastNextEpoch = SourceReader.NO_MARK;
-    looksBack = false;
+    if (fetchOffset != position) {
+      fetchOffset = position;
+      continuity.moveTo(deliveredMark);
+    }
     undecided = false;
     parked = true;
   }
@@ -465,7 +393,7 @@ final class PartitionBuffer {
   private void passGap() {
     if (Math.min(limit, fetchOffset) > position) {
       position = Math.min(limit, fetchOffset);
-      deliveredMark = position == fetchOffset ? fetchedMark : Marks.atMost(lastEpoch());
+      deliveredMark = position == fetchOffset ? continuity.mark() : Marks.atMost(continuity.lastEpoch());
     }
   }
 

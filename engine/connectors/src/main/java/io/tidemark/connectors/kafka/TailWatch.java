@@ -33,15 +33,50 @@ final class TailWatch {
           ? end.endOffset() >= offset
           : !Marks.isExact(mark) && end.endOffset() == offset;
     }
+
+    boolean refutes(long offset, int mark) {
+      return question.readEpoch == Marks.leaderEpoch(mark)
+          && end.endOffset() >= 0
+          && end.endOffset() < offset;
+    }
+
+    Answer orShorter(Answer later) {
+      return question.readEpoch == later.question.readEpoch
+              && end.endOffset() >= 0
+              && end.endOffset() < later.end.endOffset()
+          ? this
+          : later;
+    }
   }
 
   private final Map<Integer, Question> open = new HashMap<>();
   private final Map<Integer, Answer> answers = new HashMap<>();
   private final Set<Node> awaited = new HashSet<>();
 
+  /** By partition, the answer with the earliest end since the marks were last asked for. */
+  private final Map<Integer, Answer> shortest = new HashMap<>();
+
+  private Places lastRead = new Places(new long[0], new int[0]);
+
+  /**
+   * Returns the marks, with each truncation that a leader has shown. Retention or compaction may
+   * remove its traces before a reader comes.
+   */
+  synchronized int[] marksAt(Places read) {
+    int[] marks = read.marks().clone();
+    shortest.forEach((partition, answer) -> {
+      if (partition < marks.length && answer.refutes(read.offsets()[partition], marks[partition])) {
+        marks[partition] = Marks.withTruncation(marks[partition], true);
+      }
+    });
+    shortest.putAll(answers);
+    return marks;
+  }
+
   /** Returns the doubts by partition, and notes what to ask about those that are unchecked. */
   synchronized SortedMap<Integer, TailDoubt> doubtsAbout(Places read, Layout layout) {
     SortedMap<Integer, TailDoubt> doubts = new TreeMap<>();
+    lastRead = read;
     open.clear();
     for (int partition = 0; partition < read.marks().length; partition++) {
       int mark = read.marks()[partition];
@@ -51,7 +86,9 @@ final class TailWatch {
         continue;
       }
       Answer answer = answers.get(partition);
-      if (answer == null || !answer.question.equals(question)) {
+      if (Marks.wasTruncated(mark)) {
+        doubts.put(partition, TailDoubt.TRUNCATED);
+      } else if (answer == null || !answer.question.equals(question)) {
         open.put(partition, question);
         doubts.put(partition, TailDoubt.UNCHECKED);
       } else if (!answer.confirms(offset, mark)) {
@@ -65,6 +102,8 @@ final class TailWatch {
    * Sends the open questions to the leaders that owe no answer. It belongs to the link's thread.
    */
   synchronized void ask(TopicLink link, Layout layout) {
+    // A cluster at rest commits seldom, and a new leader has to be asked at once.
+    var _ = doubtsAbout(lastRead, layout);
     Map<Node, OffsetForLeaderTopic> byLeader = new HashMap<>();
     open.forEach((partition, question) -> {
       Node leader = layout.leaders().get(partition);
@@ -92,7 +131,9 @@ final class TailWatch {
       EpochEndOffset end = ends.get(each.partition());
       if (end != null && end.errorCode() == Errors.NONE.code()) {
         Question question = new Question(each.leaderEpoch(), each.currentLeaderEpoch());
-        answers.put(each.partition(), new Answer(question, end));
+        Answer taken = new Answer(question, end);
+        answers.put(each.partition(), taken);
+        shortest.merge(each.partition(), taken, Answer::orShorter);
         open.remove(each.partition(), question);
       }
     }

@@ -50,6 +50,11 @@ public final class RegistryMonitor implements SourceMonitor {
   }
 
   @Override
+  public int[] marksAt(Places read) {
+    return brokers.marksAt(read);
+  }
+
+  @Override
   public void hasBegunAt(long[] offsets) {
     brokers.hasBegunAt(offsets);
   }

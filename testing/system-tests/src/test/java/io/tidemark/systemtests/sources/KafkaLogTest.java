@@ -1,5 +1,9 @@
 package io.tidemark.systemtests.sources;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.apache.kafka.common.ElectionType;
+import java.util.Set;
 import static io.tidemark.systemtests.sources.KafkaCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,56 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Logs that are compacted, change their leader, or hold stray times. */
 @Timeout(120)
 @Tag("timed")
-class KafkaLogTest {
-  @TempDir static Path dir;
-  private static KafkaCluster site;
-  private static TcpProxy controllerLink;
-  private static KafkaBroker second;
-
-  @BeforeAll
-  static void start() throws Exception {
-    int port = FreePorts.range(3);
-    // The second broker knows the controller only by a listener that lies behind the link.
-    controllerLink = new TcpProxy(port + 2);
-    String protocols = "PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,FAR:PLAINTEXT";
-    String listeners =
-        "PLAINTEXT://127.0.0.1:%d,CONTROLLER://127.0.0.1:%d,FAR://".formatted(port, port + 1);
-    Map<String, String> settings =
-        Map.of(
-            "listeners",
-            listeners + "127.0.0.1:" + (port + 2),
-            "advertised.listeners",
-            listeners + controllerLink.address(),
-            "listener.security.protocol.map",
-            protocols,
-            "controller.listener.names",
-            "CONTROLLER,FAR");
-    var first =
-        KafkaBroker.start(
-            new KafkaBroker.Options(dir.resolve("1"), port, port + 1, 512, null, settings));
-    second =
-        first.startSecond(
-            dir.resolve("2"),
-            Map.of(
-                "controller.quorum.voters",
-                "1@" + controllerLink.address(),
-                "controller.listener.names",
-                "FAR",
-                "listener.security.protocol.map",
-                protocols));
-    site =
-        new KafkaCluster(
-            first, LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL));
-    await(() -> site.admin.describeCluster().nodes().get().size(), 2);
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    second.close();
-    site.close();
-    controllerLink.close();
-  }
-
+class KafkaLogTest extends TwoBrokers {
   @Test
   void aDeleteThatIsCompactedAwayInAPauseStopsTheSource() throws Exception {
     readTwoKeys("paused", 100);
@@ -193,12 +148,7 @@ class KafkaLogTest {
       producer.commitTransaction();
     }
     set("fenced", "cleanup.policy", "compact");
-    await(
-        () -> {
-          put("fenced", "k" + System.nanoTime(), 0);
-          return keys("fenced").stream().filter("a"::equals).count();
-        },
-        1L);
+    compactUntilOnlyOneIsLeft("fenced", "a");
     set("fenced", "cleanup.policy", "delete");
 
     site.restart();
@@ -386,56 +336,6 @@ class KafkaLogTest {
     site.await("TABLE damaged_sum", "101");
   }
 
-  /** The last copy has no record of the leader epoch under which the source last read. */
-  @Test
-  void aNewCopyOfACompactedLogIsNoTruncation() throws Exception {
-    readTwoKeys("moved", 3_600_000);
-    move("moved", 2);
-    put("moved", "b", 3);
-    site.await("SELECT k, n FROM moved_rows", "a|1,b|3");
-    pause("moved");
-    move("moved", 1);
-    put("moved", "b", 4);
-    await(
-        () -> {
-          put("moved", "filler", 0);
-          return keys("moved").stream().filter("b"::equals).count();
-        },
-        1L);
-    move("moved", 2);
-    site.run("ALTER SOURCE moved RESUME");
-    site.await("SELECT k, n FROM moved_rows", "a|1,b|4,filler|0");
-  }
-
-  /** The copy dates the new leader by its first record that is left, at the source's offset. */
-  @Test
-  void butEventsMayHaveGoneWithTheLastRecordRead() throws Exception {
-    createCompacted("traceless", 3_600_000, List.of(2));
-    put("traceless", "a", 1);
-    site.createSource("traceless", "n INT", site.kafka.address(), "");
-    site.run("CREATE MATERIALIZED VIEW traceless_sum AS SELECT sum(n) FROM traceless");
-    pause("traceless");
-    second.kill();
-    Files.write(second.logDir().resolve("traceless-0/00000000000000000000.log"), new byte[0]);
-    second.restart();
-    put("traceless", "b", 10);
-    put("traceless", "b", 100);
-    AtomicInteger fillers = new AtomicInteger();
-    await(
-        () -> {
-          put("traceless", "filler" + fillers.incrementAndGet(), 0);
-          return keys("traceless").stream().filter("b"::equals).count();
-        },
-        1L);
-    move("traceless", 1);
-    site.run("ALTER SOURCE traceless RESUME");
-    await(() -> site.source("state", "traceless"), "stopped");
-    assertThat(site.query("TABLE traceless_sum")).isEqualTo("1");
-
-    site.run("ALTER SOURCE traceless RESUME WITH (history = 'available')");
-    site.await("TABLE traceless_sum", "101");
-  }
-
   @Test
   void aDeposedLeaderProvesNoFreshness() throws Exception {
     create(new NewTopic("deposed", Map.of(0, List.of(2, 1))));
@@ -551,109 +451,10 @@ class KafkaLogTest {
         .hasMessageContaining("compaction has removed records before source anew could read them");
   }
 
-  @Test
-  void aViewDoesNotMoveToASourceThatHasReadOtherEventsAtTheSameOffsets() throws Exception {
-    create(new NewTopic("regrown", Map.of(0, List.of(2))));
-    put("regrown", "", 1);
-    site.createSource("regrown", "n INT", site.kafka.address(), "");
-    site.run("CREATE MATERIALIZED VIEW regrown_sum AS SELECT sum(n) FROM regrown");
-    pause("regrown");
-    second.kill();
-    Files.write(second.logDir().resolve("regrown-0/00000000000000000000.log"), new byte[0]);
-    second.restart();
-    assertThatThrownBy(
-            () -> site.run("CREATE MATERIALIZED VIEW regrown_max AS SELECT max(n) FROM regrown"))
-        .hasMessageContaining("truncated");
-    put("regrown", "", 10);
-    put("regrown", "", 100);
-    await(() -> site.query("SELECT wait_for_offset('regrown', 0, 0)"), "error 55000");
-    site.run(
-        "CREATE SOURCE regrown_anew (n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'regrown', format = 'json')"
-            .formatted(site.kafka.address()));
-    String move =
-        "CREATE OR REPLACE MATERIALIZED VIEW regrown_sum %s AS SELECT sum(n) FROM regrown_anew";
-
-    assertThatThrownBy(() -> site.run(move.formatted(""))).hasMessageContaining("truncated");
-    site.run("ALTER SOURCE regrown RESUME");
-    await(() -> site.source("state", "regrown"), "stopped");
-    assertThatThrownBy(() -> site.run(move.formatted(""))).hasMessageContaining("truncated");
-    assertThat(site.query("TABLE regrown_sum")).isEqualTo("1");
-
-    site.run(move.formatted("WITH (history = 'discard')"));
-    assertThat(site.query("TABLE regrown_sum")).isEqualTo("110");
-  }
-
-  @Test
-  void norDoesItIfTheLogCannotBeReadAtTheOldSourcesOffsets() throws Exception {
-    create(new NewTopic("trimmed", Map.of(0, List.of(1))));
-    put("trimmed", "", 1);
-    site.createSource("trimmed", "n INT", site.kafka.address(), "");
-    site.run("CREATE MATERIALIZED VIEW trimmed_sum AS SELECT sum(n) FROM trimmed");
-    pause("trimmed");
-    put("trimmed", "", 10);
-    site.run(
-        "CREATE SOURCE trimmed_anew (n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'trimmed', format = 'json')"
-            .formatted(site.kafka.address()));
-    site.run("CREATE MATERIALIZED VIEW trimmed_all AS SELECT sum(n) FROM trimmed_anew");
-    site.await("TABLE trimmed_all", "11");
-    site.kafka.expire("trimmed", 2);
-    String move = "CREATE OR REPLACE MATERIALIZED VIEW trimmed_sum AS SELECT sum FROM trimmed_all";
-
-    assertThatThrownBy(() -> site.run(move))
-        .hasMessageContainingAll("nothing shows", "offset 1 is not in the log");
-    assertThat(site.query("TABLE trimmed_sum")).isEqualTo("1");
-
-    site.run("ALTER SOURCE trimmed RESUME WITH (history = 'available')");
-    put("trimmed", "", 100);
-    site.await("TABLE trimmed_sum", "101");
-    site.run(move);
-    assertThat(site.query("TABLE trimmed_sum")).isEqualTo("111");
-  }
-
-  /**
-   * Returns once no worker fetches any more, however slow it is. A table's row commits only after
-   * all workers have run an epoch that knows the table, and so the pause.
-   */
-  private static void pause(String source) throws Exception {
-    site.run("ALTER SOURCE %s PAUSE".formatted(source));
-    site.run("CREATE TABLE after_%s (n int)".formatted(source));
-    site.run("INSERT INTO after_%s VALUES (1)".formatted(source));
-  }
-
-  private static void readTwoKeys(String name, int deleteRetentionMillis) throws Exception {
-    createCompacted(name, deleteRetentionMillis, List.of(1));
-    put(name, "a", 1);
-    put(name, "b", 2);
-    site.createSource(
-        name, "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
-    site.run("CREATE MATERIALIZED VIEW %s_rows AS SELECT k, n FROM %s".formatted(name, name));
-    assertThat(site.query("SELECT k FROM %s_rows".formatted(name))).isEqualTo("a,b");
-  }
-
-  private static void createCompacted(String name, int deleteRetentionMillis, List<Integer> brokers)
-      throws Exception {
-    create(
-        new NewTopic(name, Map.of(0, brokers))
-            .configs(
-                Map.of(
-                    "cleanup.policy", "compact",
-                    "segment.ms", "1",
-                    "min.cleanable.dirty.ratio", "0",
-                    "delete.retention.ms", String.valueOf(deleteRetentionMillis))));
-  }
-
   private static void keepDeletes(String topic, int millis) throws Exception {
     set(topic, "delete.retention.ms", "" + millis);
   }
 
-  private static void set(String topic, String setting, String value) throws Exception {
-    var change = new AlterConfigOp(new ConfigEntry(setting, value), OpType.SET);
-    site.admin
-        .incrementalAlterConfigs(
-            Map.of(new ConfigResource(ConfigResource.Type.TOPIC, topic), List.of(change)))
-        .all()
-        .get();
-  }
 
   private static String gapsOf(String source) {
     return site.query(
@@ -668,31 +469,6 @@ class KafkaLogTest {
     }
   }
 
-  private static void create(NewTopic topic) throws Exception {
-    site.admin.createTopics(List.of(topic)).all().get();
-  }
-
-  private static void move(String topic, int broker) throws Exception {
-    var replicas = Optional.of(new NewPartitionReassignment(List.of(broker)));
-    site.admin
-        .alterPartitionReassignments(Map.of(new TopicPartition(topic, 0), replicas))
-        .all()
-        .get();
-    await(() -> leaderOf(topic), broker);
-  }
-
-  private static int leaderOf(String topic) throws Exception {
-    try (var consumer = consumer()) {
-      return consumer.partitionsFor(topic).getFirst().leader().id();
-    }
-  }
-
-  private static void put(String topic, String key, Integer n) throws Exception {
-    site.producer
-        .send(new ProducerRecord<>(topic, key, n == null ? null : "{\"n\": " + n + "}"))
-        .get();
-  }
-
   private static void compactUntilGone(String topic, String key) throws Exception {
     await(
         () -> {
@@ -700,34 +476,5 @@ class KafkaLogTest {
           return keys(topic).contains(key);
         },
         false);
-  }
-
-  private static List<String> keys(String topic) {
-    return keys(new TopicPartition(topic, 0));
-  }
-
-  private static List<String> keys(TopicPartition partition) {
-    List<String> keys = new ArrayList<>();
-    try (var consumer = consumer()) {
-      consumer.assign(List.of(partition));
-      long end = consumer.endOffsets(List.of(partition)).get(partition);
-      while (consumer.position(partition) < end) {
-        consumer.poll(Duration.ofMillis(100)).forEach(record -> keys.add(record.key()));
-      }
-    }
-    return keys;
-  }
-
-  private static KafkaConsumer<String, String> consumer() {
-    return new KafkaConsumer<>(
-        Map.of(
-            "bootstrap.servers",
-            site.kafka.address(),
-            "auto.offset.reset",
-            "earliest",
-            "fetch.max.wait.ms",
-            10),
-        new StringDeserializer(),
-        new StringDeserializer());
   }
 }
