@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.TailDoubt;
+import org.apache.kafka.clients.producer.Producer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -233,6 +235,50 @@ class KafkaRulesTest {
     topics.add(new TestTopic(broker.address(), topic.name, " start_at=1970-01-01T00:00:05Z"));
 
     assertThat(topics.getLast().awaitFound(_ -> true).chosen().offsets()).containsExactly(6, 8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 2", "true, 0"})
+  void aStartThatDependsOnAnOpenTransactionWaitsForItsEnd(boolean commits, long offset) {
+    TestTopic topic = create("undecided" + offset, 1, Map.of("retention.ms", "-1"));
+    var open = topic.transactionalProducer(topic.name);
+    open.beginTransaction();
+    sendDated(topic, open, 9000);
+    sendDated(topic, topic.producer(Map.of()), 1000, 8000);
+
+    topics.add(new TestTopic(broker.address(), topic.name, " start_at=1970-01-01T00:00:05Z"));
+    TestTopic later = topics.getLast();
+    TestTopic.await(() ->
+        !(later.monitor.latest() instanceof Unreachable(String reason, _))
+            || reason.contains("open transaction"));
+    if (commits) {
+      open.commitTransaction();
+    } else {
+      open.abortTransaction();
+    }
+
+    assertThat(later.awaitFound(_ -> true).chosen().offsets()).containsExactly(offset);
+  }
+
+  @Test
+  void itDoesNotWaitIfTheSameEventsFollowEitherWay() {
+    TestTopic topic = create("ordered", 1, Map.of("retention.ms", "-1"));
+    var open = topic.transactionalProducer(topic.name);
+    open.beginTransaction();
+    sendDated(topic, open, 1000, 6000, 2000);
+    sendDated(topic, topic.producer(Map.of()), 8000, 3000);
+
+    topics.add(new TestTopic(broker.address(), topic.name, " start_at=1970-01-01T00:00:05Z"));
+
+    assertThat(topics.getLast().awaitFound(_ -> true).chosen().offsets()).containsExactly(1);
+    open.abortTransaction();
+  }
+
+  private static void sendDated(TestTopic topic, Producer<String, String> producer, long... times) {
+    for (long millis : times) {
+      var _ = producer.send(new ProducerRecord<>(topic.name, 0, millis, "", ""));
+    }
+    producer.flush();
   }
 
   @Test
@@ -492,6 +538,17 @@ class KafkaRulesTest {
     unread.seek(0, latest.offsets()[0]);
     unread.reader.expect(0, latest.marks()[0]);
     assertThat(unread.readUntilFailure()).contains("truncated");
+
+    // A monitor notes the loss in the mark, which then holds only if the record is back.
+    Places read = new Places(new long[] {2}, new int[] {regrown.reader.mark(0)});
+    TestTopic.await(() -> regrown.monitor.doubtsAbout(read).containsValue(TailDoubt.TRUNCATED));
+    int noted = regrown.monitor.marksAt(read)[0];
+    assertThat(noted).isNotEqualTo(read.marks()[0]);
+    TestTopic mended = open(broker.address(), intact.name);
+    mended.seek(0, 2);
+    mended.reader.expect(0, noted);
+    mended.readTo(0, 3);
+    assertThat(mended.numbers()).containsExactly(3);
 
     // It has read two records of a leader that the log never had, and the log's own two end there.
     TestTopic diverged = open(broker.address(), intact.name);

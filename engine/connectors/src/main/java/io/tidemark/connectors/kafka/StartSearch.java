@@ -1,5 +1,9 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import java.util.LinkedHashMap;
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the first event at or after a time, in the partitions that one broker leads. The broker's
  * own look-up also stops at aborted records, and at transactions' markers, which bear the broker's
- * time. So the log is read on from there.
+ * time. So the log is read on from there. A record whose transaction may yet be aborted is the start
+ * only if the same events follow either way.
  */
 final class StartSearch {
   private static final int FETCH_BYTES = 1 << 20;
@@ -31,10 +36,17 @@ final class StartSearch {
   private final Layout layout;
   private final long millis;
   private final long[] stableEnds;
+  private final long[] ends;
   private final Places chosen;
 
   /** Where to go on in each partition that is not settled. */
   private final SortedMap<Integer, Long> open = new TreeMap<>();
+
+  /** By partition, the producers whose undecided transactions have a record that is late enough. */
+  private final Map<Integer, Set<Long>> undecided = new HashMap<>();
+
+  /** Whether the last request was for committed records. */
+  private boolean committed;
 
   /**
    * Begins at what the broker has found, which is negative where it has found nothing.
@@ -48,13 +60,14 @@ final class StartSearch {
     this.millis = millis;
     this.stableEnds = stableEnds;
     this.chosen = chosen;
+    ends = chosen.offsets().clone();
     for (int partition = 0; partition < found.length; partition++) {
       goOn(partition, found[partition]);
     }
   }
 
   private void goOn(int partition, long offset) {
-    if (offset >= 0 && offset < chosen.offsets()[partition]) {
+    if (offset >= 0 && offset < ends[partition]) {
       open.put(partition, offset);
     }
   }
@@ -67,7 +80,7 @@ final class StartSearch {
    * Only a fetch of committed records names the aborted ones, but it ends at an open transaction.
    */
   FetchRequest.Builder request(String topic) {
-    boolean committed = open.keySet().stream().anyMatch(this::isStable);
+    committed = open.keySet().stream().anyMatch(this::isStable);
     Map<TopicPartition, FetchRequest.PartitionData> wanted = new LinkedHashMap<>();
     open.forEach((partition, offset) -> {
       if (isStable(partition) == committed) {
@@ -103,23 +116,40 @@ final class StartSearch {
               + Errors.forCode(data.errorCode()).message();
         }
         Long offset = open.remove(data.partitionIndex());
-        if (offset != null) {
-          search(data, offset);
+        if (offset != null && !search(data, offset)) {
+          return "the offset of start_at in partition %d depends on how an open transaction ends"
+              .formatted(data.partitionIndex());
         }
       }
     }
     return answer.error() == Errors.NONE ? null : answer.error().message();
   }
 
-  private void search(PartitionData data, long offset) {
+  /** Returns false if the start cannot be told yet. */
+  private boolean search(PartitionData data, long offset) {
     int partition = data.partitionIndex();
+    Set<Long> writers = undecided.computeIfAbsent(partition, _ -> new HashSet<>());
     try {
       FetchedBatches fetched = FetchedBatches.of(data, 0);
-      for (DefaultRecordBatch batch : fetched.committed()) {
-        long first = batch.maxTimestamp() < millis ? -1 : firstIn(batch, offset);
-        if (first >= 0) {
-          choose(partition, first, Marks.atMost(batch.partitionLeaderEpoch()));
-          return;
+      Set<Long> events =
+          fetched.committed().stream().map(DefaultRecordBatch::baseOffset).collect(toSet());
+      for (DefaultRecordBatch batch : fetched.before(ends[partition]).all()) {
+        if (batch.isControlBatch()) {
+          if (writers.remove(batch.producerId()) && !FetchedBatches.isAbortMarker(batch)) {
+            return true;
+          }
+        } else if (events.contains(batch.baseOffset()) && !writers.contains(batch.producerId())) {
+          long first = batch.maxTimestamp() < millis ? -1 : firstIn(batch, offset);
+          if (chosen.offsets()[partition] < ends[partition] && first != batch.baseOffset()) {
+            return false;
+          }
+          if (first >= 0) {
+            choose(partition, first, Marks.atMost(batch.partitionLeaderEpoch()));
+            if (committed || !batch.isTransactional()) {
+              return true;
+            }
+            writers.add(batch.producerId());
+          }
         }
       }
       goOn(partition, fetched.all().isEmpty() ? offset : fetched.all().getLast().nextOffset());
@@ -127,6 +157,7 @@ final class StartSearch {
       // The source's reader then stops at that batch, and says why.
       choose(partition, offset, chosen.marks()[partition]);
     }
+    return true;
   }
 
   private long firstIn(DefaultRecordBatch batch, long offset) {
