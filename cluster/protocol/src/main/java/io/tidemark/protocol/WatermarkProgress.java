@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Watermark;
 import io.tidemark.types.RelationId;
 import java.util.Collections;
@@ -12,7 +13,9 @@ import java.util.stream.LongStream;
  * more commits to come into force: first readers must keep to it, and then operators may rely on
  * it.
  *
- * @param dueMicros the least watermark of the partitions that are not idle, after this epoch
+ * @param dueMicros the greatest that was reached before a look at the log found no further partition
+ * @param reachedMicros the least watermark of the known partitions that are not idle, after this
+ *     epoch. It is null in what releases before 0.5.0 committed.
  * @param floorMicros events before this are late in this epoch and all later ones
  * @param micros the one in force: all events in time from before it were read in earlier epochs
  * @param quietSinceMicros by partition, the cluster's time when it was last not known to be quiet
@@ -22,6 +25,7 @@ import java.util.stream.LongStream;
  */
 public record WatermarkProgress(
     long dueMicros,
+    @Nullable Long reachedMicros,
     long floorMicros,
     long micros,
     long[] quietSinceMicros,
@@ -33,6 +37,7 @@ public record WatermarkProgress(
   public static final WatermarkProgress NONE =
       new WatermarkProgress(
           Watermark.NONE,
+          null,
           Watermark.NONE,
           Watermark.NONE,
           new long[0],
@@ -60,10 +65,8 @@ public record WatermarkProgress(
   }
 
   /** Returns what is due once the leader has seen that the source has no further partitions. */
-  public long expectedMicros(RelationId source) {
-    return Math.max(
-        dueMicros,
-        LongStream.of(cursors.getOrDefault(source, new long[0])).min().orElse(Watermark.NONE));
+  public long expectedMicros() {
+    return reachedMicros == null ? dueMicros : Math.max(dueMicros, reachedMicros);
   }
 
   public long ofView(RelationId view) {
@@ -74,6 +77,7 @@ public record WatermarkProgress(
   public WatermarkProgress withoutVerdicts() {
     return new WatermarkProgress(
         dueMicros,
+        reachedMicros,
         floorMicros,
         micros,
         quietSinceMicros,

@@ -111,7 +111,7 @@ final class OffsetWait {
     }
     WatermarkProgress watermark = epoch.committed().watermarkOf(read.id());
     // A partition that is found meanwhile holds the watermark back.
-    long expected = watermark.expectedMicros(read.id());
+    long expected = watermark.expectedMicros();
     dueMicros = Math.min(expected, requireNonNullElse(dueMicros, expected));
     if (doubt == null && now.sightedMillis() > calledMillis && watermark.dueMicros() >= dueMicros) {
       return watermark.micros() >= dueMicros;

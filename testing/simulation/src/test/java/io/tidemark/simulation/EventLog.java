@@ -34,6 +34,7 @@ final class EventLog {
   private boolean compacted;
   private boolean hidden;
   private boolean showsPartitions;
+  private boolean outdatesSightings;
   private boolean stallsReplays;
 
   private EventLog(EventLog original) {
@@ -154,6 +155,16 @@ final class EventLog {
   void showOnlyPartitions() {
     hidden = true;
     showsPartitions = true;
+  }
+
+  /** Has its monitors keep their last word on its partitions, as while they await an answer. */
+  void outdateSightings(boolean now) {
+    hidden = now;
+    outdatesSightings = now;
+  }
+
+  boolean outdatesSightings() {
+    return outdatesSightings;
   }
 
   boolean showsPartitions() {

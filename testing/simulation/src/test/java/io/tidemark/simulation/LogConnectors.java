@@ -39,6 +39,8 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
             .filter(name -> log != null && logs.get(name).equals(log.original()))
             .toList();
     return new SourceMonitor() {
+      private Sighting last;
+
       @Override
       public Finding latest() {
         return log.isReachableBy(clock) && !log.isHiddenFromMonitors()
@@ -48,9 +50,12 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
 
       @Override
       public Sighting sighting() {
-        return log.showsPartitions()
+        if (!log.outdatesSightings()) {
+        last = log.showsPartitions()
             ? new Sighting(log.identity() + " " + topic, log.partitionCount(), clock.wallMillis())
             : SourceMonitor.super.sighting();
+        }
+        return last;
       }
 
       @Override

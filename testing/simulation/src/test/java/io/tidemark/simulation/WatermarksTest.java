@@ -80,6 +80,24 @@ class WatermarksTest {
     assertInTime(20, 20, 50, 100, 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {800, 5000})
+  void soDoesOneThatCameJustAfterTheLastLookWithEventsOfThePast(int unseenMillis) {
+    pass(200);
+    send(0, 20);
+    send(1, 20);
+    log.outdateSightings(true);
+    log.addPartition();
+    append(2, 50);
+    append(0, 100);
+    append(1, 100);
+    cluster.simulation.runFor(Duration.ofMillis(unseenMillis));
+    log.outdateSightings(false);
+    send(2, 100);
+    assertInTime(20, 20, 50, 100, 100, 100);
+    assertThat(watermark()).isEqualTo("90");
+  }
+
   @Test
   void itRisesAsLongAsThePartitionsAreKnown() {
     log.showOnlyPartitions();

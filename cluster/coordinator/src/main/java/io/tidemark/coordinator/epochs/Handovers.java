@@ -253,7 +253,7 @@ final class Handovers {
                 p -> own.at(move.to(), p) < Math.min(old.at(move.from(), p), old.dueMicros()));
     long reachable =
         trails || stands(catalog, move.to())
-            ? own.dueMicros()
+            ? own.expectedMicros()
             : LongStream.of(own.cursors().getOrDefault(move.to(), new long[0]))
                 .reduce(own.dueMicros(), Math::max);
     return Optional.of(

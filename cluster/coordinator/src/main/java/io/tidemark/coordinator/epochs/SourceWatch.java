@@ -40,7 +40,7 @@ public final class SourceWatch implements AutoCloseable {
   private static final Duration OUTAGE_FROM_THE_START = Duration.ofMinutes(2);
 
   /** A monitor's finding outlives the log by more than a reader takes to give up. */
-  static final long RECENT_MILLIS = 1000;
+  private static final long RECENT_MILLIS = 1000;
 
   final TruncationChecks truncations;
 
@@ -71,7 +71,8 @@ public final class SourceWatch implements AutoCloseable {
       SourceMonitor monitor,
       long sinceNanos,
       LogEnds ends,
-      SettingsWatch settings) {}
+      SettingsWatch settings,
+      WatermarkCeiling ceiling) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
@@ -105,7 +106,8 @@ public final class SourceWatch implements AutoCloseable {
                   connectors.monitor(source),
                   clock.nanos(),
                   new LogEnds(),
-                  new SettingsWatch()));
+                  new SettingsWatch(),
+ new WatermarkCeiling(clock)));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
 
@@ -181,6 +183,11 @@ public final class SourceWatch implements AutoCloseable {
 
   SettingsWatch settings(RelationId source) {
     return requireNonNull(watched.get(source)).settings;
+  }
+
+  WatermarkCeiling ceiling(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? new WatermarkCeiling(clock) : entry.ceiling;
   }
 
   @Nullable LogEnds ends(RelationId source) {

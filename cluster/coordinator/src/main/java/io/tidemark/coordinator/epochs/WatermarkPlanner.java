@@ -119,12 +119,12 @@ final class WatermarkPlanner {
   /**
    * Returns whether a new view has closed all that it would have if it had always been there.
    *
-   * @param goals by source, the watermark that was due when this was first asked
+   * @param goals by source, the least watermark that was expected whenever this was asked
    */
   static boolean hasCaughtUp(
       Relation.View view, CommittedEpoch epoch, Map<RelationId, Long> goals) {
     view.reads()
-        .forEach(source -> goals.putIfAbsent(source, epoch.watermarkOf(source).dueMicros()));
+        .forEach(source -> goals.merge(source, epoch.watermarkOf(source).expectedMicros(), Math::min));
     return !ViewOptions.emitOnClose(view.options())
         || goals.entrySet().stream()
             .allMatch(goal -> {
@@ -141,6 +141,6 @@ final class WatermarkPlanner {
   static boolean isAnyRising(CommittedEpoch epoch) {
     return epoch.sources().keySet().stream()
         .map(epoch::watermarkOf)
-        .anyMatch(progress -> progress.micros() < progress.dueMicros());
+        .anyMatch(progress -> progress.micros() < progress.expectedMicros());
   }
 }

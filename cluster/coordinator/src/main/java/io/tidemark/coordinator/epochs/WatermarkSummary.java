@@ -37,7 +37,8 @@ record WatermarkSummary(
     Watermark rule,
     CommittedEpoch previous,
     SourceMonitor.@Nullable Found log,
-    SourceMonitor.@Nullable Sighting sighting) {
+    SourceMonitor.@Nullable Sighting sighting,
+    WatermarkCeiling ceiling) {
 
   WatermarkProgress after(
       List<EpochResult.Reading> readings, long[] offsets, long timeMicros, long wallMillis) {
@@ -72,16 +73,15 @@ record WatermarkSummary(
     // A look at the log proves nothing about the time since.
     long seenMicros =
         timeMicros - (log == null ? 0 : 1000 * Math.max(0, wallMillis - log.askedMillis()));
-    long due =
+    long reached =
         IntStream.range(0, live.length)
             .filter(p -> seenMicros - quietSince[p] <= rule.idleAfterMicros())
             .mapToLong(p -> live[p])
             .min()
             .orElseGet(() -> LongStream.of(live).max().orElse(Watermark.NONE));
     return new WatermarkProgress(
-        Math.max(
-            before.dueMicros(),
-            Math.min(due, ceilingMicros(offsets.length, timeMicros, wallMillis))),
+        Math.max(before.dueMicros(), ceiling.limit(reached, offsets.length, sighting, wallMillis)),
+        reached,
         plan.floorMicros(),
         plan.committed().floorMicros(),
         quietSince,
@@ -97,26 +97,6 @@ record WatermarkSummary(
                     : new long[0]),
         before.lookback().after(lookbacks, plan.replayableFrom(), offsets),
         lateEvents);
-  }
-
-  /**
-   * Returns how far the watermark may rise. After an outage, readers can be far into the backlog
-   * before the leader sees a partition that was added meanwhile. All of that one's events would
-   * then be late.
-   */
-  private long ceilingMicros(int knownPartitions, long timeMicros, long wallMillis) {
-    if (sighting == null || sighting.partitions() > knownPartitions) {
-      return Watermark.NONE;
-    }
-    long ageMillis = wallMillis - sighting.askedMillis();
-    if (ageMillis <= SourceWatch.RECENT_MILLIS) {
-      return Long.MAX_VALUE;
-    }
-    // Over a slow link no look is recent. A partition that came since has no punctual event before
-    // this.
-    return ageMillis < SourceWatch.OUTAGE.toMillis()
-        ? timeMicros - 1000 * ageMillis - rule.delayMicros()
-        : Watermark.NONE;
   }
 
   /** Returns whether a partition had nothing new in the epoch, although it would have been read. */
