@@ -9,9 +9,20 @@
 **Fix.** Whatever the source has missed in this way was compacted, so it is an ordinary gap that lies before the offset. If the last record read is gone and the next is of a later
 leader, `GapRule` now judges that. The earlier guess was that any rule would stop every source whose partition moves. An upsert source still passes, by its deletes' retention.
 
-**Test.** `KafkaLogTest.butEventsMayHaveGoneWithTheLastRecordRead`.
+**Test.** `KafkaTruncationTest.butEventsMayHaveGoneWithTheLastRecordRead`.
 
-**Cost.** One more needless stop of K47's kind, if a clean change of leader falls exactly at a resting source's offset and compaction removes the record before it. A tester of the fix showed that with a restart of the broker during a full stop, where an upsert source stops too.
+**Cost.** That rule also stopped sources after a broker's plain restart, and [was narrowed](bug-K47-new-leader-stops-a-source.md).
 
-**What is left.** Retention leaves no such sign. A log begins at the source's offset, under a later leader. Either a quiet topic has expired and its broker has restarted, or it was truncated,
-grew back and was trimmed to just that offset. The broker's answers are the same, and the first happens to every quiet topic. `testing/known-bugs/sources/retention-hides-a-truncation.py` shows it.
+**Second fix.** Retention still hid a truncation in a pause. The leader had seen that truncation, since it asks each new Kafka leader where the source's epoch ends. But it forgot the answer.
+It now commits it, as a bit of the offset's mark. A reader with such a mark goes on only if it finds the last record read again, as after the return of the replica that had it.
+A stop for good was not chosen, since it would rule out that repair. The tests are `aTruncationInAPauseIsRememberedWhenRetentionHasRemovedItsTraces` and
+`soIsOneThatACopyOfTheCompactedLogDoesNotShow`. Both were seen to fail first, the second only by the stop's reason. The first fix's test now has an outage in place of its pause.
+
+**What is left.** Nobody asks during an outage. Afterwards each pair below gives the same records and the same answers to `OffsetForLeaderEpoch`. The source has read offsets 0 and 1 from leader 0.
+
+| The log | Harmless | A loss |
+| --- | --- | --- |
+| It begins at 2, under leader 1. | A quiet topic has expired, and its broker has restarted. | Leader 1 wrote offset 1 anew, and retention trimmed to just 2. Kafka then moves that leader's start to 2. |
+| It has 0 from leader 0, and 2 from leader 1. Leader 2 says that epoch 0 ends at 2. | The brokers restarted in turn, and compaction removed offset 1. | Leader 1 wrote offset 1 anew, compaction removed that, and leader 2 is a later copy. |
+
+The broker's id does not tell a copy either, since a replaced disk keeps it. `testing/known-bugs/sources/retention-hides-a-truncation.py` shows the first row.

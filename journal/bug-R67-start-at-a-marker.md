@@ -10,6 +10,11 @@
 
 **Cost.** One fetch for each partition, and in a copied topic all that lies between the first marker and the start.
 
-**What is left.** A record of a transaction that is still open counts as the start, even if it is aborted later. A source that has begun keeps its offsets.
-
 **Test.** `KafkaRulesTest.neitherAMarkerNorAnAbortedRecordIsWhereASourceBegins`.
+
+**Second fix.** A record of an open transaction still counted as the start. If that was aborted, the source counted the earlier-dated events behind it.
+The search now reads on to the first event that is sure to count. If an earlier-dated record of another transaction or producer comes first, the start depends on the outcome.
+The source then says so, and looks again until the transaction has ended. Waiting for every open transaction would have held up sources whose events are the same either way.
+
+The tests are `aStartThatDependsOnAnOpenTransactionWaitsForItsEnd`, which was seen to fail first, and `itDoesNotWaitIfTheSameEventsFollowEitherWay`.
+Each look repeats the search, and a first view fails if the wait lasts over 15 s. A source that has begun keeps its offsets.

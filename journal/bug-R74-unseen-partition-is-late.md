@@ -8,14 +8,15 @@ the new partition's events were late. After an outage, that can be its whole bac
 **Cause.** The watermark was the least of the known partitions', whether or not those were all.
 
 **Fix.** It rises only while a recent look at the log shows no further partition. The first attempt let a look be 15 s old, which a pause of 5 s got past.
-One that is over a second old now lets the watermark rise only to its own time, less the delay.
+The second let one that was over a second old raise the watermark only to its own time, less the delay.
 
 **Test.** `WatermarksTest.aPartitionThatTheLeaderCouldNotSeeYetHoldsTheWatermarkBack`.
 
-**Left.** A partition is found within a second, and what it sends meanwhile is late if the delay is shorter than that. After a pause of under 15 s, the
-same holds for events whose times are from before the pause.
+**Third attempt.** Both went by a look's age, but a replay covers hours in any fraction of a second. Now each rise waits for a look that began after it (`WatermarkCeiling`), and no age counts.
+A partition that comes later has only events that were written after those that raised the watermark. The value that waits is committed, so that `wait_for_offset` and new views can wait for it.
+`WatermarksTest.soDoesOneThatCameJustAfterTheLastLookWithEventsOfThePast` was seen to fail first, with 0.8 s and with 5 s between two looks.
 
-**Cost.** No rows close while the leader cannot reach the topic.
+**Cost.** No rows close while the leader cannot reach the topic. Otherwise they close up to 0.2 s and one epoch later than before.
 
 **Leads that were no bugs**, by reading. A partition without a leader makes the whole source unreachable, so it never counts as quiet. A view that needs
 forgotten verdicts is refused.

@@ -40,7 +40,7 @@ In the cases below the source goes on, and each is a [known issue](../docs/known
 | --- | --- | --- | --- |
 | The same settings at two looks, and a gap | The cleaner removed an overwritten value. | `delete.retention.ms` was low between the looks, and a delete went. Kafka gives settings no version. | Every upsert source that trails the cleaner. |
 | Missing offsets before a transaction on Redpanda, in a topic never seen compacted | Redpanda's fences, as long as the count below comes out even. | Events that went by unwatched compaction, or that the broker lost. | Every topic with transactions on Redpanda. |
-| A log that begins at the position, under a later leader | A quiet topic has expired. | It was [truncated, grew back and was trimmed](bug-K46-copy-hides-a-truncation.md). | Every quiet topic whose broker restarts. |
+| A log that begins at the position, under a later leader | A quiet topic has expired. | It was [truncated, grew back and was trimmed](bug-K46-copy-hides-a-truncation.md) in an outage. | Every quiet topic whose broker restarts. |
 
 ## Counting fences across fetches
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""While a source is paused, its log loses its tail and grows back. Retention then removes all before exactly the source's offset.
+"""While the cluster is down, a source's log loses its tail and grows back. Retention then removes all before exactly the source's offset.
 
 Right: the source stops, since it has never read the second event.
 Wrong: it goes on without that event.
@@ -9,12 +9,13 @@ from rig import Short, bar, until
 
 def check(rig):
     rig.start_broker()
-    sql, kafka = rig.cluster().up("--nodes", 1).session(), rig.producer()
+    cluster = rig.cluster().up("--nodes", 1)
+    sql, kafka = cluster.session(), rig.producer()
     kafka.create("orders")
     kafka.send("orders", None, b'{"amount":1}')
     sql.query(rig.source("orders", "amount integer"))
     sql.query("CREATE MATERIALIZED VIEW total AS SELECT sum(amount) FROM orders")
-    sql.query("ALTER SOURCE orders PAUSE")
+    cluster.down()
 
     rig.broker.kill()
     rig.broker.wait()
@@ -25,7 +26,7 @@ def check(rig):
     kafka.send("orders", None, b'{"amount":100}')
     kafka.delete_before("orders", 1)
 
-    sql.query("ALTER SOURCE orders RESUME")
+    sql = cluster.up().session()
     if not until(lambda: sql.read("SELECT state FROM tidemark.sources") == ["stopped"], 10):
         raise Short(f"the view has {sql.read('TABLE total')} of 111, and the source runs")
     return sql.complaint("orders")

@@ -1,19 +1,19 @@
 package io.tidemark.protocol;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Watermark;
 import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source's watermark as it is committed with the offsets. Epochs overlap, so a value takes two
  * more commits to come into force: first readers must keep to it, and then operators may rely on
  * it.
  *
- * @param dueMicros the greatest that was reached before a look at the log found no further partition
+ * @param dueMicros the greatest that was reached before a look at the log found no further
+ *     partition
  * @param reachedMicros the least watermark of the known partitions that are not idle, after this
  *     epoch. It is null in what releases before 0.5.0 committed.
  * @param floorMicros events before this are late in this epoch and all later ones

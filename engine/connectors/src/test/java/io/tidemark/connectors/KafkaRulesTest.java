@@ -1,7 +1,5 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.TailDoubt;
-import org.apache.kafka.clients.producer.Producer;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,7 @@ import io.tidemark.connectors.SourceMonitor.Unreachable;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.TailDoubt;
 import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -28,6 +27,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;

@@ -51,9 +51,11 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
       @Override
       public Sighting sighting() {
         if (!log.outdatesSightings()) {
-        last = log.showsPartitions()
-            ? new Sighting(log.identity() + " " + topic, log.partitionCount(), clock.wallMillis())
-            : SourceMonitor.super.sighting();
+          last =
+              log.showsPartitions()
+                  ? new Sighting(
+                      log.identity() + " " + topic, log.partitionCount(), clock.wallMillis())
+                  : SourceMonitor.super.sighting();
         }
         return last;
       }

@@ -107,7 +107,7 @@ public final class SourceWatch implements AutoCloseable {
                   clock.nanos(),
                   new LogEnds(),
                   new SettingsWatch(),
- new WatermarkCeiling(clock)));
+                  new WatermarkCeiling(clock)));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
 

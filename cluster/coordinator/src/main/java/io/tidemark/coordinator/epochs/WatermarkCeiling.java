@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.runtime.Clock;
 import io.tidemark.connectors.SourceMonitor.Sighting;
 import io.tidemark.plan.Watermark;
+import io.tidemark.runtime.Clock;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,9 @@ final class WatermarkCeiling {
     this.clock = clock;
   }
 
-  /** Takes what the known partitions had reached at a wall time, and returns how much of it is due. */
+  /**
+   * Takes what the known partitions had reached at a wall time, and returns how much of it is due.
+   */
   long limit(long reachedMicros, int partitions, @Nullable Sighting sighting, long wallMillis) {
     // These were noted by a clock that was ahead.
     rises.tailMap(wallMillis).clear();

@@ -124,7 +124,8 @@ final class WatermarkPlanner {
   static boolean hasCaughtUp(
       Relation.View view, CommittedEpoch epoch, Map<RelationId, Long> goals) {
     view.reads()
-        .forEach(source -> goals.merge(source, epoch.watermarkOf(source).expectedMicros(), Math::min));
+        .forEach(
+            source -> goals.merge(source, epoch.watermarkOf(source).expectedMicros(), Math::min));
     return !ViewOptions.emitOnClose(view.options())
         || goals.entrySet().stream()
             .allMatch(goal -> {

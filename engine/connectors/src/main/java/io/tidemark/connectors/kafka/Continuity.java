@@ -85,7 +85,9 @@ final class Continuity {
       return;
     }
     if (Math.max(0, endOffset) < fetchOffset) {
-      throw endOffset < 0 ? truncation(fetchOffset) : UnreadableLog.truncated(endOffset, fetchOffset);
+      throw endOffset < 0
+          ? truncation(fetchOffset)
+          : UnreadableLog.truncated(endOffset, fetchOffset);
     }
     checkedEpoch = Math.max(leaderEpoch, shownEpoch);
     // A log that never had that epoch names the end of an earlier one.

@@ -300,7 +300,9 @@ final class FetchAnswers {
     for (RecordBatch batch : fetched.all()) {
       int epoch = batch.partitionLeaderEpoch();
       if ((batch.baseOffset() < end && epoch > Marks.leaderEpoch(mark))
-          || (batch.nextOffset() >= end && Marks.isExact(mark) && epoch < Marks.leaderEpoch(mark))) {
+          || (batch.nextOffset() >= end
+              && Marks.isExact(mark)
+              && epoch < Marks.leaderEpoch(mark))) {
         throw UnreadableLog.truncated(Math.min(batch.baseOffset(), end - 1), end);
       }
     }

@@ -126,7 +126,8 @@ final class GapRule {
         || isFirst(asked)
         || !fetched.hasGapFrom(
             deletes.firstNeeded(
-                asked.partition().index, asked.partition().continuity.firstUnread(asked.offset())))) {
+                asked.partition().index,
+                asked.partition().continuity.firstUnread(asked.offset())))) {
       return true;
     }
     if (deletes.allEvents()) {

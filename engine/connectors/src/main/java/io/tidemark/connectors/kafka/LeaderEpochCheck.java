@@ -44,7 +44,9 @@ final class LeaderEpochCheck {
           asked.put(partition.index, Asked.forCheck(partition));
           topic
               .partitions()
-              .add(TopicQuestions.endOfEpoch(partition.index, partition.continuity.epochToCheck(), leaderEpoch));
+              .add(
+                  TopicQuestions.endOfEpoch(
+                      partition.index, partition.continuity.epochToCheck(), leaderEpoch));
         }
       }
     }

@@ -2,11 +2,9 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
-import io.tidemark.plan.SourceFailure;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.Optional;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -393,7 +391,8 @@ final class PartitionBuffer {
   private void passGap() {
     if (Math.min(limit, fetchOffset) > position) {
       position = Math.min(limit, fetchOffset);
-      deliveredMark = position == fetchOffset ? continuity.mark() : Marks.atMost(continuity.lastEpoch());
+      deliveredMark =
+          position == fetchOffset ? continuity.mark() : Marks.atMost(continuity.lastEpoch());
     }
   }
 

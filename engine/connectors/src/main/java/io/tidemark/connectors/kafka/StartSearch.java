@@ -1,14 +1,15 @@
 package io.tidemark.connectors.kafka;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
+
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.kafka.common.IsolationLevel;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the first event at or after a time, in the partitions that one broker leads. The broker's
  * own look-up also stops at aborted records, and at transactions' markers, which bear the broker's
- * time. So the log is read on from there. A record whose transaction may yet be aborted is the start
- * only if the same events follow either way.
+ * time. So the log is read on from there. A record whose transaction may yet be aborted is the
+ * start only if the same events follow either way.
  */
 final class StartSearch {
   private static final int FETCH_BYTES = 1 << 20;
