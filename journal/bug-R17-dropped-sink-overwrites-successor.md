@@ -22,5 +22,16 @@ Now they go in random order, and leave out those that have been fenced.
 
 **Cost.** Each opening waits for a commit. So while the cluster cannot commit, a writer that has to open again does not send its backlog.
 
-**What is left.** A tester of the fix created the successor before the `DROP`. It then spares the old sink, and never fences again. A slice should do so whenever a sink of its
-topic has gone. That was not tried.
+## A successor that existed already
+
+A tester of the fix created the successor before the `DROP`. It spared the old sink, and never fenced again.
+
+**Fix.** The commit that first lacks a sink notes it in the progress of its topic's other sinks. Each of their slices fences it before it sends or reports anything of that epoch.
+The note goes once `sent_epoch` has reached the epoch, so it survives failovers, pauses and outages.
+
+**Not taken.** A slice could fence when a name leaves its orders, but one that moves meanwhile never sees that. Fencing all strangers at each opening would have two clusters'
+sinks fence each other for ever. A `DROP` that fences before it returns cannot end while the brokers are away.
+
+**Test.** `SinkHistoriesTest.aDroppedSinkSendsNothingAfterTheLaterChangesOfOneThatExistedAlready`. It was written first, and a deleted row came back in both of its cases.
+
+**Cost.** Commit records gain a field. While both sinks exist, their records have no order with each other, as those of any two producers. The manual now says so.

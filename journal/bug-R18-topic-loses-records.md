@@ -16,5 +16,24 @@ after a commit, Kafka 4.4 logged the transaction as complete on its restart, and
 
 **Cost.** One more round trip in each transaction, and some 15 bytes for each partition in a position. It was not measured. An idle sink now shows `unreachable` when its brokers are away.
 
-**What is left.** Release 0.4.0 noted no offsets, so the loss of what it sent is not noticed. A tester of the fix found that the loss of just a commit's marker
-is not either, since a mark lies before it. Requiring one more offset would be wrong, because a marker may rightly come in a later leader epoch. No fix was tried.
+## Lost markers
+
+A tester of the fix cut off just a commit's marker, which lies after the mark. The transaction then hangs in that partition. It holds up all consumers, and ends as the
+slice's next one does. So an abort can take committed records along, and after a lost abort marker, the next commit shows records twice. The tests showed both.
+
+**Fix.** On opening, and for each partition with a new leader, `SliceMarkers` asks whether the slice's producer has a transaction open there. The position tells how that
+had ended. An empty transaction with that partition and outcome then writes the marker again. The slice also waits until consumers can read up to its marks, reads the record
+at each back, and stops if that was aborted. A transaction begins only once the one before has its markers.
+
+**Not taken.** A last stable offset that stays below the mark may be another producer's doing, and it moves on after an abort that loses the records. Stopping instead of mending
+would cost a new snapshot after a plain kill of the broker. Kafka's admin client can write only abort markers.
+
+A position of 0.4.0 gets the partitions' ends as its marks when it is first opened. So any later loss before those ends stops the sink, even of another producer's records.
+
+**Test.** `LostMarkersTest`. Its five tests with a crash were written first, and all failed. The other three guard against needless stops and a misread position.
+
+**Cost.** One more round trip for each transaction, and four under a backlog. An opening reads one batch of each partition, and waits behind any transaction that is open before its marks.
+
+**What is left.** Kafka shows open and aborted transactions only to a login that may read the topic. Without that right, a sink shows `unreachable` while its transaction hangs,
+but misses one that has shared the next one's fate. Demanding the right would stop sinks that followed the manual of 0.4.0.
+Nothing tells what the topic held before this release first opens it, since 0.4.0 noted no offsets, and retention or compaction may rightly have removed any record.

@@ -41,6 +41,9 @@ public interface SinkTarget {
      */
     CompletableFuture<?> fenceEarlierSinks(List<String> sparedSinks);
 
+    /** Fences the writers of other sinks' slices. */
+    CompletableFuture<?> fence(List<String> slices);
+
     /** Fails if the target has lost changes of this slice. So do the other calls. */
     CompletableFuture<?> verify();
 

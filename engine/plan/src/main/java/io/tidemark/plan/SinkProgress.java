@@ -4,6 +4,8 @@ import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param sentEpoch all changes up to this epoch are in the topic, and may be deleted
  * @param spans the latest ones. The outboxes have taken note of all earlier ones.
  * @param unsentBuilds for the versions whose snapshot or difference is still needed, its epoch
+ * @param dropped the other sinks of its topic that were dropped after {@code sentEpoch}
  */
 public record SinkProgress(
     RelationId origin,
@@ -24,7 +27,8 @@ public record SinkProgress(
     long sentEpoch,
     List<Span> spans,
     SortedMap<RelationId, Long> unsentBuilds,
-    @Nullable Stop stop) {
+    @Nullable Stop stop,
+    List<Dropped> dropped) {
   /** The part of its origin's tables that is a sink's outbox. */
   public static final int OUTBOX_PART = 3;
 
@@ -70,6 +74,16 @@ public record SinkProgress(
    */
   public record Stop(long epoch, String reason, long resumes, boolean forGood) {}
 
+  /**
+   * A sink that is gone from an epoch on. A worker that has not heard of that may still send its
+   * changes, so each slice of the others fences it before it sends that epoch's.
+   */
+  public record Dropped(long epoch, Identity identity, int slices) {
+    public Stream<String> sliceNames() {
+      return IntStream.range(0, slices).mapToObj(identity::sliceName);
+    }
+  }
+
   public boolean hasLostChanges() {
     return stop != null && stop.forGood;
   }
@@ -86,6 +100,7 @@ public record SinkProgress(
         sentEpoch,
         spans,
         unsentBuilds,
-        stop);
+        stop,
+        dropped);
   }
 }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Topics and backups outlive their writers, and commits that the cluster has lost. */
 class SinkHistoriesTest {
@@ -77,6 +78,32 @@ class SinkHistoriesTest {
     nodes.simulation.runFor(Duration.ofSeconds(2));
 
     assertThat(topics.rowsAt("out", Long.MAX_VALUE)).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDroppedSinkSendsNothingAfterTheLaterChangesOfOneThatExistedAlready(boolean isAway) {
+    run(CREATE.replace("SINK out", "SINK next"));
+    run("ALTER SINK out PAUSE");
+    run("INSERT INTO stock VALUES (2)");
+    CompletableFuture<Boolean> thaw = new CompletableFuture<>();
+    topics.thaw = thaw;
+    run("ALTER SINK out RESUME");
+
+    topics.away = isAway;
+    run("DROP SINK out");
+    nodes.simulation.runFor(Duration.ofSeconds(7));
+    topics.away = false;
+    run("DELETE FROM stock WHERE id = 2");
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+    thaw.complete(true);
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(topics.of("out"))
+        .filteredOn(change -> change.key().equals("2"))
+        .extracting(SinkTopics.Change::after)
+        .containsExactly("2", null);
+    assertThat(status()).isEqualTo("running null");
   }
 
   @Test

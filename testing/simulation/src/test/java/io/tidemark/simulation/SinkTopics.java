@@ -44,6 +44,9 @@ final class SinkTopics {
   /** Writers that begin to open wait for this. */
   CompletableFuture<?> gate = CompletableFuture.completedFuture(true);
 
+  /** The next commit waits for this, as on a node that is frozen. */
+  CompletableFuture<?> thaw = CompletableFuture.completedFuture(true);
+
   /** One record. Its rows are their values with spaces between, or null. */
   record Change(long epoch, boolean isSnapshot, String key, String before, String after) {}
 
@@ -137,12 +140,23 @@ final class SinkTopics {
     }
 
     @Override
+    public CompletableFuture<?> fence(List<String> slices) {
+      return call(() -> writers.keySet().removeAll(slices));
+    }
+
+    @Override
     public CompletableFuture<?> verify() {
       return call(() -> slice);
     }
 
     @Override
     public CompletableFuture<?> commit(Iterator<Changes> changes, String position) {
+      CompletableFuture<?> awaited = thaw;
+      thaw = CompletableFuture.completedFuture(true);
+      return awaited.thenCompose(_ -> write(changes, position));
+    }
+
+    private CompletableFuture<String> write(Iterator<Changes> changes, String position) {
       return call(() -> {
         if (!equals(writers.get(slice))) {
           throw new SinkFailure(SinkFailure.Kind.PASSING, "fenced");

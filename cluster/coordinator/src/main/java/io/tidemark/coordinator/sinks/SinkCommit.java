@@ -3,6 +3,7 @@ package io.tidemark.coordinator.sinks;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.SinkProgress.Dropped;
 import io.tidemark.plan.SinkProgress.Span;
 import io.tidemark.plan.SinkProgress.Stop;
 import io.tidemark.protocol.Timings;
@@ -35,8 +36,10 @@ record SinkCommit(
    *
    * @param reportedEpoch up to which all slices say that they have been sent
    * @param history names this cluster's history, if the sink has no name for it yet
+   * @param dropped the sinks of its topic that this epoch is the first to lack
    */
-  SinkProgress progress(long reportedEpoch, @Nullable Stop stop, long history) {
+  SinkProgress progress(
+      long reportedEpoch, @Nullable Stop stop, long history, List<Dropped> dropped) {
     boolean skips = view.id().equals(before.origin()) && !Sink.of(view).hasSnapshot();
     long skipped = view.building() && (isWhole || !skips) ? epoch : before.skippedEpoch();
     long sent = Math.max(skipped, reportedEpoch);
@@ -55,7 +58,10 @@ record SinkCommit(
         sent,
         skipped == epoch ? List.of() : spans(builds),
         unsent,
-        stop);
+        stop,
+        Stream.concat(before.dropped().stream(), dropped.stream())
+            .filter(other -> other.epoch() > sent)
+            .toList());
   }
 
   private List<Span> spans(List<RelationId> builds) {

@@ -12,6 +12,7 @@ import io.tidemark.plan.RelationState;
 import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.SinkProgress.Dropped;
 import io.tidemark.plan.SinkProgress.Stop;
 import io.tidemark.protocol.ClusterReport.SinkReport;
 import io.tidemark.protocol.CommittedEpoch;
@@ -25,6 +26,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -149,6 +152,7 @@ public final class SinkSupervisor {
     RelationStates states = epoch.storedStates(catalog);
     Map<RelationId, Long> priorEpochs = PriorVersion.epochsIn(epoch.errors());
     boolean isServed = !awaitsDdl && !history.wouldWithhold(epoch);
+    Map<String, List<Dropped>> dropped = droppedIn(epoch.epoch(), before.values(), history);
     List<SinkProgress> after = new ArrayList<>();
     before.forEach((id, progress) -> {
       Relation.View view = (Relation.View) catalog.get(id);
@@ -171,9 +175,34 @@ public final class SinkSupervisor {
                   isServed && states.of(id) == RelationState.LIVE,
                   readsEpochBefore,
                   isPublished)
-              .progress(sentEpoch(progress), stop, random));
+              .progress(
+                  sentEpoch(progress),
+                  stop,
+                  random,
+                  dropped.getOrDefault(Sink.of(view).identitySuffix(), List.of())));
     });
     return epoch.withSinks(after);
+  }
+
+  /**
+   * Returns the last epoch's sinks that the next one lacks, by the suffix that their topic gives.
+   */
+  private Map<String, List<Dropped>> droppedIn(
+      long epoch, Collection<SinkProgress> kept, ReadableEpochs history) {
+    Map<String, List<Dropped>> dropped = new HashMap<>();
+    Set<RelationId> origins = kept.stream().map(SinkProgress::origin).collect(Collectors.toSet());
+    for (SinkProgress progress : history.latest().sinks()) {
+      if (!origins.contains(progress.origin())) {
+        Sink sink =
+            Sink.of((Relation.View) history.catalogOf(history.latest()).get(progress.version()));
+        dropped
+            .computeIfAbsent(sink.identitySuffix(), _ -> new ArrayList<>())
+            .add(
+                new Dropped(
+                    epoch, progress.identity(), sink.slices(state.placement().shards().size())));
+      }
+    }
+    return dropped;
   }
 
   /** Returns the progress so far of each of a catalog's sinks, by the id that it has there. */
@@ -208,7 +237,8 @@ public final class SinkSupervisor {
         0,
         List.of(),
         new TreeMap<>(),
-        null);
+        null,
+        List.of());
   }
 
   private @Nullable Stop stopOf(

@@ -21,6 +21,7 @@ import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +70,9 @@ final class Shipper {
   private @Nullable SinkFailure failure;
   private long failedNanos;
   private long resumes;
+
+  /** The sinks of its topic that were dropped up to this epoch have been fenced. */
+  private long fencedEpoch;
 
   /** What the leader has last said, and this slice's share of the memory. */
   record Order(
@@ -163,7 +167,17 @@ final class Shipper {
       long shareBytes = now.sink.maxBacklogBytes() / now.sink.slices(now.ship.shardCount());
       owedBytes = storedBytes > shareBytes ? backlog.finalBytes(sentKey, readers) : 0;
     }
-    report(now, outbox.finishedEpoch(), storedBytes, owedBytes);
+    List<String> unfenced =
+        progress.dropped().stream()
+            .filter(other -> other.epoch() > fencedEpoch)
+            .flatMap(SinkProgress.Dropped::sliceNames)
+            .toList();
+    // The leader forgets them once all slices have reported a later epoch.
+    report(
+        now,
+        unfenced.isEmpty() ? outbox.finishedEpoch() : progress.sentEpoch(),
+        storedBytes,
+        owedBytes);
     if (unconfirmed != null) {
       // A cluster at rest would take seconds to commit the epoch that confirms it.
       platform
@@ -183,6 +197,8 @@ final class Shipper {
         byte[] reported = OutboxFormat.lastKeyUpTo(progress.sentEpoch(), progress.origin(), state);
         open(now, position == null ? reported : later(position.key(), reported));
       }
+    } else if (!unfenced.isEmpty()) {
+      await(now, writer.fence(unfenced), _ -> fencedEpoch = now.ship.served().epoch());
     } else if (now.maySend()) {
       send(
           now,

@@ -41,9 +41,7 @@ final class ReceiveBuffers {
     Block block = takeSpare(capacity);
     if (block == null) {
       while (allocated + capacity > limit && !spare.isEmpty()) {
-        Block unused = spare.removeFirst();
-        allocated -= unused.bytes.capacity();
-        unused.arena.close();
+        free(spare.removeFirst());
       }
       if (allocated + capacity > limit) {
         return null;
@@ -61,6 +59,18 @@ final class ReceiveBuffers {
     if (block != null) {
       spare.add(block);
     }
+  }
+
+  /** Gives back the memory that is not lent out. */
+  synchronized void freeSpares() {
+    while (!spare.isEmpty()) {
+      free(spare.removeFirst());
+    }
+  }
+
+  private void free(Block unused) {
+    allocated -= unused.bytes.capacity();
+    unused.arena.close();
   }
 
   private @Nullable Block takeSpare(int capacity) {

@@ -3,6 +3,7 @@ package io.tidemark.connectors.sink;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.kafka.BlockingRequests;
 import io.tidemark.connectors.kafka.BrokerLogin;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.registry.SchemaRegistry;
@@ -108,6 +109,10 @@ public final class KafkaSink implements SinkTarget {
   /** Makes an encoder, which may have to ask the registry. */
   RecordEncoder newEncoder() {
     return encoders.get();
+  }
+
+  BlockingRequests newRequests() {
+    return new BlockingRequests(login, 2L * MAX_RECORD_BYTES);
   }
 
   Map<String, Object> clientSettings() {

@@ -56,7 +56,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     return sink.run(
         () -> {
           brokers = new SinkBrokers(sink);
-          target = new TargetTopic(sink, brokers);
+          target = new TargetTopic(sink, brokers, new SliceMarkers(sink, brokers, slice));
           encoder = sink.newEncoder();
           ProgressTopic.Contents found = takeOver(new ProgressTopic(sink, brokers), target);
           requireSameKeys(found);
@@ -67,10 +67,12 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
             brokers.knownSlices().stream()
                 .filter(name -> Identity.sinkOf(name).endsWith(sink.identitySuffix))
                 .forEach(neighbours::add);
-          } else if (own.keySchemaId() == null && encoder.keySchemaId() != null) {
-            // Release 0.4.0 did not note it, and the registry may change before the next record.
+          } else if (own.marks().isEmpty()) {
+            // Release 0.4.0 noted neither where its records lie nor their keys' schema, and the
+            // brokers or the registry may lose those before the next record.
+            Map<Integer, SliceProgress.Mark> marks = target.marksOfEverything();
             try (KafkaTransaction transaction = begin()) {
-              finish(transaction, own.marks(), own.position());
+              finish(transaction, marks, own.position());
             }
           } else {
             target.committed(own.marks());
@@ -106,7 +108,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     }
     try {
       return progress.read(List.of(slice), topic.id(), end);
-    } catch (KafkaException e) {
+    } catch (KafkaException | ExecutionException e) {
       throw sink.failureOf(e, sink.progressTopic);
     }
   }
@@ -141,10 +143,22 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   }
 
   @Override
+  public CompletableFuture<?> fence(List<String> slices) {
+    return sink.run(
+        () -> {
+          requireNonNull(brokers).fence(slices);
+          return slice;
+        },
+        thread);
+  }
+
+  @Override
   public CompletableFuture<?> verify() {
     return sink.run(
         () -> {
           verifyTarget();
+          SinkBrokers asked = requireNonNull(brokers);
+          new ProgressTopic(sink, asked).mend(new SliceMarkers(sink, asked, slice));
           return slice;
         },
         thread);
@@ -159,7 +173,9 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   public CompletableFuture<?> commit(Iterator<Changes> changes, String position) {
     return sink.run(
         () -> {
-          if (System.nanoTime() - checkedNanos >= CHECK_NANOS) {
+          // If this one were aborted, it would take along any before it that lacks its marker.
+          if (System.nanoTime() - checkedNanos >= CHECK_NANOS
+              || !requireNonNull(target).isReadable()) {
             verifyTarget();
           }
           try (KafkaTransaction transaction = begin()) {

@@ -3,8 +3,6 @@ package io.tidemark.connectors.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.SinkFailure;
-import io.tidemark.plan.SinkProgress;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,16 +14,16 @@ import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * The compacted topic that holds the {@link SliceProgress} of each slice, under its name. Beside it
@@ -37,10 +35,7 @@ final class ProgressTopic {
 
   private static final int FIRST_WINDOW = 1024;
   private static final String OPENED = "/opened";
-  private static final Duration POLL = Duration.ofMillis(20);
-
-  /** A writer that is alive has a transaction open here for just one round trip. */
-  private static final long PATIENCE_NANOS = KafkaSink.TIMEOUT.toNanos() / 3;
+  private static final int FETCH_BYTES = 1 << 20;
 
   private final KafkaSink sink;
   private final SinkBrokers brokers;
@@ -121,96 +116,79 @@ final class ProgressTopic {
 
   /** Asks where it ends. A broker that has lost the lead without knowing it names too little. */
   long claimedEnd() throws ExecutionException, InterruptedException {
+    return offsetOf(OffsetSpec.latest());
+  }
+
+  private long offsetOf(OffsetSpec which) throws ExecutionException, InterruptedException {
     return brokers
         .admin
-        .listOffsets(Map.of(partition, OffsetSpec.latest()))
+        .listOffsets(Map.of(partition, which))
         .partitionResult(partition)
         .get()
         .offset();
   }
 
-  /**
-   * Reads back from an offset, until it has the committed progress of some slices or all there is.
-   */
+  /** Reads back from an offset, until it has the progress of some slices or all there is. */
   Contents read(List<String> slices, String topicId, long endOffset)
       throws ExecutionException, InterruptedException {
-    SequencedMap<String, String> latestFirst = new LinkedHashMap<>();
-    try (var consumer = brokers.newConsumer(IsolationLevel.READ_COMMITTED, "earliest")) {
-      consumer.assign(List.of(partition));
+    ProgressScan scan = new ProgressScan();
+    long first = offsetOf(OffsetSpec.earliest());
+    try (BrokerLogs logs = new BrokerLogs(sink)) {
       long end = endOffset;
-      for (long window = FIRST_WINDOW;
-          end > 0 && !latestFirst.keySet().containsAll(slices);
-          window *= 16) {
-        long start = Math.max(0, end - window);
-        lastValues(consumer, start, end).reversed().forEach(latestFirst::putIfAbsent);
+      for (long window = FIRST_WINDOW; end > first && !scan.hasAll(slices); window *= 16) {
+        long start = Math.max(first, end - window);
+        readWindow(logs, scan, start, end);
         end = start;
       }
     }
     Contents contents = new Contents(new LinkedHashMap<>(), new HashSet<>());
-    latestFirst
-        .reversed()
-        .forEach((key, value) -> {
-          if (value.startsWith(topicId)) {
-            contents.slices.add(sliceOf(key));
-            if (!key.endsWith(OPENED)) {
-              contents.progress.put(key, SliceProgress.parse(value));
-            }
-          } else if (slices.contains(key)) {
-            throw sink.recreated();
-          }
-        });
+    for (ProgressScan.Entry entry : scan.entries()) {
+      if (entry.value().startsWith(topicId)) {
+        contents.slices.add(sliceOf(entry.key()));
+        if (!entry.key().endsWith(OPENED)) {
+          contents.progress.put(entry.key(), SliceProgress.parse(entry.value()));
+        }
+      } else if (slices.contains(entry.key())) {
+        throw sink.recreated();
+      }
+    }
     return contents;
   }
 
-  private SequencedMap<String, String> lastValues(
-      KafkaConsumer<String, String> consumer, long start, long end)
+  private void readWindow(BrokerLogs logs, ProgressScan scan, long start, long end)
       throws ExecutionException, InterruptedException {
-    SequencedMap<String, String> values = new LinkedHashMap<>();
-    consumer.seek(partition, start);
-    long movedNanos = System.nanoTime();
-    long freedOffset = -1;
-    for (long offset = start; offset < end; offset = consumer.position(partition)) {
-      for (ConsumerRecord<String, String> record : consumer.poll(POLL)) {
-        if (isOfASlice(record)) {
-          var _ = values.putLast(record.key(), String.valueOf(record.value()));
-        }
-      }
-      long waitedNanos = System.nanoTime() - movedNanos;
-      if (consumer.position(partition) > offset) {
-        movedNanos = System.nanoTime();
-      } else if (waitedNanos > PATIENCE_NANOS) {
-        long stable = consumer.endOffsets(List.of(partition)).getOrDefault(partition, end);
-        if (stable < end && stable > freedOffset) {
-          endTransactionAt(stable);
-          freedOffset = stable;
-          movedNanos = System.nanoTime();
-        } else if (waitedNanos > KafkaSink.TIMEOUT.toNanos()) {
-          throw new SinkFailure(
-              SinkFailure.Kind.PASSING,
-              "the progress topic %s cannot be read past offset %d: a transaction is open there, or its broker is behind"
-                  .formatted(partition.topic(), Math.min(offset, stable)));
-        }
+    Node leader =
+        brokers
+            .describe(partition.topic())
+            .map(topic -> topic.partitions().getFirst().leader())
+            .orElse(null);
+    Patience patience = new Patience();
+    for (long next = start; next < end; ) {
+      long offset = next;
+      next =
+          logs.fetch(
+              leader,
+              partition,
+              offset,
+              FETCH_BYTES,
+              IsolationLevel.READ_UNCOMMITTED,
+              answer -> scan.add(FetchResponse.recordsOrFail(answer), offset, end));
+      if (next > offset) {
+        patience = new Patience();
+      } else {
+        patience.pause(
+            "the progress topic %s cannot be read past offset %d, since its broker is behind"
+                .formatted(partition.topic(), offset));
       }
     }
-    return values;
+    scan.endWindow();
   }
 
-  /** Otherwise the writer of a sink that is gone would hold up all others until its timeout. */
-  private void endTransactionAt(long offset) throws ExecutionException, InterruptedException {
-    try (var consumer = brokers.newConsumer(IsolationLevel.READ_UNCOMMITTED, "earliest")) {
-      consumer.assign(List.of(partition));
-      consumer.seek(partition, offset);
-      for (ConsumerRecord<String, String> record :
-          consumer.poll(Duration.ofNanos(PATIENCE_NANOS))) {
-        if (record.offset() == offset && isOfASlice(record)) {
-          brokers.fence(List.of(sliceOf(record.key())));
-        }
-      }
-    }
-  }
-
-  private static boolean isOfASlice(ConsumerRecord<String, String> record) {
-    return record.key() != null && record.key().startsWith(SinkProgress.Identity.SLICE_PREFIX);
+  /**
+   * Ends a slice's transaction that hangs here, which would keep the topic from being compacted.
+   */
+  void mend(SliceMarkers markers) throws ExecutionException, InterruptedException {
+    markers.mend(List.of(partition), _ -> Long.MAX_VALUE);
   }
 
   private static String sliceOf(String key) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,16 +14,23 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Asks a sink's brokers about topics and writers. All calls block. */
@@ -59,13 +67,47 @@ final class SinkBrokers implements AutoCloseable {
         .map(topics -> topics.get(topic));
   }
 
+  /** Asks where partitions end for a consumer. */
+  Map<TopicPartition, ListOffsetsResultInfo> endsOf(
+      Collection<TopicPartition> partitions, IsolationLevel isolation)
+      throws ExecutionException, InterruptedException {
+    Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
+    partitions.forEach(partition -> asked.put(partition, OffsetSpec.latest()));
+    return admin.listOffsets(asked, new ListOffsetsOptions(isolation)).all().get();
+  }
+
+  Node node(int id) throws ExecutionException, InterruptedException {
+    return admin.describeCluster().nodes().get().stream()
+        .filter(node -> node.id() == id)
+        .findAny()
+        .orElseThrow(Errors.BROKER_NOT_AVAILABLE::exception);
+  }
+
   /** Returns the names of all slices that have lately had a writer. That takes Kafka 3.0. */
   List<String> knownSlices() throws ExecutionException, InterruptedException {
-    return unless(admin.listTransactions().all(), UnsupportedVersionException.class).stream()
-        .flatMap(Collection::stream)
+    List<TransactionListing> listings = new ArrayList<>();
+    for (var answer : admin.listTransactions().byBrokerId().get().entrySet()) {
+      try {
+        unless(answer.getValue(), UnsupportedVersionException.class).ifPresent(listings::addAll);
+      } catch (ExecutionException e) {
+        if (mayCoordinate(answer.getKey())) {
+          throw e;
+        }
+      }
+    }
+    return listings.stream()
         .map(TransactionListing::transactionalId)
         .filter(id -> id.startsWith(SinkProgress.Identity.SLICE_PREFIX))
         .toList();
+  }
+
+  private boolean mayCoordinate(int broker) throws ExecutionException, InterruptedException {
+    return describe(Topic.TRANSACTION_STATE_TOPIC_NAME)
+        .map(topic ->
+            topic.partitions().stream()
+                .anyMatch(
+                    partition -> partition.leader() != null && partition.leader().id() == broker))
+        .orElse(true);
   }
 
   /**

@@ -21,16 +21,21 @@ record SliceProgress(
     String topicId, @Nullable Integer keySchemaId, Map<Integer, Mark> marks, String position) {
   private static final Pattern TEXT =
       Pattern.compile("(\\S+)(?: key=(-?\\d+))?(?: sent=(\\S*))? (.*)");
-  private static final Pattern MARK = Pattern.compile("(\\d+):(-?\\d+):(\\d+)");
+  private static final Pattern MARK = Pattern.compile("(\\d+):(-?\\d+):(<?)(\\d+)");
 
   /**
    * A place in a partition. Its leader epoch tells it from the same offset in a log that was cut
    * back and has grown again.
    *
    * @param offset that of the next record
+   * @param isExact whether the record before it is the slice's, and not just none after it
    */
-  record Mark(int leaderEpoch, long offset) {
+  record Mark(int leaderEpoch, long offset, boolean isExact) {
     static final int NO_EPOCH = -1;
+
+    private String text() {
+      return leaderEpoch + (isExact ? ":" : ":<") + offset;
+    }
   }
 
   static SliceProgress parse(String text) {
@@ -43,7 +48,10 @@ record SliceProgress(
     for (Matcher mark = MARK.matcher(parts.group(3) == null ? "" : parts.group(3)); mark.find(); ) {
       marks.put(
           Integer.valueOf(mark.group(1)),
-          new Mark(Integer.parseInt(mark.group(2)), Long.parseLong(mark.group(3))));
+          new Mark(
+              Integer.parseInt(mark.group(2)),
+              Long.parseLong(mark.group(4)),
+              mark.group(3).isEmpty()));
     }
     return new SliceProgress(
         parts.group(1),
@@ -56,8 +64,7 @@ record SliceProgress(
     return topicId
         + (keySchemaId == null ? "" : " key=" + keySchemaId)
         + marks.entrySet().stream()
-            .map(each ->
-                each.getKey() + ":" + each.getValue().leaderEpoch + ":" + each.getValue().offset)
+            .map(each -> each.getKey() + ":" + each.getValue().text())
             .collect(Collectors.joining(",", " sent=", " "))
         + position;
   }

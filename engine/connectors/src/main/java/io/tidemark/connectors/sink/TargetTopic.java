@@ -2,36 +2,44 @@ package io.tidemark.connectors.sink;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.sink.SliceProgress.Mark;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /**
  * Makes sure that a sink's topic still has what one slice has sent. A partition loses records only
  * as it gets a new leader epoch, and its leader knows where each earlier one has ended. All calls
- * block, and none needs the right to read the topic.
+ * block.
  */
 final class TargetTopic {
   private final KafkaSink sink;
   private final SinkBrokers brokers;
+  private final SliceMarkers markers;
   private TopicDescription description;
   private Map<Integer, Mark> sent = Map.of();
 
   /** Where each partition ended when it was last found to have all that was sent. */
   private Map<Integer, Mark> verified = Map.of();
 
-  TargetTopic(KafkaSink sink, SinkBrokers brokers) throws ExecutionException, InterruptedException {
+  /** The partitions in which consumers have not yet been seen to get all that was sent. */
+  private final Set<Integer> unreadable = new TreeSet<>();
+
+  TargetTopic(KafkaSink sink, SinkBrokers brokers, SliceMarkers markers)
+      throws ExecutionException, InterruptedException {
+    this.markers = markers;
     this.sink = sink;
     this.brokers = brokers;
     description = brokers.describeTarget();
@@ -51,7 +59,30 @@ final class TargetTopic {
 
   /** Takes the marks of a position that has been committed. */
   void committed(Map<Integer, Mark> marks) {
+    marks.forEach((partition, mark) -> {
+      if (!mark.equals(sent.get(partition))) {
+        unreadable.add(partition);
+      }
+    });
     sent = marks;
+  }
+
+  /** Returns marks that cover whatever has been sent so far. */
+  Map<Integer, Mark> marksOfEverything() throws ExecutionException, InterruptedException {
+    Map<Integer, Mark> ends = endsOfAll();
+    ends.values().removeIf(end -> end.offset() == 0);
+    return ends;
+  }
+
+  /** Returns whether consumers can read all that was sent, so that it surely has its markers. */
+  boolean isReadable() throws ExecutionException, InterruptedException {
+    endsOf(unreadable, IsolationLevel.READ_COMMITTED)
+        .forEach((partition, stable) -> {
+          if (stable.offset() >= sentEnd(partition)) {
+            unreadable.remove(partition);
+          }
+        });
+    return unreadable.isEmpty();
   }
 
   /** Fails unless it is still the same topic, with all that was sent. */
@@ -62,8 +93,11 @@ final class TargetTopic {
       throw sink.recreated();
     }
     description = now;
-    Map<Integer, Mark> ends =
-        endsOf(IntStream.range(0, partitions()).boxed().collect(Collectors.toSet()));
+    if (!unreadable.isEmpty()) {
+      // From then on, a partition lacks its marker only if it has had a new leader.
+      var _ = markers.awaitEnd();
+    }
+    Map<Integer, Mark> ends = endsOfAll();
     Map<TopicPartition, Mark> newlyLed = new HashMap<>();
     sent.forEach((partition, mark) -> {
       Mark end = ends.get(partition);
@@ -74,13 +108,45 @@ final class TargetTopic {
           throw lost(partition);
         }
       } else if (!hasVerifiedLeader(partition, end)) {
-        newlyLed.put(new TopicPartition(sink.topic, partition), end);
+        newlyLed.put(partition(partition), end);
       }
     });
     if (!newlyLed.isEmpty()) {
       askNewLeaders(newlyLed);
     }
+    List<Integer> changed =
+        ends.entrySet().stream()
+            .filter(end -> !hasVerifiedLeader(end.getKey(), end.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!changed.isEmpty()) {
+      requireCommitted(changed);
+    }
     verified = ends;
+  }
+
+  /** Fails unless consumers get what was sent to some partitions, and nothing that was aborted. */
+  private void requireCommitted(List<Integer> partitions)
+      throws ExecutionException, InterruptedException {
+    markers.mend(
+        partitions.stream().map(this::partition).toList(), each -> sentEnd(each.partition()));
+    Patience patience = new Patience();
+    while (!isReadable()) {
+      patience.pause(
+          "consumers cannot read what was sent to the partitions %s of topic %s, since a transaction is open there; a sink ends its own only if it may read the topic"
+              .formatted(unreadable, sink.topic));
+    }
+    try (BrokerLogs logs = new BrokerLogs(sink)) {
+      for (int number : partitions) {
+        Mark mark = sent.get(number);
+        Node leader = description.partitions().get(number).leader();
+        if (mark != null
+            && mark.isExact()
+            && logs.isAborted(leader, partition(number), mark.offset() - 1)) {
+          throw lost(number);
+        }
+      }
+    }
   }
 
   /**
@@ -90,7 +156,7 @@ final class TargetTopic {
    */
   Map<Integer, Mark> marksWith(Map<Integer, Long> offsets)
       throws ExecutionException, InterruptedException {
-    Map<Integer, Mark> ends = endsOf(offsets.keySet());
+    Map<Integer, Mark> ends = endsOf(offsets.keySet(), IsolationLevel.READ_UNCOMMITTED);
     Map<Integer, Mark> marks = new TreeMap<>(sent);
     offsets.forEach((partition, offset) -> {
       Mark end = ends.get(partition);
@@ -98,7 +164,7 @@ final class TargetTopic {
       if (end == null || !hasVerifiedLeader(partition, end) || end.offset() < offset) {
         throw leaderChanges(partition);
       }
-      marks.put(partition, new Mark(end.leaderEpoch(), offset));
+      marks.put(partition, new Mark(end.leaderEpoch(), offset, true));
     });
     return marks;
   }
@@ -116,7 +182,7 @@ final class TargetTopic {
       ends.forEach((partition, end) -> consumer.seek(partition, positionAt(end)));
       var _ = consumer.endOffsets(ends.keySet());
       sent.forEach((number, mark) -> {
-        TopicPartition partition = new TopicPartition(sink.topic, number);
+        TopicPartition partition = partition(number);
         if (ends.containsKey(partition)) {
           consumer.seek(partition, positionAt(mark));
         }
@@ -133,22 +199,30 @@ final class TargetTopic {
     return new OffsetAndMetadata(mark.offset(), Optional.of(mark.leaderEpoch()), "");
   }
 
-  private Map<Integer, Mark> endsOf(Set<Integer> partitions)
+  private Map<Integer, Mark> endsOfAll() throws ExecutionException, InterruptedException {
+    return endsOf(
+        IntStream.range(0, partitions()).boxed().toList(), IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private Map<Integer, Mark> endsOf(Collection<Integer> partitions, IsolationLevel isolation)
       throws ExecutionException, InterruptedException {
-    Map<TopicPartition, OffsetSpec> asked = new HashMap<>();
-    partitions.forEach(
-        each -> asked.put(new TopicPartition(sink.topic, each), OffsetSpec.latest()));
-    Map<Integer, Mark> ends = new HashMap<>();
+    Map<Integer, Mark> ends = new TreeMap<>();
     brokers
-        .admin
-        .listOffsets(asked)
-        .all()
-        .get()
+        .endsOf(partitions.stream().map(this::partition).toList(), isolation)
         .forEach((partition, end) ->
             ends.put(
                 partition.partition(),
-                new Mark(end.leaderEpoch().orElse(Mark.NO_EPOCH), end.offset())));
+                new Mark(end.leaderEpoch().orElse(Mark.NO_EPOCH), end.offset(), false)));
     return ends;
+  }
+
+  private TopicPartition partition(int number) {
+    return new TopicPartition(sink.topic, number);
+  }
+
+  private long sentEnd(int partition) {
+    Mark mark = sent.get(partition);
+    return mark == null ? 0 : mark.offset();
   }
 
   private SinkFailure leaderChanges(int partition) {

@@ -1,0 +1,117 @@
+package io.tidemark.connectors.sink;
+
+import io.tidemark.connectors.SinkFailure;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.FenceProducersResult;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+
+/**
+ * Makes sure that a slice's transactions have ended in each partition as they did for their
+ * coordinator. A broker that crashes can lose the marker that says so, or never get it. The
+ * transaction then hangs there: it holds up all consumers, and shares the fate of the slice's next
+ * one. All calls block.
+ */
+final class SliceMarkers {
+  private final KafkaSink sink;
+  private final SinkBrokers brokers;
+  private final String slice;
+
+  SliceMarkers(KafkaSink sink, SinkBrokers brokers, String slice) {
+    this.sink = sink;
+    this.brokers = brokers;
+    this.slice = slice;
+  }
+
+  /** Waits until the coordinator is done with the last markers, and returns what it then says. */
+  Optional<TransactionDescription> awaitEnd() throws ExecutionException, InterruptedException {
+    Patience patience = new Patience();
+    while (true) {
+      Optional<TransactionDescription> found =
+          SinkBrokers.unless(
+              brokers.admin.describeTransactions(List.of(slice)).description(slice),
+              TransactionalIdNotFoundException.class,
+              UnsupportedVersionException.class);
+      TransactionState state = found.map(TransactionDescription::state).orElse(null);
+      if (state != TransactionState.PREPARE_COMMIT && state != TransactionState.PREPARE_ABORT) {
+        return found;
+      }
+      patience.pause("the brokers have yet to finish the sink's last transaction");
+    }
+  }
+
+  /**
+   * Has the markers written that some partitions lack. If any do, that fences the slice's writer,
+   * and so this fails.
+   *
+   * @param committedEnds where the slice's committed records end. Later ones were aborted.
+   */
+  void mend(Collection<TopicPartition> partitions, ToLongFunction<TopicPartition> committedEnds)
+      throws ExecutionException, InterruptedException {
+    if (hangingIn(partitions).isEmpty()) {
+      return;
+    }
+    FenceProducersResult fenced = brokers.admin.fenceProducers(List.of(slice));
+    EndTxnRequestData end =
+        new EndTxnRequestData()
+            .setTransactionalId(slice)
+            .setProducerId(fenced.producerId(slice).get())
+            .setProducerEpoch(fenced.epochId(slice).get());
+    // Before the fence, it may have been a successor's transaction that was open.
+    Map<Boolean, List<TopicPartition>> byOutcome =
+        hangingIn(partitions).entrySet().stream()
+            .collect(
+                Collectors.groupingBy(
+                    start -> start.getValue() < committedEnds.applyAsLong(start.getKey()),
+                    Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
+    try (BrokerLogs logs = new BrokerLogs(sink)) {
+      for (var outcome : byOutcome.entrySet()) {
+        Node coordinator = brokers.node(awaitEnd().orElseThrow().coordinatorId());
+        logs.writeMarkers(coordinator, end.setCommitted(outcome.getKey()), outcome.getValue());
+      }
+    }
+    throw new SinkFailure(
+        SinkFailure.Kind.PASSING,
+        "the brokers had lost the end of a transaction, which has been written again");
+  }
+
+  /** Returns where a transaction of the slice begins that has not ended, as far as it may see. */
+  private Map<TopicPartition, Long> hangingIn(Collection<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    long producerId =
+        awaitEnd().map(TransactionDescription::producerId).orElse(RecordBatch.NO_PRODUCER_ID);
+    Map<TopicPartition, Long> starts = new HashMap<>();
+    SinkBrokers.unless(
+            brokers.admin.describeProducers(partitions).all(),
+            AuthorizationException.class,
+            UnsupportedVersionException.class)
+        .orElse(Map.of())
+        .forEach((partition, state) ->
+            state.activeProducers().stream()
+                .filter(producer -> producer.producerId() == producerId)
+                .flatMapToLong(producer -> producer.currentTransactionStartOffset().stream())
+                .forEach(start -> starts.put(partition, start)));
+    // It hangs only if it holds consumers up.
+    brokers
+        .endsOf(starts.keySet(), IsolationLevel.READ_COMMITTED)
+        .forEach((partition, stable) ->
+            starts.computeIfPresent(
+                partition, (_, start) -> start < stable.offset() ? null : start));
+    return starts;
+  }
+}

@@ -1,0 +1,203 @@
+package io.tidemark.connectors.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.connectors.SinkTarget.SliceWriter;
+import io.tidemark.connectors.TestTopic;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A broker that crashes can lose the marker of a transaction that has ended, or never write it. */
+@Tag("slow")
+class LostMarkersTest extends SliceWriterFixture {
+  private static final int MARKER_BYTES = 78;
+
+  @Test
+  void anIdleWriterHasTheMarkerOfItsCommitWrittenAgain() throws Exception {
+    KafkaSink sink = newSink("idle");
+    SliceWriter writer = send(sink, "tidemark-idle-0", 3, "sent");
+
+    crashAndLoseLastMarker(sink, "idle");
+    TestTopic.await(() -> writer.verify().handle((_, thrown) -> thrown != null).join());
+
+    assertThat(positionOf(sink, "tidemark-idle-0")).contains("sent");
+    assertThat(readableRecords(sink)).isEqualTo(3);
+  }
+
+  @Test
+  void theNextCommitDoesNotTakeInRecordsThatWereAborted() throws Exception {
+    KafkaSink sink = newSink("aborted");
+    send(sink, "tidemark-aborted-0", 3, "first");
+    abortOneRecord(sink, "tidemark-aborted-0");
+
+    crashAndLoseLastMarker(sink, "aborted");
+    send(sink, "tidemark-aborted-0", 2, "second");
+
+    assertThat(readableRecords(sink)).isEqualTo(5);
+  }
+
+  @Test
+  void aSliceStopsIfTheNextAbortHasTakenInRecordsThatWereCommitted() throws Exception {
+    KafkaSink sink = newSink("taken");
+    send(sink, "tidemark-taken-0", 3, "sent");
+
+    crashAndLoseLastMarker(sink, "taken");
+    abortOneRecord(sink, "tidemark-taken-0");
+
+    assertThatThrownBy(() -> positionOf(sink, "tidemark-taken-0"))
+        .hasMessageContaining("have lost records");
+  }
+
+  @Test
+  void aSinkOpensBehindTheHangingPositionOfOneThatIsGone() throws Exception {
+    kafka.createTopic("behind", 1);
+    KafkaSink sink = sink(kafka.address(), "behind", "hanging");
+    send(sink, "tidemark-gone-0", 1, "last");
+
+    crashAndLoseLastMarker(sink, "hanging");
+
+    assertThat(positionOf(sink, "tidemark-behind-0")).isEmpty();
+    assertThat(positionOf(sink, "tidemark-gone-0")).contains("last");
+  }
+
+  @Test
+  void recordsThatRetentionHasRemovedAreNoLoss() throws Exception {
+    KafkaSink sink = newSink("expired");
+    send(sink, "tidemark-expired-0", 3, "sent");
+    assertThat(readableRecords(sink)).isEqualTo(3);
+
+    kafka.expire("expired", 3);
+
+    assertThat(positionOf(sink, "tidemark-expired-0")).contains("sent");
+  }
+
+  @Test
+  void aLoginThatMayNotReadItsTopicGoesOn() throws Exception {
+    KafkaSink sink = newSink("unread");
+    send(sink, "tidemark-unread-0", 3, "first");
+    try (SinkBrokers brokers = new SinkBrokers(sink)) {
+      var topic = new ResourcePattern(ResourceType.TOPIC, "unread", PatternType.LITERAL);
+      var write =
+          new AccessControlEntry(
+              "User:ANONYMOUS", "*", AclOperation.WRITE, AclPermissionType.ALLOW);
+      brokers.admin.createAcls(List.of(new AclBinding(topic, write))).all().get();
+      var partitions = List.of(new TopicPartition("unread", 0));
+      while (SinkBrokers.unless(
+              brokers.admin.describeProducers(partitions).all(), AuthorizationException.class)
+          .isPresent()) {
+        Thread.sleep(10);
+      }
+    }
+
+    send(sink, "tidemark-unread-0", 3, "second");
+
+    assertThat(positionOf(sink, "tidemark-unread-0")).contains("second");
+  }
+
+  @Test
+  void anAbortedPositionDoesNotCountHoweverFarBehindItsMarkerItLies() throws Exception {
+    KafkaSink sink = newSink("far");
+    send(sink, "tidemark-far-0", 1, "committed");
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        var dead = inTransaction(kafka, "tidemark-far-0");
+        var busy = inTransaction(kafka, "tidemark-busy-0")) {
+      String value = brokers.describeTarget().topicId() + " aborted";
+      dead.send(ProgressTopic.record(sink, "tidemark-far-0", value)).get();
+      for (int i = 0; i < 3000; i++) {
+        var _ = busy.send(ProgressTopic.record(sink, "tidemark-busy-0", "x".repeat(1000)));
+      }
+      busy.commitTransaction();
+
+      assertThat(positionOf(sink, "tidemark-far-0")).contains("committed");
+    }
+  }
+
+  @Test
+  void whatRelease040HasSentIsWatchedFromTheFirstOpeningOn() throws Exception {
+    KafkaSink sink = newSink("old");
+    opened(sink, "tidemark-any-0");
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        var old = inTransaction(kafka, "tidemark-old-0")) {
+      old.send(new ProducerRecord<>("old", new byte[1])).get();
+      String value = brokers.describeTarget().topicId() + " position";
+      old.send(ProgressTopic.record(sink, "tidemark-old-0", value)).get();
+      old.commitTransaction();
+    }
+    abortOneRecord(sink, "tidemark-old-1");
+    assertThat(positionOf(sink, "tidemark-old-0")).contains("position");
+    assertThat(positionOf(sink, "tidemark-old-0")).contains("position");
+
+    crash(sink, "old", _ -> 0);
+
+    assertThatThrownBy(() -> positionOf(sink, "tidemark-old-0"))
+        .hasMessageContaining("have lost records");
+  }
+
+  private static void abortOneRecord(KafkaSink sink, String slice) throws Exception {
+    try (var producer = inTransaction(kafka, slice)) {
+      producer.send(new ProducerRecord<>(sink.topic, new byte[1])).get();
+      producer.abortTransaction();
+    }
+  }
+
+  private static void crashAndLoseLastMarker(KafkaSink sink, String topic) throws Exception {
+    crash(sink, topic, bytes -> bytes - MARKER_BYTES);
+  }
+
+  private static void crash(KafkaSink sink, String topic, LongUnaryOperator keptBytes)
+      throws Exception {
+    try (SinkBrokers brokers = new SinkBrokers(sink)) {
+      var ending =
+          new ListTransactionsOptions()
+              .filterStates(
+                  List.of(TransactionState.PREPARE_COMMIT, TransactionState.PREPARE_ABORT));
+      while (!brokers.admin.listTransactions(ending).all().get().isEmpty()) {
+        Thread.sleep(10);
+      }
+    }
+    kafka.kill();
+    Path log = kafka.logDir().resolve(topic + "-0/00000000000000000000.log");
+    try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+      file.truncate(keptBytes.applyAsLong(file.size()));
+    }
+    kafka.restart();
+  }
+
+  /** Reads a topic to its end, as a consumer of committed records. */
+  private static int readableRecords(KafkaSink sink) {
+    TopicPartition partition = new TopicPartition(sink.topic, 0);
+    AtomicInteger count = new AtomicInteger();
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        var all = brokers.newConsumer(IsolationLevel.READ_UNCOMMITTED, "earliest");
+        var committed = brokers.newConsumer(IsolationLevel.READ_COMMITTED, "earliest")) {
+      long end = all.endOffsets(List.of(partition), Duration.ofMinutes(1)).get(partition);
+      committed.assign(List.of(partition));
+      TestTopic.await(() -> {
+        count.addAndGet(committed.poll(Duration.ofMillis(20)).count());
+        return committed.position(partition, Duration.ofMinutes(1)) >= end;
+      });
+    }
+    return count.get();
+  }
+}

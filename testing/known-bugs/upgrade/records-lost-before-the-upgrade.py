@@ -1,0 +1,32 @@
+"""A sink does not notice that the brokers lost its records between the end of release 0.4.0 and the start of this one.
+
+Right: the sink is `stopped`, or its topic has all rows. CONTROL=1 kills the broker but cuts nothing.
+"""
+import os, time
+from rig import Short, bar, until
+from sinklib import drained, records, sink, status
+
+
+def check(rig):
+    rig.start_broker()
+    cluster = rig.cluster()
+    s, kafka = cluster.switch_to(rig.release("0.4.0")).up("--nodes", 1, "--shards", 4, "--no-warm-up").session(), rig.producer()
+    kafka.create("out")
+    s.query("CREATE TABLE t (id int PRIMARY KEY)")
+    s.query(sink(rig, "out", "t", key="id"))
+    s.query("INSERT INTO t VALUES (1), (2), (3)")
+    drained(s, "out", 90)
+    time.sleep(3)
+    cluster.switch_to()
+    rig.broker.kill()
+    rig.broker.wait()
+    if not os.environ.get("CONTROL"):
+        os.truncate(next((rig.folder / "kafka" / "out-0").glob("*.log")), 0)
+    rig.broker = rig.spawn("kafka", rig.broker.args, cwd=rig.folder)
+    s, kafka = cluster.up().session(), rig.producer()
+    if not until(lambda: status(s, "out").startswith("stopped") or len(records(kafka, "out")) == 3, 40):
+        raise Short(f"the sink shows '{status(s, 'out')}', and its topic has {len(records(kafka, 'out'))} of 3 rows")
+    return status(s, "out")
+
+
+bar(check)
