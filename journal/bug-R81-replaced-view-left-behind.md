@@ -11,6 +11,9 @@ for a backlog that grew beside the backfill.
 
 **Not taken.** Making the test's views critical would have hidden it.
 
-**Test.** `ReplaceTest`, unchanged. It shows the bug only at times.
+**Test.** `ReplacedViewsTest` drives both rules without a clock. `ReplaceTest` is unchanged, and shows the bug only at times.
+
+**What the first fix missed.** The new test failed in two more ways. A view that the replaced one reads could still be left behind, and take it along. And the growth beside a backfill counted
+again in the epoch after the build had ended, which fits the test that failed after a cancel. Both are fixed: inputs are spared too, and growth counts only over 5 s without a build.
 
 **Cost.** A costly view that has not yet fallen behind delays others for as long as its replacement takes, and a moderately costly one does during any backfill.

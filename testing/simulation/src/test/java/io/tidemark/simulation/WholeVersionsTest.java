@@ -118,6 +118,20 @@ class WholeVersionsTest {
   }
 
   @Test
+  void aBackfillOutlastsOneBurst() {
+    define(SEEN + "count(*) FROM wires");
+    wires.stallReplays(true);
+    CompletableFuture<?> replaced = session().define(SEEN + "count(*), sum(amount) FROM wires");
+    simulation.runFor(Duration.ofSeconds(55));
+    append(5);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    wires.stallReplays(false);
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(replaced).isCompleted();
+  }
+
+  @Test
   void theFirstViewOfAnUpsertSourceFailsIfTheSourceStops() {
     define(
         "CREATE SOURCE again (payer BIGINT PRIMARY KEY, payee BIGINT, amount BIGINT) WITH (connector = 'simulated', envelope = 'upsert')");

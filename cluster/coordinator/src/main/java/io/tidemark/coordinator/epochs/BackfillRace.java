@@ -14,72 +14,74 @@ import org.jspecify.annotations.Nullable;
  * one generation.
  */
 final class BackfillRace {
-  private static final long PATIENCE_NANOS = PlacementLimits.HOPELESS_MILLIS * 1_000_000;
+  /** One burst can fall into two laps. */
+  private static final int LOST_LAPS = 3;
 
-  private final SourceWatch watch;
+  private static final long LAP_NANOS = PlacementLimits.HOPELESS_MILLIS * 1_000_000 / LOST_LAPS;
+
+  private final Loss toReaders = new Loss();
+  private final Loss toEnds = new Loss();
+  private final Loss stored = new Loss();
   private @Nullable Gap last;
-
-  /** What the gap has grown by while the view could read: in all, and up to the present lap. */
-  private Gap lost = Gap.NONE;
-
-  private Gap lostBeforeLap = Gap.NONE;
-  private boolean inputHasGrownAllLap = true;
+  private long lastStoredBytes;
+  private long lapNanos;
   private boolean hasMetReaders;
 
   /** How many events a view is behind the live readers at some time, and behind the logs' ends. */
-  private record Gap(long nanos, long toReaders, long toEnds) {
-    static final Gap NONE = new Gap(0, 0, 0);
+  record Gap(long nanos, long toReaders, long toEnds) {}
 
-    Gap plus(int sign, Gap other) {
-      return new Gap(
-          nanos + sign * other.nanos,
-          toReaders + sign * other.toReaders,
-          toEnds + sign * other.toEnds);
+  /** How far one distance has grown since the race began. */
+  private static final class Loss {
+    long total;
+    private long worst;
+
+    /** The laps that have ended worse than all before, since one last ended without a loss. */
+    private int laps;
+
+    /** Ends a lap, and returns whether the distance keeps growing. */
+    boolean endLap(boolean counts) {
+      if (total <= 0 || !counts) {
+        laps = 0;
+        worst = Math.max(0, total);
+      } else if (total > worst) {
+        worst = total;
+        return ++laps >= LOST_LAPS;
+      }
+      return false;
     }
-
-    /** Readers that work a backlog off outrun the logs, and overloaded ones fall behind those. */
-    boolean isLoss() {
-      return toReaders > 0 && toEnds > 0;
-    }
-  }
-
-  BackfillRace(SourceWatch watch) {
-    this.watch = watch;
   }
 
   /**
-   * Takes note of a commit, and returns whether the view has lost ground for a whole lap. A long
-   * backfill outlasts a peak, as long as it keeps some of what it has gained.
+   * Takes note of a commit, and returns whether the view keeps losing ground. A long backfill
+   * outlasts a peak as long as it keeps some of what it has gained, and any outlasts a burst.
    *
-   * @param mayRead false while all backfills give way to live events
-   * @param inputGrows whether it has all its history, but ever more stored input
+   * @param now null while that is unknown, or all backfills give way to live events
+   * @param storedBytes its stored input if it has all its history, and otherwise 0
    */
-  boolean isLost(
-      BackfillProgress progress,
-      CommittedEpoch epoch,
-      boolean mayRead,
-      boolean inputGrows,
-      long nowNanos) {
-    Gap now = mayRead ? gapOf(progress, epoch, nowNanos) : null;
+  boolean isLost(@Nullable Gap now, long storedBytes) {
     if (now != null && last != null) {
-      lost = lost.plus(1, now).plus(-1, last);
+      lapNanos += now.nanos - last.nanos;
+      toReaders.total += now.toReaders - last.toReaders;
+      toEnds.total += now.toEnds - last.toEnds;
+      stored.total = lastStoredBytes == 0 ? 0 : stored.total + storedBytes - lastStoredBytes;
     }
     last = now;
-    inputHasGrownAllLap &= inputGrows;
+    lastStoredBytes = storedBytes;
     hasMetReaders |= now != null && now.toReaders <= 0;
-    Gap lap = lost.plus(-1, lostBeforeLap);
-    if (lap.nanos < PATIENCE_NANOS) {
+    if (lapNanos < LAP_NANOS) {
       return false;
     }
-    boolean isLost = inputHasGrownAllLap || (lap.isLoss() && lost.isLoss() && !hasMetReaders);
-    lostBeforeLap = lost;
-    inputHasGrownAllLap = true;
+    boolean trailsReaders = toReaders.endLap(!hasMetReaders);
+    boolean trailsEnds = toEnds.endLap(!hasMetReaders);
+    boolean inputGrows = stored.endLap(true);
+    lapNanos %= LAP_NANOS;
     hasMetReaders = false;
-    return isLost;
+    // Readers that work a backlog off outrun the logs, and overloaded ones fall behind those.
+    return inputGrows || (trailsReaders && trailsEnds);
   }
 
   /** Returns null while a log cannot be seen. */
-  private @Nullable Gap gapOf(BackfillProgress progress, CommittedEpoch epoch, long nowNanos) {
+  static @Nullable Gap gapOf(SourceWatch watch, BackfillProgress progress, CommittedEpoch epoch, long nowNanos) {
     long toReaders = 0;
     long toEnds = 0;
     for (Map.Entry<RelationId, long[]> own : progress.offsets().entrySet()) {

@@ -63,15 +63,15 @@ final class Backfills {
     final SortedMap<RelationId, long[]> countedFrom = new TreeMap<>();
     final SortedMap<RelationId, long[]> auditedFrom = new TreeMap<>();
     final FirstRead firstRead;
-    final BackfillRace race;
+    final BackfillRace race = new BackfillRace();
     final SortedMap<RelationId, Long> watermarks = new TreeMap<>();
     int loadedShards;
+    boolean losesGround;
 
     /** Whether its starts are only where an earlier leader or attempt left off. */
     boolean isResumed;
 
-    Course(FirstRead firstRead, BackfillRace race) {
-      this.race = race;
+    Course(FirstRead firstRead) {
       this.firstRead = firstRead;
     }
   }
@@ -194,10 +194,14 @@ final class Backfills {
         .builds()
         .forEach((view, progress) -> {
           Course course = started.get(view);
-          boolean inputGrows =
-              isLevel(view, epoch) && paced.losesGround(view, epoch, clock.nanos());
-          if (course != null
-              && course.race.isLost(progress, epoch, mayRead, inputGrows, clock.nanos())) {
+          if (course == null) {
+            return;
+          }
+          boolean isLevel = isLevel(view, epoch);
+          course.losesGround = isLevel && paced.losesGround(view, epoch, clock.nanos());
+          if (course.race.isLost(
+              mayRead ? BackfillRace.gapOf(watch, progress, epoch, clock.nanos()) : null,
+              isLevel ? InputQuota.storedBytes(epoch).getOrDefault(view, 0L) : 0)) {
             fail(
                 view,
                 SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -300,7 +304,7 @@ final class Backfills {
   private boolean isBuilt(Build build, RelationId view, CommittedEpoch epoch) {
     return isLevel(view, epoch)
         && (!isDelayed(view, epoch)
-            || (paced.losesGround(view, epoch, clock.nanos())
+            || (requireNonNull(started.get(view)).losesGround
                 && build.predecessorOf(view).stream().allMatch(old -> isDelayed(old, epoch))));
   }
 
@@ -338,7 +342,7 @@ final class Backfills {
 
   private @Nullable Course start(
       Catalog catalog, Relation.View view, Function<Build, Optional<BackfillStarts>> startsOf) {
-    Course course = new Course(new FirstRead(clock, watch, buildSources), new BackfillRace(watch));
+    Course course = new Course(new FirstRead(clock, watch, buildSources));
     BackfillProgress resumed = state.history().latest().builds().get(view.id());
     if (resumed != null) {
       // It must not sit an epoch out, or it would miss the changes of the shards that it has

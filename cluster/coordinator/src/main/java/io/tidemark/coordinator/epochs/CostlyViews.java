@@ -61,6 +61,9 @@ final class CostlyViews {
    */
   Set<RelationId> judge(
       Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced, boolean isSlow) {
+    if (!catalog.builds().isEmpty()) {
+      backlogs.noteBackfill();
+    }
     SortedSet<RelationId> sources = new TreeSet<>();
     costs.forEach((id, cost) -> {
       if (matters(cost) && !paced.contains(id)) {
@@ -118,9 +121,7 @@ final class CostlyViews {
       // A backlog that grows beside a backfill proves nothing against an ordinary view.
       boolean costsMore =
           costsFarMore
-              || (grows
-                  && fallsBehind
-                  && catalog.builds().isEmpty()
+              || (backlogs.growsByItself(source) && fallsBehind
                   && least.nanos() >= MORE * others);
       // In a backlog that all share, leaving a view behind must really free the others.
       if (matters(least)

@@ -163,8 +163,9 @@ final class PacedViews {
     return all;
   }
 
+  /** Returns whether a view is being replaced, or lies under one that is. */
   private static boolean isReplaced(RelationId view, Catalog catalog) {
-    return catalog.builds().stream().anyMatch(build -> build.replaces().contains(view));
+    return catalog.builds().stream().flatMap(build -> build.replaces().stream()).anyMatch(old -> catalog.inputs().needs(old, view));
   }
 
   /** Returns whether other relations' operators feed a view, and would be slowed along with it. */
@@ -246,7 +247,7 @@ final class PacedViews {
     long bytes = InputQuota.storedBytes(epoch).getOrDefault(view, 0L);
     boolean isDue = pace.lapBytes == 0 || nowNanos - pace.lapNanos >= PlacementLimits.LAP_NANOS;
     if (bytes == 0 || (isDue && !pace.overloaded)) {
-      pace.losesGround = pace.lapBytes > 0 && bytes >= pace.lapBytes;
+      pace.losesGround = pace.lapBytes > 0 && bytes > pace.lapBytes;
       pace.lapBytes = bytes;
       pace.lapNanos = nowNanos;
     }

@@ -43,6 +43,8 @@ final class SourceBacklogs {
   /** For each table, whether its changes wait: in a large write, or in a view that is not paced. */
   private final Map<RelationId, Boolean> tables = new HashMap<>();
 
+  private long backfillNanos = Long.MIN_VALUE;
+
   private record Sample(long nanos, long events) {}
 
   /** The sum of a source's offsets, its rise in the last epoch, and when it last rose. */
@@ -169,6 +171,16 @@ final class SourceBacklogs {
   /** Returns whether a backlog has not shrunk in a whole lap. */
   boolean grows(RelationId source) {
     return nanosLeft(source, PlacementLimits.LAP_NANOS) == Long.MAX_VALUE;
+  }
+
+  /** Notes that a backfill has had its part in the backlogs up to now. */
+  void noteBackfill() {
+    late.values().forEach(samples -> backfillNanos = Math.max(backfillNanos, samples.getLast().nanos));
+  }
+
+  /** Returns whether a backlog {@link #grows}, in a lap without a backfill. */
+  boolean growsByItself(RelationId source) {
+    return grows(source) && requireNonNull(late.get(source)).getFirst().nanos > backfillNanos;
   }
 
   /** Returns 0 until the backlog has been watched for some time. */
