@@ -76,6 +76,16 @@ class AggregateMemoryTest {
   }
 
   @Test
+  void aSetOfShortValuesTakesLittleForEach() {
+    client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
+    String count =
+        "SELECT count(DISTINCT (a * 500 + b / 2)::text) FROM generate_series(1, %d) a, generate_series(0, 999) b";
+
+    assertThat(client.query(count.formatted(240))).containsExactly("120000");
+    assertRefused(count.formatted(1000));
+  }
+
+  @Test
   void aSetOfValuesIsChargedAndSpillsWhereItCan() {
     client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
     String count =
