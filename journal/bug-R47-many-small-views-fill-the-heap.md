@@ -14,5 +14,22 @@
 
 **Cost.** On a small heap, such tools are dropped and made again sooner.
 
-**Left.** The same dump had 37 MB of the coordinators' log, 33 MB of catalogs and 34 MB for the stores' 42,000 tables. Nothing refuses further views when those fill a heap.
-With 3,000 views the node still died, so the bug stays open (`views/small-write-under-many-views-kills-node.py`).
+## The sum of all views
+
+With 3,000 views the node still died. Of 221 MB, the store's 76,000 tables took 94 and definitions some 65. So the count that matters is views times shards, and the default is 256 shards where the script has 16.
+
+**Fix.** The leader refuses a statement after which the relations would take over half of any node's heap (`CatalogRoom`). Nodes report their heaps, and a stored graph says how many tables it can fill (`StateTables`).
+A table measured 450 bytes alone, and 1 KB with a segment and one pin's archive. It counts as 1.8 KB.
+
+| Other option | Why not |
+| --- | --- |
+| A fixed number of views | One join in 256 shards takes as much as thirty sums in 16. |
+| Go by what the heap holds now | Views of an empty table hold nothing, and the write that fills them cannot be refused. |
+| Check on the gateway | Statements of several sessions would each pass. |
+
+**Test.** `CatalogRoomTest` and `ManySmallPartsTest.viewsThatTheHeapHasNoRoomForAreRefused`, which failed without the check. A node of 1 GiB with slightly more views than now fit, 145 in 256 shards
+and 1,810 in 16, lived through a pin and three writes of all rows. With 1,810, each write took 90 to 160 s on three shared CPUs.
+
+**Cost.** Views with few keys are refused although they would fit: 300 of the kind that is now refused at about 140 ran with 141 MB of heap.
+
+**Left.** A view of an earlier release counts as one table in each shard until it is replaced. Nothing keeps an operator from giving a full cluster smaller or fewer nodes.

@@ -138,7 +138,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     pinTimers = new PinTimers(clock);
     writeTimers = new WriteTimers(clock);
 
-    proposer = new Proposer(state, record -> log.append(Codec.encodeCompactly(record)));
+    proposer =
+        new Proposer(state, record -> log.append(Codec.encodeCompactly(record)), register::heaps);
     this.state = state;
     this.workers = workers;
     this.gateways = gateways;

@@ -287,7 +287,8 @@ public sealed interface ToCoordinator {
       boolean stopping,
       long wallMillis,
       NodeRelease release,
-      boolean serving)
+      boolean serving,
+      long heapBytes)
       implements ToCoordinator {}
 
   /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */

@@ -15,9 +15,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param compiledAs the id by which it names its own view
  * @param inputs for each id by which it names an input, the id of that relation now
+ * @param tables null if a release up to 0.4.0 stored it. It follows from the graph, for those who
+ *     do not read that.
  */
 public record StoredGraph(
-    byte[] encoded, RelationId compiledAs, SortedMap<RelationId, RelationId> inputs) {
+    byte[] encoded,
+    RelationId compiledAs,
+    SortedMap<RelationId, RelationId> inputs,
+    @Nullable TableCount tables) {
+  /**
+   * How many of the store's tables a view fills, once it has many keys.
+   *
+   * @param elsewhere the sum of those that lie in only a few shards
+   */
+  public record TableCount(int inEachShard, int elsewhere) {
+    public long in(int shardCount) {
+      return (long) inEachShard * shardCount + elsewhere;
+    }
+  }
+
   /** Release 0.4.0 stored graphs of any size uncompressed. */
   public StoredGraph {
     encoded = Compaction.of(encoded);
@@ -26,7 +42,7 @@ public record StoredGraph(
   StoredGraph renumbered(UnaryOperator<RelationId> ids) {
     SortedMap<RelationId, RelationId> moved = new TreeMap<>(inputs);
     moved.replaceAll((_, id) -> ids.apply(id));
-    return new StoredGraph(encoded, compiledAs, moved);
+    return new StoredGraph(encoded, compiledAs, moved, tables);
   }
 
   /** Returns the relation that an id in a view's graph stands for. */

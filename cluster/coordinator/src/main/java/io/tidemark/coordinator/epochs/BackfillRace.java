@@ -81,7 +81,8 @@ final class BackfillRace {
   }
 
   /** Returns null while a log cannot be seen. */
-  static @Nullable Gap gapOf(SourceWatch watch, BackfillProgress progress, CommittedEpoch epoch, long nowNanos) {
+  static @Nullable Gap gapOf(
+      SourceWatch watch, BackfillProgress progress, CommittedEpoch epoch, long nowNanos) {
     long toReaders = 0;
     long toEnds = 0;
     for (Map.Entry<RelationId, long[]> own : progress.offsets().entrySet()) {

@@ -121,8 +121,7 @@ final class CostlyViews {
       // A backlog that grows beside a backfill proves nothing against an ordinary view.
       boolean costsMore =
           costsFarMore
-              || (backlogs.growsByItself(source) && fallsBehind
-                  && least.nanos() >= MORE * others);
+              || (backlogs.growsByItself(source) && fallsBehind && least.nanos() >= MORE * others);
       // In a backlog that all share, leaving a view behind must really free the others.
       if (matters(least)
           && ((costsFarMore && fallsBehind)

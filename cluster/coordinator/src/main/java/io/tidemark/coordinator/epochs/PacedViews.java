@@ -165,7 +165,9 @@ final class PacedViews {
 
   /** Returns whether a view is being replaced, or lies under one that is. */
   private static boolean isReplaced(RelationId view, Catalog catalog) {
-    return catalog.builds().stream().flatMap(build -> build.replaces().stream()).anyMatch(old -> catalog.inputs().needs(old, view));
+    return catalog.builds().stream()
+        .flatMap(build -> build.replaces().stream())
+        .anyMatch(old -> catalog.inputs().needs(old, view));
   }
 
   /** Returns whether other relations' operators feed a view, and would be slowed along with it. */

@@ -175,7 +175,8 @@ final class SourceBacklogs {
 
   /** Notes that a backfill has had its part in the backlogs up to now. */
   void noteBackfill() {
-    late.values().forEach(samples -> backfillNanos = Math.max(backfillNanos, samples.getLast().nanos));
+    late.values()
+        .forEach(samples -> backfillNanos = Math.max(backfillNanos, samples.getLast().nanos));
   }
 
   /** Returns whether a backlog {@link #grows}, in a lap without a backfill. */

@@ -2,8 +2,10 @@ package io.tidemark.coordinator.membership;
 
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.consensus.log.Era;
+import io.tidemark.coordinator.state.CatalogRoom;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.NodeRelease;
+import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator.CoordinatorStatus;
 import io.tidemark.protocol.ToCoordinator.Ping;
 import io.tidemark.protocol.ToCoordinator.Presence;
@@ -14,6 +16,7 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -222,6 +225,23 @@ public final class NodeRegistry {
   public @Nullable NodeRelease releaseOf(NodeId node) {
     Presence presence = presence(node);
     return presence == null ? null : presence.release();
+  }
+
+  /** Returns the heaps of the nodes that are running, or have replicas to come back to. */
+  public List<CatalogRoom.Heap> heaps(Placement placement) {
+    Map<NodeId, Integer> replicas = new HashMap<>();
+    placement.shards().stream()
+        .flatMap(shard -> shard.permanent().stream())
+        .forEach(node -> replicas.merge(node, 1, Integer::sum));
+    List<CatalogRoom.Heap> heaps = new ArrayList<>();
+    nodes.forEach((node, heard) -> {
+      if (isPresent(heard) || replicas.containsKey(node)) {
+        int shards =
+            heard.message.serving() ? placement.shards().size() : replicas.getOrDefault(node, 0);
+        heaps.add(new CatalogRoom.Heap(node, heard.message.heapBytes(), shards));
+      }
+    });
+    return heaps;
   }
 
   boolean hasHeardOf(NodeId node) {

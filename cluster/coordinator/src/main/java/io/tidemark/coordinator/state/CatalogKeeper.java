@@ -29,9 +29,11 @@ import java.util.TreeMap;
 final class CatalogKeeper {
   private final ClusterState state;
   private final CatalogDraft draft;
+  private final CatalogRoom room;
   private final SortedMap<RelationId, CommitLogRecord.Submitted> builds;
 
-  CatalogKeeper(ClusterState state, CatalogDraft draft) {
+  CatalogKeeper(ClusterState state, CatalogDraft draft, CatalogRoom room) {
+    this.room = room;
     this.state = state;
     this.draft = draft;
     builds = draft.builds();
@@ -77,6 +79,7 @@ final class CatalogKeeper {
     Catalog before = draft.catalog();
     Catalog after = CatalogChanges.apply(before, ddl, state.history().latest().errors());
     CatalogGuard.check(before, after);
+    room.check(before, after);
     Build build =
         after.builds().stream()
             .filter(each -> each.id().value() >= before.nextId())

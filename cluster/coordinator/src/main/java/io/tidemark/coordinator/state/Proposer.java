@@ -1,10 +1,13 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.types.ClusterVersion;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A leader's only way into the log. It logs each request about the catalog as the {@link
@@ -17,9 +20,19 @@ import java.util.function.Consumer;
 public final class Proposer {
   private final ClusterState proposed;
   private final Consumer<CommitLogRecord> log;
+  private final Function<Placement, List<CatalogRoom.Heap>> heaps;
+
+  /** Makes one that knows of no node, and so finds room for any catalog. */
+  public Proposer(ClusterState applied, Consumer<CommitLogRecord> log) {
+    this(applied, log, _ -> List.of());
+  }
 
   /** Starts from a state to which all earlier records have been applied. */
-  public Proposer(ClusterState applied, Consumer<CommitLogRecord> log) {
+  public Proposer(
+      ClusterState applied,
+      Consumer<CommitLogRecord> log,
+      Function<Placement, List<CatalogRoom.Heap>> heaps) {
+    this.heaps = heaps;
     this.proposed = applied.copy();
     this.log = log;
   }
@@ -85,7 +98,8 @@ public final class Proposer {
 
   private CatalogChange decide(Consumer<CatalogKeeper> decision) {
     CatalogDraft draft = new CatalogDraft(proposed);
-    decision.accept(new CatalogKeeper(proposed, draft));
+    decision.accept(
+        new CatalogKeeper(proposed, draft, new CatalogRoom(proposed.placement(), heaps)));
     return draft.change();
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.epochs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.OptionalInt;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
@@ -10,7 +11,8 @@ class BackfillRaceTest {
   void oneBurstEndsNoBackfillWheneverItComes() {
     for (int first = 1; first < 200; first++) {
       int start = first;
-      IntToLongFunction gap = second -> 10_000 - 10L * second + 1000L * Math.clamp(second - start, 0, 5);
+      IntToLongFunction gap =
+          second -> 10_000 - 10L * second + 1000L * Math.clamp(second - start, 0, 5);
       assertThat(lostAt(gap, _ -> 0)).as("from second %d", start).isEmpty();
       assertThat(lostAt(_ -> 0, gap)).as("from second %d", start).isEmpty();
     }
@@ -41,7 +43,9 @@ class BackfillRaceTest {
     BackfillRace race = new BackfillRace();
     for (int second = 0; second < 900; second++) {
       long gap = events.applyAsLong(second);
-      if (race.isLost(new BackfillRace.Gap(second * 1_000_000_000L, gap, gap), storedBytes.applyAsLong(second))) {
+      if (race.isLost(
+          new BackfillRace.Gap(second * 1_000_000_000L, gap, gap),
+          storedBytes.applyAsLong(second))) {
         return OptionalInt.of(second);
       }
     }

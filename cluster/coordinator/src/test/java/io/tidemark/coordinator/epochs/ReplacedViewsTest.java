@@ -2,13 +2,14 @@ package io.tidemark.coordinator.epochs;
 
 import static io.tidemark.coordinator.state.LoggedDdl.replace;
 import static io.tidemark.coordinator.state.LoggedDdl.source;
-import io.tidemark.coordinator.state.LoggedDdl;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Rel;
-import io.tidemark.plan.Statement;
+
+import io.tidemark.coordinator.state.LoggedDdl;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatchUp;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Statement;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
@@ -21,8 +22,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -69,7 +70,9 @@ class ReplacedViewsTest {
     log.start(replace("base", "s"));
     backlogs.keepsUp(log.id("s"));
     for (int second = 0; second < 12; second++) {
-      assertThat(verdict(second < 8 ? log.catalog() : cancelled, second)).as("second %d", second).isEmpty();
+      assertThat(verdict(second < 8 ? log.catalog() : cancelled, second))
+          .as("second %d", second)
+          .isEmpty();
     }
 
     var _ = verdict(cancelled, 13);
@@ -82,15 +85,24 @@ class ReplacedViewsTest {
     paced.addCostly(log.catalog().get(view), 0);
     long[] bytes = {100, 100, 101, 90};
 
-    assertThat(IntStream.range(0, bytes.length).mapToObj(lap ->
-            paced.losesGround(view, epoch(ViewError.storedInput(view, bytes[lap])), lap * 5 * SECOND_NANOS)))
+    assertThat(
+            IntStream.range(0, bytes.length)
+                .mapToObj(lap ->
+                    paced.losesGround(
+                        view,
+                        epoch(ViewError.storedInput(view, bytes[lap])),
+                        lap * 5 * SECOND_NANOS)))
         .containsExactly(false, false, true, false);
   }
 
   private Set<RelationId> verdict(Catalog catalog, int second) {
     backlogs.trails(log.id("s"), 1000L * (second + 1), second * SECOND_NANOS);
     Map<RelationId, ViewCost> costs =
-        Map.of(log.id("base"), new ViewCost(400_000_000, 1000), log.id("cheap"), new ViewCost(100_000_000, 1000));
+        Map.of(
+            log.id("base"),
+            new ViewCost(400_000_000, 1000),
+            log.id("cheap"),
+            new ViewCost(100_000_000, 1000));
     return costly.judge(catalog, costs, Set.of(), false);
   }
 
@@ -102,13 +114,21 @@ class ReplacedViewsTest {
   }
 
   private static CommittedEpoch epoch(ViewError... errors) {
-    return new CommittedEpoch(Stamp.ORIGIN, 0, 0, 0, 1, new TreeMap<>(), new TreeMap<>(), List.of(errors));
+    return new CommittedEpoch(
+        Stamp.ORIGIN, 0, 0, 0, 1, new TreeMap<>(), new TreeMap<>(), List.of(errors));
   }
 
   private LoggedDdl.Text normal(String name, String input) {
     return _ ->
         new Statement.Create(
-            new Relation.View(new RelationId(0), name, List.of(), "", new Rel.Scan(log.id(input), List.of()), Map.of(ViewOptions.PRIORITY, "normal"), false),
+            new Relation.View(
+                new RelationId(0),
+                name,
+                List.of(),
+                "",
+                new Rel.Scan(log.id(input), List.of()),
+                Map.of(ViewOptions.PRIORITY, "normal"),
+                false),
             false,
             false);
   }

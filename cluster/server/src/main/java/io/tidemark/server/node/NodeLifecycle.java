@@ -179,7 +179,8 @@ public final class NodeLifecycle {
             stopping,
             platform.clock().wallMillis(),
             RELEASE,
-            config.roles().contains(Role.SERVING));
+            config.roles().contains(Role.SERVING),
+            platform.memory().heapBytes());
     Stream.concat(roster.coordinators().stream(), config.coordinators().keySet().stream())
         .distinct()
         .forEach(node -> network.send(node, Channel.COORDINATOR, presence));

@@ -78,4 +78,13 @@ public record AggregateSpec(
   public int sideTableCount() {
     return states.size() + 1;
   }
+
+  /** Returns how many tables of values an accumulator has, each as large as one of groups. */
+  public int valueTablesOf(AggregateCall call) {
+    return switch (call.function()) {
+      case COUNT, SUM -> call.distinct() ? 1 : 0;
+      case MIN, MAX -> retractable() ? 2 : 0;
+      case COLLECT, APPROX_COUNT, HISTOGRAM, PERCENTILE -> 1;
+    };
+  }
 }

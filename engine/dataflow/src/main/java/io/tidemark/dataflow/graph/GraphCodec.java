@@ -31,7 +31,7 @@ public final class GraphCodec {
     view.reads().forEach(id -> inputs.put(id, id));
     byte[] encoded =
         Codec.encodeCompactly(GraphParts.map(graph, Rel.class, GraphCodec::withoutInputs));
-    return view.withGraph(new StoredGraph(encoded, view.id(), inputs));
+    return view.withGraph(new StoredGraph(encoded, view.id(), inputs, StateTables.countIn(graph)));
   }
 
   /** The edges say where a node's rows come from, so the plans below it are left out. */

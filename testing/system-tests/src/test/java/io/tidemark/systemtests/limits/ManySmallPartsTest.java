@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
@@ -55,6 +56,20 @@ class ManySmallPartsTest {
     }
 
     assertThat(sql.executeUpdate("UPDATE t SET v = v + 1")).isEqualTo(1000);
+  }
+
+  @Test
+  void viewsThatTheHeapHasNoRoomForAreRefused() throws SQLException {
+    String counts = joined(0, 200, ",", "count(DISTINCT v + %1$d) AS c%1$d"::formatted);
+    IntFunction<String> view =
+        n -> "CREATE MATERIALIZED VIEW v%d AS SELECT s, %s FROM t GROUP BY s".formatted(n, counts);
+
+    assertThatThrownBy(() -> sql.execute(joined(0, 50, ";", view)))
+        .hasMessageContaining("too many views")
+        .hasFieldOrPropertyWithValue("SQLState", "54000");
+
+    sql.execute(joined(0, 5, ";", view));
+    insert(100);
   }
 
   @Test

@@ -1,0 +1,147 @@
+package io.tidemark.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.StoredGraph.TableCount;
+import io.tidemark.plan.Upserts;
+import io.tidemark.protocol.Placement;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Refuses relations that some node's heap has no room for. Rows can be evicted, but definitions and
+ * the heads of the store's tables cannot. A view counts as if it had rows in all its shards, since
+ * nothing could refuse those later.
+ */
+public final class CatalogRoom {
+  /** What one table of one replica takes, with its entries in a few segments and pins' archives. */
+  private static final int TABLE_BYTES = 1800;
+
+  /** A node holds a graph and its plan several times, encoded and decoded. */
+  private static final int COPIES_OF_A_GRAPH = 5;
+
+  /** Stands for the graph of a relation that has none. */
+  private static final int DEFINITION_BYTES = 1024;
+
+  /** Relations may take half of a heap, and so many times that while some are being replaced. */
+  private static final double WHILE_REPLACING = 1.125;
+
+  private static final TableCount OF_UPSERTS = new TableCount(2, 0);
+  private static final TableCount OF_AN_EARLIER_RELEASE = new TableCount(1, 0);
+
+  private final Placement placement;
+  private final Function<Placement, List<Heap>> heaps;
+
+  /** A node's heap, and how many shards it has replicas of. */
+  public record Heap(NodeId node, long bytes, int shards) {}
+
+  CatalogRoom(Placement placement, Function<Placement, List<Heap>> heaps) {
+    this.placement = placement;
+    this.heaps = heaps;
+  }
+
+  /**
+   * Fails unless a statement's new relations fit. A catalog that is too large already, as an
+   * earlier release or larger nodes may have left it, can still have its views repaired.
+   */
+  void check(Catalog before, Catalog after) {
+    if (after.nextId() == before.nextId()) {
+      return;
+    }
+    List<Relation> lasting = new ArrayList<>(after.userRelations());
+    Set<RelationId> replaced =
+        after.builds().stream().flatMap(build -> build.replaces().stream()).collect(toSet());
+    lasting.removeIf(relation -> replaced.contains(relation.id()));
+    boolean grows =
+        lasting.stream()
+            .anyMatch(relation ->
+                relation.id().value() >= before.nextId() && addsTables(relation, after));
+    Size afterwards = sizeOf(lasting);
+    List<Relation> all = new ArrayList<>(after.userRelations());
+    Set<RelationId> shared =
+        after
+            .views()
+            .filter(CatalogRoom::sharesState)
+            .map(view -> requireNonNull(view.inheritance()).predecessor())
+            .collect(toSet());
+    all.removeIf(relation -> shared.contains(relation.id()));
+    Size meanwhile = sizeOf(all);
+    for (Heap heap : heaps.apply(placement)) {
+      long limit = heap.bytes / 2;
+      if (grows && afterwards.on(heap) > limit) {
+        throw refusal(heap, afterwards, limit);
+      }
+      long passingLimit = (long) (WHILE_REPLACING * Math.max(limit, afterwards.on(heap)));
+      if (meanwhile.on(heap) > passingLimit) {
+        throw refusal(heap, meanwhile, passingLimit);
+      }
+    }
+  }
+
+  private boolean addsTables(Relation added, Catalog catalog) {
+    Relation old =
+        catalog
+            .buildOf(added.id())
+            .flatMap(build -> build.predecessorOf(added.id()))
+            .map(catalog::get)
+            .orElse(null);
+    if (old instanceof Relation.View view
+        && view.graph() != null
+        && view.graph().tables() == null) {
+      return false;
+    }
+    return old == null || tablesOf(List.of(added)) > tablesOf(List.of(old));
+  }
+
+  private static boolean sharesState(Relation.View view) {
+    return view.building() && view.inheritance() != null && !view.inheritance().kept().isEmpty();
+  }
+
+  private record Size(long definitionBytes, long bytesPerShard) {
+    long on(Heap heap) {
+      return definitionBytes + heap.shards * bytesPerShard;
+    }
+  }
+
+  private Size sizeOf(List<Relation> relations) {
+    long encodedBytes = 0;
+    for (Relation relation : relations) {
+      StoredGraph graph = relation instanceof Relation.View view ? view.graph() : null;
+      encodedBytes += graph == null ? DEFINITION_BYTES : graph.encoded().length;
+    }
+    return new Size(
+        COPIES_OF_A_GRAPH * encodedBytes,
+        TABLE_BYTES * tablesOf(relations) / Math.max(1, placement.shards().size()));
+  }
+
+  private long tablesOf(List<Relation> relations) {
+    return relations.stream()
+        .mapToLong(relation -> tablesOf(relation).in(placement.shards().size()))
+        .sum();
+  }
+
+  private static TableCount tablesOf(Relation relation) {
+    if (relation instanceof Relation.View view && view.graph() != null) {
+      return requireNonNullElse(view.graph().tables(), OF_AN_EARLIER_RELEASE);
+    }
+    return Upserts.feed(relation) ? OF_UPSERTS : new TableCount(0, 1);
+  }
+
+  private static SqlException refusal(Heap heap, Size size, long limit) {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "too many views and other relations: together they would take %d MB of the heap of node %s, which has room for %d MB; drop some, or give the nodes more memory"
+            .formatted(Math.ceilDiv(size.on(heap), 1 << 20), heap.node.name(), limit >> 20));
+  }
+}
