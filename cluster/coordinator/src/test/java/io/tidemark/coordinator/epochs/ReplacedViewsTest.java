@@ -91,7 +91,7 @@ class ReplacedViewsTest {
                     paced.losesGround(
                         view,
                         epoch(ViewError.storedInput(view, bytes[lap])),
-                        lap * 5 * SECOND_NANOS)))
+                        lap * 5L * SECOND_NANOS)))
         .containsExactly(false, false, true, false);
   }
 
