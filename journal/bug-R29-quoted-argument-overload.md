@@ -10,4 +10,6 @@
 
 **Test.** `function-of-quoted-arguments.case`. I also compared 3,120 random calls of random overloads with PostgreSQL 15.
 
-**Left.** Eleven of those differed, all with a bare `NULL` passed to a user's overload of a built-in name, such as `to_char` or `array_length`. PostgreSQL has further built-in candidates there.
+Eleven of those differed, all with a bare `NULL` passed to a user's overload of a built-in name, such as `to_char` or `array_length`. PostgreSQL has further built-in candidates there.
+I compared every built-in name's forms with `pg_proc`. The seven that are absent now count as candidates, and so does an array's parameter for an untyped argument. A call that means one of them fails
+(`function-beside-absent-built-in.case`, which was the expected failure). Refusing those forms outright was my first plan, but it would have hidden a user's own `to_char(int, text)`.

@@ -62,6 +62,11 @@ public final class Functions {
         : Library.declarations(name, arguments);
   }
 
+  /** As {@link #declarations}, for the forms of a built-in function that only PostgreSQL has. */
+  public static List<List<SqlType>> absentDeclarations(String name) {
+    return Library.ABSENT_FORMS.getOrDefault(name, List.of());
+  }
+
   /** Returns a resolved call, with its arguments cast as needed. */
   public static Expr call(String name, List<Expr> arguments) {
     Signature signature = resolve(name, arguments.stream().map(Expr::type).toList());

@@ -1,5 +1,7 @@
 package io.tidemark.expression.function;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -12,11 +14,12 @@ final class GenericDeclarations {
   /** Returns the declarations that may take some arguments, in the form of {@link Resolution}. */
   static List<List<SqlType>> of(
       String name, FunctionRegistry.Generic function, List<SqlType> arguments) {
-    Overload instance;
-    try {
-      instance = function.resolve(arguments);
-    } catch (SqlException _) {
-      return List.of();
+    Overload instance = instance(function, arguments);
+    if (instance == null && !arguments.isEmpty() && arguments.getFirst().equals(SqlType.UNKNOWN)) {
+      // An untyped argument fits any array, although the call then fails for want of a type.
+      List<SqlType> typed = new ArrayList<>(arguments);
+      typed.set(0, SqlType.arrayOf(SqlType.TEXT));
+      instance = instance(function, typed);
     }
     if (instance == null) {
       return List.of();
@@ -27,6 +30,15 @@ final class GenericDeclarations {
             .mapToObj(i -> declared(name, i, parameters.get(i)))
             .toList();
     return name.startsWith("quote_") ? List.of(declared, List.of(SqlType.TEXT)) : List.of(declared);
+  }
+
+  private static @Nullable Overload instance(
+      FunctionRegistry.Generic function, List<SqlType> arguments) {
+    try {
+      return function.resolve(arguments);
+    } catch (SqlException _) {
+      return null;
+    }
   }
 
   private static SqlType declared(String name, int position, SqlType actual) {

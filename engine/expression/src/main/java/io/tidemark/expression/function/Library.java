@@ -1,5 +1,11 @@
 package io.tidemark.expression.function;
 
+import java.util.Map;
+import static io.tidemark.types.SqlType.INTERVAL;
+import static io.tidemark.types.SqlType.TEXT;
+import static io.tidemark.types.SqlType.INTEGER;
+import static io.tidemark.types.SqlType.BIGINT;
+import static io.tidemark.types.SqlType.REAL;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -32,6 +38,19 @@ public final class Library {
           jsonb_path_query_first jsonb_populate_record jsonb_populate_recordset json_populate_record json_object jsonb_object\
           """
               .split("\\s+"));
+
+  /** Further forms that PostgreSQL has of functions that are here, over types that are here. */
+  static final Map<String, List<List<SqlType>>> ABSENT_FORMS =
+      Map.of(
+          "isfinite",
+          List.of(List.of(INTERVAL)),
+          "regexp_replace",
+          List.of(
+              List.of(TEXT, TEXT, TEXT, INTEGER),
+              List.of(TEXT, TEXT, TEXT, INTEGER, INTEGER),
+              List.of(TEXT, TEXT, TEXT, INTEGER, INTEGER, TEXT)),
+          "to_char",
+          List.of(List.of(INTEGER, TEXT), List.of(BIGINT, TEXT), List.of(REAL, TEXT)));
 
   static {
     Comparisons.register(REGISTRY);

@@ -43,6 +43,9 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     // As in PostgreSQL's path, a built-in function hides a user's with the same parameters.
     List<SqlType> types = Exprs.types(arguments);
     Functions.declarations(name, types).forEach(parameters -> candidates.put(parameters, builtIn));
+    // A user may supply what is absent, but a call that means that form gets no other instead.
+    Functions.absentDeclarations(name)
+        .forEach(parameters -> candidates.putIfAbsent(parameters, builtIn));
     SessionFunctions.resolve(name, types)
         .ifPresent(own -> candidates.put(own.parameters(), builtIn));
     return callOfBest(candidates);
