@@ -29,7 +29,9 @@ Of 282 plans that the tests of replacements fit to kept state, six differed at f
 **Cost.** A mark goes by the definition, so the rows may be right. A view that 0.4.0 bound again after a closer overload was created is marked, although it kept its function on purpose.
 
 A tester of this fix found three faults. Plain views were switched to an overload that had come later, since a replacement gives them new ids. Only calls with an untyped argument change now (`OutdatedPlansTest`).
-A view whose text no longer binds over the right overload passed for sound, and is now marked. The third is open: sort keys that later fixes add to a collection or a ranking mark a view even where they decide nothing.
+A view whose text no longer binds over the right overload passed for sound, and is now marked. The third: sort keys that later fixes added marked views even where they decide nothing, as in an opening price over `HOP`.
+`HOP`'s copies of a row no longer give such keys where 0.4.0 had none. `FormulaRows` finds the other idle keys, from the keys of tables, views, groups and rankings, through joins and `unnest`.
+I first took `HOP`'s order from all collections, which marked the `string_agg` that 0.4.0 had given it. `StoredMeaningsTest` has eight such views, and failed before.
 
-**Left.** A plain view that met R30 under 0.4.0 keeps its overload. A corrected plain view still lists its old column types. A text without functions that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted is not repaired by the same text. The formulas do not show in which order
+**Left.** A plain view that met R30 under 0.4.0 keeps its overload. The catalog is the same whether the argument became wider or the closer overload came later, since a replacement gives new ids, and in the second case the view must keep its choice. A text without functions that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted counts as right. The formulas do not show in which order
 conditions and outer joins apply, so a fix that changes only that needs a rule of its own.

@@ -45,8 +45,8 @@ final class OutdatedPlans {
   /**
    * Returns new definitions for the plain views and functions that have noted the wrong overloads.
    */
-  static Map<RelationId, Definition> withOtherCalls(Catalog catalog) {
-    Map<RelationId, Definition> repaired = new TreeMap<>();
+  static Map<RelationId, Definition.Repair> withOtherCalls(Catalog catalog) {
+    Map<RelationId, Definition.Repair> repaired = new TreeMap<>();
     for (Relation relation : catalog.userRelations()) {
       if (relation instanceof Relation.Derived text && !(text instanceof Relation.View)) {
         StoredTexts.withOtherCalls(text, catalog)

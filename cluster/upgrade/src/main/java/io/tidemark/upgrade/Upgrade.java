@@ -81,7 +81,7 @@ public final class Upgrade implements Migration {
   @Override
   public CommitLogRecord.MarkDefects judge(ClusterState state) {
     List<Catalog> stored = state.history().catalogs();
-    SortedMap<RelationId, Definition> texts =
+    SortedMap<RelationId, Definition.Repair> texts =
         new TreeMap<>(OutdatedPlans.withOtherCalls(stored.getLast()));
     List<Catalog> repaired =
         stored.stream().map(catalog -> Definition.replaceAll(texts, catalog)).toList();

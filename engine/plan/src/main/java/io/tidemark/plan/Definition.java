@@ -46,22 +46,24 @@ public record Definition(String sql, List<Input> inputs, String timeZone) {
    * Returns the same version of a catalog, with other definitions for some plain views and
    * functions.
    */
-  public static Catalog replaceAll(Map<RelationId, Definition> others, Catalog catalog) {
-    return catalog.rewriting(relation ->
-        switch (relation) {
-          case Relation.PlainView(var id, var name, var columns, var old, boolean building) ->
-              new Relation.PlainView(id, name, columns, others.getOrDefault(id, old), building);
-          case Relation.SqlFunction(
-                  var id,
-                  var name,
-                  var columns,
-                  var result,
-                  var old,
-                  boolean building) ->
-              new Relation.SqlFunction(
-                  id, name, columns, result, others.getOrDefault(id, old), building);
-          default -> relation;
-        });
+  public static Catalog replaceAll(Map<RelationId, Repair> repairs, Catalog catalog) {
+    return catalog.rewriting(relation -> {
+      Repair repair = repairs.get(relation.id());
+      return repair == null ? relation : repair.of(relation);
+    });
+  }
+
+  /** Another definition of a plain view or a function, with the columns that it then has. */
+  public record Repair(Definition definition, List<Column> columns) {
+    private Relation of(Relation relation) {
+      return switch (relation) {
+        case Relation.PlainView(var id, var name, _, _, boolean building) ->
+            new Relation.PlainView(id, name, columns, definition, building);
+        case Relation.SqlFunction(var id, var name, _, var result, _, boolean building) ->
+            new Relation.SqlFunction(id, name, columns, result, definition, building);
+        default -> relation;
+      };
+    }
   }
 
   Definition renumbered(UnaryOperator<RelationId> ids) {

@@ -43,7 +43,7 @@ public final class InputOrder {
   public enum Use {
     QUERY,
     VIEW,
-    /** A view with window functions, which breaks every tie as its query would. */
+    /** A view with window functions or collections, which breaks every tie as its query would. */
     WINDOWED_VIEW
   }
 
@@ -52,6 +52,8 @@ public final class InputOrder {
     /** Those of an ORDER BY. */
     SORTS,
     /** Also those of arrays, VALUES and LATERAL, and those that windows, unions and joins leave. */
+    STATED,
+    /** Also that of a row's copies for HOP, by which windows and collections break ties. */
     ALL
   }
 
@@ -152,7 +154,7 @@ public final class InputOrder {
     if (groups.calls().values().stream().noneMatch(InputOrder::goesByOrder)) {
       return groups;
     }
-    Rows rows = continued(groups.input(), groups.keys(), List.of());
+    Rows rows = continued(groups.input(), groups.keys(), List.of(), sparesKeys ? Reach.STATED : Reach.ALL);
     Map<ColumnRef, LogicalNode.Aggregation> sorted = new LinkedHashMap<>(groups.calls());
     sorted.replaceAll((_, call) -> goesByOrder(call) ? sortedBy(call, rows.order()) : call);
     return new LogicalNode.Aggregate(rows.node(), groups.keys(), sorted);
@@ -209,6 +211,11 @@ public final class InputOrder {
 
   /** As in PostgreSQL, rows keep their order if an operator's own is the start of it. */
   private Rows continued(LogicalNode input, List<ColumnRef> partition, List<Order> order) {
+    return continued(input, partition, order, Reach.STATED);
+  }
+
+  private Rows continued(
+      LogicalNode input, List<ColumnRef> partition, List<Order> order, Reach reach) {
     Rows unchanged = new Rows(input, order);
     if (Collections.disjoint(read, LogicalNodes.columns(input))) {
       return unchanged;
@@ -217,7 +224,7 @@ public final class InputOrder {
         deciding(order, partition).stream()
             .filter(key -> !isConstant(key.column(), input))
             .toList();
-    Rows rows = given(input, Reach.ALL);
+    Rows rows = given(input, reach);
     List<Order> given = deciding(rows.order(), partition);
     return given.size() > own.size() && given.subList(0, own.size()).equals(own)
         ? new Rows(rows.node(), joined(order, given.subList(own.size(), given.size())))
@@ -279,7 +286,7 @@ public final class InputOrder {
   private Rows paired(LogicalNode.Join join, Reach reach) {
     Rows left = given(join.left(), reach);
     boolean lateral = join.right() instanceof LogicalNode.Ordered note && note.lateral();
-    boolean counts = reach == Reach.ALL;
+    boolean counts = reach != Reach.SORTS;
     if (join.kind() == Rel.JoinKind.FULL && ids != null && !left.order().isEmpty()) {
       // The rows that have no left side come last.
       ColumnRef matched = ids.next(SqlType.BOOLEAN);
@@ -318,7 +325,8 @@ public final class InputOrder {
   }
 
   private Rows numbered(LogicalNode.Values values, Reach reach) {
-    if (ids == null || reach == Reach.SORTS || values.rows().size() < 2) {
+    boolean counts = values.isOrdered() ? reach != Reach.SORTS : reach == Reach.ALL;
+    if (ids == null || !counts || values.rows().size() < 2) {
       return new Rows(values, List.of());
     }
     List<ColumnRef> position = List.of(ids.next(SqlType.BIGINT));

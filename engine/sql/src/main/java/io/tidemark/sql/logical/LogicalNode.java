@@ -30,8 +30,13 @@ public sealed interface LogicalNode {
     }
   }
 
-  /** Rows of expressions. */
-  record Values(List<List<Expr>> rows, List<ColumnRef> columns) implements LogicalNode {}
+  /** Rows of expressions. Their order counts unless they are only the binder's means to an end. */
+  record Values(List<List<Expr>> rows, List<ColumnRef> columns, boolean isOrdered)
+      implements LogicalNode {
+    public Values(List<List<Expr>> rows, List<ColumnRef> columns) {
+      this(rows, columns, true);
+    }
+  }
 
   /** The rows for which all conditions are true. */
   record Filter(LogicalNode input, List<Expr> conditions) implements LogicalNode {}

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites of ORDER BY and LIMIT. */
 public final class Sorts {
-  private static final String SORT_KEY = "(sort key)";
+  public static final String SORT_KEY = "(sort key)";
 
   private Sorts() {}
 

@@ -1,5 +1,11 @@
 package io.tidemark.sql.optimize;
 
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import io.tidemark.sql.logical.Sorts;
+import static java.util.Objects.requireNonNull;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -22,8 +28,18 @@ final class Formulas {
           List.of(SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT, SqlType.NUMERIC),
           List.of(SqlType.REAL, SqlType.DOUBLE));
 
+  private static final Set<SqlType.Kind> TIMES =
+      Set.of(SqlType.Kind.TIMESTAMP, SqlType.Kind.TIMESTAMPTZ);
+
   private final Map<HashCode, HashCode> synonyms;
-  private final Set<HashCode> literals = new HashSet<>();
+
+  /** The operands of each formula that an expression computes from one row. */
+  private final Map<HashCode, List<HashCode>> operands = new HashMap<>();
+
+  private final Set<HashCode> sortKeys = new HashSet<>();
+
+  /** The formulas that take an interval from a time, as the start of a window of HOP does. */
+  private final Set<HashCode> shiftedTimes = new HashSet<>();
 
   /** Takes what some formulas are to count as. */
   Formulas(Map<HashCode, HashCode> synonyms) {
@@ -52,8 +68,40 @@ final class Formulas {
     return Exprs.conjuncts(List.of(plain(condition)));
   }
 
-  boolean isLiteral(HashCode formula) {
-    return literals.contains(formula);
+  /** Tells whether rows that agree in some formulas agree in another. */
+  boolean follows(HashCode formula, Set<HashCode> agreed) {
+    Set<HashCode> reached = new HashSet<>(agreed);
+    Deque<HashCode> open = new ArrayDeque<>(List.of(formula));
+    while (!open.isEmpty()) {
+      HashCode next = open.pop();
+      if (reached.add(next)) {
+        List<HashCode> parts = operands.get(next);
+        if (parts == null) {
+          return false;
+        }
+        open.addAll(parts);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the intervals that lie between two times in which rows agree. */
+  List<HashCode> shiftsWithin(Set<HashCode> agreed) {
+    return Sets.intersection(shiftedTimes, agreed).stream()
+        .map(time -> operands.getOrDefault(time, List.of()))
+        .filter(parts -> !parts.isEmpty() && follows(parts.getFirst(), agreed))
+        .map(List::getLast)
+        .toList();
+  }
+
+  /** Returns the sort keys of a collection's item and then its element, or nothing for others. */
+  List<HashCode> partsOfItem(HashCode formula) {
+    List<HashCode> parts = operands.getOrDefault(formula, List.of());
+    return parts.stream().anyMatch(sortKeys::contains) ? parts : List.of();
+  }
+
+  HashCode valueOfSortKey(HashCode key) {
+    return sortKeys.contains(key) ? requireNonNull(operands.get(key)).getFirst() : key;
   }
 
   private HashCode hash(Expr value, List<HashCode> columns) {
@@ -63,16 +111,30 @@ final class Formulas {
     }
     return switch (value) {
       case Expr.ColumnRef column -> columns.get(column.index());
-      case Expr.Literal literal -> {
-        HashCode constant = of(literal.text() == null ? "null" : "'" + literal.text(), parts);
-        literals.add(constant);
-        yield constant;
+      case Expr.Literal literal ->
+          computed(literal.text() == null ? "null" : "'" + literal.text(), parts);
+      case Expr.Call call -> {
+        HashCode formula = computed(call.function(), parts);
+        if (call.function().equals(Sorts.SORT_KEY)) {
+          sortKeys.add(formula);
+        } else if (call.function().equals("-") && TIMES.contains(call.type().kind())) {
+          shiftedTimes.add(formula);
+        }
+        yield formula;
       }
-      case Expr.Call call -> of(call.function(), parts);
-      case Expr.Cast cast -> of("::" + cast.type(), parts);
-      case Expr.Case _ -> of("case", parts);
+      case Expr.Cast cast -> computed("::" + cast.type(), parts);
+      case Expr.Case _ -> computed("case", parts);
       case Expr.Parameter _ -> of("parameter", parts);
     };
+  }
+
+  private HashCode computed(String name, List<HashCode> parts) {
+    HashCode formula = of(name, parts);
+    // A join's key stands for several formulas, and could follow from itself.
+    if (!synonyms.containsValue(formula)) {
+      operands.put(formula, parts);
+    }
+    return formula;
   }
 
   /** Leaves out what only decides where errors show, and casts that change no value. */

@@ -42,7 +42,7 @@ final class Lowering {
     return switch (node) {
       case LogicalNode.Scan(var relation, var columns, _) ->
           new PlanLayout(new Rel.Scan(relation, Exprs.types(columns)), List.copyOf(columns));
-      case LogicalNode.Values(var rows, var columns) ->
+      case LogicalNode.Values(var rows, var columns, _) ->
           new PlanLayout(new Rel.Values(rows, Exprs.types(columns)), List.copyOf(columns));
       case LogicalNode.Filter filter -> filter(filter, needed);
       case LogicalNode.Barrier barrier -> atLeast(barrier.input(), needed);

@@ -1,5 +1,7 @@
 package io.tidemark.sql.optimize;
 
+import java.util.Collections;
+import io.tidemark.types.RelationId;
 import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
@@ -34,55 +36,41 @@ import org.jspecify.annotations.Nullable;
  */
 public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
   public static PlanMeaning of(Rel plan, Catalog catalog) {
-    Reader first = new Reader(catalog, new Formulas(Map.of()));
+    Reader first = new Reader(catalog, new Formulas(Map.of()), new HashMap<>());
     var _ = first.read(plan);
     // Either side of a join's key may stand for the other.
     Map<HashCode, HashCode> equal = new HashMap<>();
     for (HashCode key : first.keys.nodes()) {
       equal.put(key, first.formulas.ofSet("keys", Graphs.reachableNodes(first.keys, key)));
     }
-    Reader second = new Reader(catalog, new Formulas(equal));
+    Reader second = new Reader(catalog, new Formulas(equal), first.viewKeys);
     second.choices.addAll(equal.values());
-    return new PlanMeaning(second.read(plan).columns, second.choices);
-  }
-
-  /** Rows, with columns in which no two are equal if any are known. */
-  private record Rows(List<HashCode> columns, @Nullable List<HashCode> key) {
-    Rows plus(List<HashCode> more) {
-      return new Rows(Stream.concat(columns.stream(), more.stream()).toList(), key);
-    }
-
-    List<HashCode> at(List<Integer> positions) {
-      return positions.stream().map(columns::get).toList();
-    }
+    return new PlanMeaning(second.read(plan).columns(), second.choices);
   }
 
   private static final class Reader {
     private final Catalog catalog;
     private final Formulas formulas;
+    private final Map<RelationId, List<Integer>> viewKeys;
     private final Set<HashCode> choices = new HashSet<>();
     private final MutableGraph<HashCode> keys =
         GraphBuilder.undirected().allowsSelfLoops(true).build();
 
-    Reader(Catalog catalog, Formulas formulas) {
+    Reader(Catalog catalog, Formulas formulas, Map<RelationId, List<Integer>> viewKeys) {
+      this.viewKeys = viewKeys;
       this.catalog = catalog;
       this.formulas = formulas;
     }
 
-    Rows read(Rel rel) {
+    FormulaRows read(Rel rel) {
       return switch (rel) {
         case Rel.Scan scan -> scan(scan);
-        case Rel.Values values ->
-            union(
-                values,
-                values.rows().stream()
-                    .map(row -> new Rows(formulas.of(row, List.of()), null))
-                    .toList());
+        case Rel.Values values -> values(values);
         case Rel.Union union -> union(union, union.inputs().stream().map(this::read).toList());
         case Rel.Filter filter -> filter(read(filter.input()), filter.condition());
         case Rel.Project project -> {
-          Rows rows = read(project.input());
-          yield new Rows(formulas.of(project.expressions(), rows.columns), rows.key);
+          FormulaRows rows = read(project.input());
+          yield rows.with(formulas.of(project.expressions(), rows.columns()));
         }
         case Rel.Aggregate aggregate -> aggregate(aggregate, read(aggregate.input()));
         case Rel.Join join -> join(join, read(join.left()), read(join.right()));
@@ -90,15 +78,15 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
         case Rel.Window window -> window(window, read(window.input()));
         case Rel.Unnest unnest -> unnest(unnest, read(unnest.input()));
         case Rel.Repeat repeat -> {
-          Rows rows = read(repeat.input());
+          FormulaRows rows = read(repeat.input());
           choices.add(formulas.of("repeat", rows.at(List.of(repeat.times()))));
-          yield new Rows(rows.columns, null);
+          yield rows.multiplied();
         }
         case Rel.Sort sort -> read(sort.input());
       };
     }
 
-    private Rows scan(Rel.Scan scan) {
+    private FormulaRows scan(Rel.Scan scan) {
       List<HashCode> columns =
           IntStream.range(0, scan.types().size())
               .mapToObj(column -> formulas.of(scan.relation() + "." + column, List.of()))
@@ -107,37 +95,73 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
           switch (catalog.find(scan.relation()).orElse(null)) {
             case Relation.Table table -> table.primaryKey();
             case Relation.Source source -> source.primaryKey();
+            case Relation.View view -> keyOf(view);
             case null, default -> List.of();
           };
-      return new Rows(columns, key.isEmpty() ? null : key.stream().map(columns::get).toList());
+      return new FormulaRows(columns, (key.isEmpty() || Collections.max(key) >= columns.size()) ? null : key.stream().map(columns::get).toList());
     }
 
-    private Rows union(Rel rel, List<Rows> branches) {
-      return new Rows(
+    private List<Integer> keyOf(Relation.View view) {
+      List<Integer> key = viewKeys.get(view.id());
+      if (key == null) {
+        key =
+            readsEachOnce(view.plan())
+                ? new Reader(catalog, new Formulas(Map.of()), viewKeys).read(view.plan()).keyPositions()
+                : List.of();
+        viewKeys.put(view.id(), key);
+      }
+      return key;
+    }
+
+    /** Two scans of one relation have the same formulas, though their rows differ. */
+    private static boolean readsEachOnce(Rel rel) {
+      return !(rel instanceof Rel.Join join
+              && !Collections.disjoint(Rels.scanned(join.left()), Rels.scanned(join.right())))
+          && rel.inputs().stream().allMatch(Reader::readsEachOnce);
+    }
+
+    private FormulaRows values(Rel.Values values) {
+      FormulaRows rows =
+          union(
+              values,
+              values.rows().stream()
+                  .map(row -> new FormulaRows(formulas.of(row, List.of()), null))
+                  .toList());
+      long leading =
+          values.rows().stream()
+              .flatMap(row -> row.stream().limit(1))
+              .filter(Expr.Literal.class::isInstance)
+              .distinct()
+              .count();
+      return leading > 0 && leading == values.rows().size() ? rows.keyedBy(rows.at(List.of(0))) : rows;
+    }
+
+    private FormulaRows union(Rel rel, List<FormulaRows> branches) {
+      return new FormulaRows(
           IntStream.range(0, rel.types().size())
               .mapToObj(column ->
                   formulas.ofSet(
-                      "union", branches.stream().map(rows -> rows.columns.get(column)).toList()))
+                      "union", branches.stream().map(rows -> rows.columns().get(column)).toList()))
               .toList(),
           null);
     }
 
-    private Rows filter(Rows rows, @Nullable Expr condition) {
+    private FormulaRows filter(FormulaRows rows, @Nullable Expr condition) {
       for (Expr term : condition == null ? List.<Expr>of() : Formulas.termsOf(condition)) {
         // One planner's condition is another's key.
         if (term instanceof Expr.Call call
             && Set.of("=", Exprs.NOT_DISTINCT).contains(call.function())
             && call.arguments().stream().noneMatch(Exprs::isConstant)) {
-          List<HashCode> sides = formulas.of(call.arguments(), rows.columns);
+          List<HashCode> sides = formulas.of(call.arguments(), rows.columns());
           keys.putEdge(sides.getFirst(), sides.getLast());
         } else {
-          choices.addAll(formulas.of(List.of(term), rows.columns));
+          choices.addAll(formulas.of(List.of(term), rows.columns()));
         }
       }
       return rows;
     }
 
-    private Rows aggregate(Rel.Aggregate aggregate, Rows rows) {
+    private FormulaRows aggregate(Rel.Aggregate aggregate, FormulaRows rows) {
       List<HashCode> groups = rows.at(aggregate.keys());
       choices.add(formulas.ofSet("groups", groups));
       List<HashCode> results = new ArrayList<>();
@@ -146,33 +170,63 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
             Stream.of(call.argument(), call.filter())
                 .filter(column -> column != AggregateCall.NONE)
                 .toList();
-        results.add(formulas.of(call.function() + " " + call.distinct(), rows.at(read)));
+        List<HashCode> values = new ArrayList<>(rows.at(read));
+        if (readsEachOnce(aggregate)) {
+          values.replaceAll(value -> withoutIdleKeys(value, rows, groups));
+        }
+        results.add(formulas.of(call.function() + " " + call.distinct(), values));
       }
-      return new Rows(groups, groups).plus(results);
+      return new FormulaRows(groups, groups).plus(results);
     }
 
-    private Rows join(Rel.Join join, Rows left, Rows right) {
+    /** Once a collection's keys have settled the element, it is no matter which row gives it. */
+    private HashCode withoutIdleKeys(HashCode item, FormulaRows rows, List<HashCode> groups) {
+      List<HashCode> parts = formulas.partsOfItem(item);
+      if (parts.isEmpty()) {
+        return item;
+      }
+      Set<HashCode> settled = new HashSet<>(groups);
+      List<HashCode> deciding = new ArrayList<>(List.of(parts.getLast()));
+      for (HashCode key : parts.subList(0, parts.size() - 1)) {
+        HashCode value = formulas.valueOfSortKey(key);
+        if (!rows.agreeIn(parts.getLast(), settled, formulas)
+            && !rows.agreeIn(value, settled, formulas)) {
+          settled.add(value);
+          deciding.add(key);
+        }
+      }
+      return formulas.of("item", deciding);
+    }
+
+    private FormulaRows join(Rel.Join join, FormulaRows left, FormulaRows right) {
       Streams.forEachPair(
           left.at(join.leftKeys()).stream(), right.at(join.rightKeys()).stream(), keys::putEdge);
-      Rows pairs = filter(left.plus(right.columns), join.condition());
-      return new Rows(pairs.columns.subList(0, join.types().size()), null);
+      List<HashCode> columns =
+          filter(left.plus(right.columns()), join.condition())
+              .columns()
+              .subList(0, join.types().size());
+      return readsEachOnce(join) ? left.joined(right).with(columns) : new FormulaRows(columns, null);
     }
 
-    private Rows ranking(Rel.TopN top, Rows rows) {
+    private FormulaRows ranking(Rel.TopN top, FormulaRows rows) {
       HashCode place =
           formulas.of(top.ranking().name(), List.of(order(rows, top.partition(), top.order())));
       choices.add(formulas.of(top.offset() + " " + top.limit(), List.of(place)));
-      return top.emitsPlace() ? rows.plus(List.of(place)) : rows;
+      FormulaRows kept =
+          top.ranking() == Rel.Ranking.ROW_NUMBER && top.limit() == 1
+              ? rows.keyedBy(rows.at(top.partition()))
+              : rows;
+      return top.emitsPlace() ? kept.plus(List.of(place)) : kept;
     }
 
-    private Rows window(Rel.Window window, Rows rows) {
+    private FormulaRows window(Rel.Window window, FormulaRows rows) {
       List<HashCode> results = new ArrayList<>();
       // Only the order of its right side matters to an as-of join.
       boolean isAsOf = window.calls().stream().anyMatch(call -> call.mark().isPresent());
-      Rows ordered = isAsOf ? rightSide(window.input()).map(this::read).orElse(rows) : rows;
+      FormulaRows ordered = isAsOf ? rightSide(window.input()).map(this::read).orElse(rows) : rows;
       for (WindowCall call : window.calls()) {
         List<HashCode> parts =
-            new ArrayList<>(formulas.of(call.expressions().toList(), rows.columns));
+            new ArrayList<>(formulas.of(call.expressions().toList(), rows.columns()));
         parts.add(
             order(
                 ordered,
@@ -194,29 +248,28 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
     }
 
     /** Leaves out the keys that can decide nothing. */
-    private HashCode order(Rows rows, List<Integer> partition, List<SortKey> order) {
+    private HashCode order(FormulaRows rows, List<Integer> partition, List<SortKey> order) {
       Set<HashCode> settled = new HashSet<>(rows.at(partition));
       List<HashCode> parts = new ArrayList<>(List.of(formulas.ofSet("partition", settled)));
       for (SortKey key : order) {
-        HashCode value = rows.columns.get(key.column());
-        if ((rows.key == null || !settled.containsAll(rows.key))
-            && !formulas.isLiteral(value)
-            && settled.add(value)) {
+        HashCode value = rows.columns().get(key.column());
+        if (!rows.agreeIn(value, settled, formulas)) {
+          settled.add(value);
           parts.add(formulas.of(key.descending() + " " + key.nullsFirst(), List.of(value)));
         }
       }
       return formulas.of("order", parts);
     }
 
-    private Rows unnest(Rel.Unnest unnest, Rows rows) {
+    private FormulaRows unnest(Rel.Unnest unnest, FormulaRows rows) {
       HashCode position = formulas.ofSet("position " + unnest.outer(), rows.at(unnest.arrays()));
       choices.add(position);
-      List<HashCode> columns = new ArrayList<>(rows.columns);
+      List<HashCode> columns = new ArrayList<>(rows.columns());
       unnest
           .arrays()
           .forEach(
               array -> columns.set(array, formulas.of("element", List.of(columns.get(array)))));
-      return new Rows(columns, null).plus(List.of(position));
+      return rows.multiplied().with(columns).plus(List.of(position));
     }
   }
 }

@@ -108,7 +108,7 @@ record TimeWindows(boolean hops, List<ExpressionContext> arguments) {
       Expr.ColumnRef earlier = binding.ids().next(SqlType.INTERVAL);
       List<List<Expr>> slides =
           LongStream.range(0, copies).mapToObj(i -> List.of(FixedIntervals.of(i * slide))).toList();
-      rows = LogicalNodes.cross(rows, new LogicalNode.Values(slides, List.of(earlier)));
+      rows = LogicalNodes.cross(rows, new LogicalNode.Values(slides, List.of(earlier), false));
       // The session's zone would count days, and these intervals have none.
       start = new Expr.Call("-", List.of(start, earlier), type);
     }

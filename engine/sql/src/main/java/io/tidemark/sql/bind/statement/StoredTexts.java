@@ -26,7 +26,7 @@ public final class StoredTexts {
   }
 
   /** Returns a plain view's or a function's definition anew, if its calls mean other functions. */
-  public static Optional<Definition> withOtherCalls(Relation.Derived old, Catalog catalog) {
+  public static Optional<Definition.Repair> withOtherCalls(Relation.Derived old, Catalog catalog) {
     // Nothing tells a widened argument from an overload that came later, and no mark would warn of
     // a wrong guess. So only calls with an untyped argument, which were resolved wrongly, can
     // change.
@@ -36,7 +36,7 @@ public final class StoredTexts {
             call -> call.arguments().contains(SqlType.UNKNOWN),
             (statement, binding) -> ViewBinder.bind(statement, old.definition().sql(), binding))
         .filter(fresh -> !fresh.dependencies().equals(old.dependencies()))
-        .map(Relation.Derived::definition);
+        .map(fresh -> new Definition.Repair(fresh.definition(), fresh.columns()));
   }
 
   private static <T> Optional<T> bound(
