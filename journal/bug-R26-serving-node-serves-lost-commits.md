@@ -14,4 +14,4 @@ At first workers' nodes exited too, which `OldDisksTest` caught. They stay, beca
 
 **Test.** `SurvivingGatewaysTest`.
 
-**Cost.** A coordinator that has not applied the newest generation's start confirms none of its epochs.
+**Cost.** A coordinator that has not applied the newest generation's start confirmed none of its epochs, which was [a bug](bug-R84-one-cut-link-stopped-a-gateways-reads.md).

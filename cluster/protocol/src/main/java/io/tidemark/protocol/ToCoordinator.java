@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.SessionOrder;
@@ -291,8 +292,21 @@ public sealed interface ToCoordinator {
       long heapBytes)
       implements ToCoordinator {}
 
-  /** Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's. */
-  record Confirm(long round, Knowledge knowledge) implements ToCoordinator {}
+  /**
+   * Asks for the highest epoch that the coordinator knows of, and tells it of the gateway's.
+   *
+   * @param ancestry the latest {@link Lineage#ids}, once a coordinator has been found behind
+   */
+  record Confirm(long round, Knowledge knowledge, SortedMap<Long, Long> ancestry)
+      implements ToCoordinator {
+    /** Returns whether the gateway's epoch lies before a placement, in it or after it. */
+    public boolean sharesHistoryWith(Placement placement) {
+      long generation = placement.generation();
+      return knowledge.newest().stamp().generation() > generation
+          ? Objects.equals(ancestry.get(generation), placement.lineage().idOf(generation))
+          : knowledge.newest().fits(placement);
+    }
+  }
 
   /** Asks a resting cluster for the epoch after this one. */
   record WakeUp(long epoch) implements ToCoordinator {}

@@ -311,6 +311,8 @@ public final class ClusterClient implements Cluster {
       case ToGateway.Unrecognised(HistoryPoint theirs, boolean isLost) -> {
         if (isLost || theirs.contradicts(feed.placement())) {
           giveUpLostEpochs();
+        } else {
+          confirmer.noteBehind(theirs.stamp().generation());
         }
       }
       case ToGateway.Kept kept -> lease.keepLocally(kept.notice());

@@ -1,5 +1,8 @@
 package io.tidemark.router;
 
+import java.util.SortedMap;
+import java.util.Collections;
+import io.tidemark.protocol.Placement;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.protocol.CoordinatorList;
@@ -64,6 +67,8 @@ final class EpochConfirmer {
   private long lastRoundNanos;
   private OptionalLong servedNanos = OptionalLong.empty();
   private long nextRoundNanos;
+  private long laggardsGeneration;
+  private long laggardHeardIn = -1;
 
   /** Queries that share their rounds. */
   private static final class Group {
@@ -139,6 +144,20 @@ final class EpochConfirmer {
     } else {
       ask(unasked, slow);
     }
+  }
+
+  /** Hears that a coordinator is still in an earlier generation, and cannot place a later one. */
+  synchronized void noteBehind(long generation) {
+    long own = feed.placement().generation();
+    laggardsGeneration = own == laggardHeardIn ? Math.min(laggardsGeneration, generation) : generation;
+    laggardHeardIn = own;
+  }
+
+  private SortedMap<Long, Long> ancestry() {
+    Placement placement = feed.placement();
+    return placement.generation() == laggardHeardIn
+        ? placement.lineage().ids().tailMap(laggardsGeneration)
+        : Collections.emptySortedMap();
   }
 
   synchronized Duration lastRound() {
@@ -321,7 +340,7 @@ final class EpochConfirmer {
       EpochSnapshot newest = feed.newest();
       started =
           new Round(
-              new ToCoordinator.Confirm(++rounds, feed.knowledge(newest)),
+              new ToCoordinator.Confirm(++rounds, feed.knowledge(newest), ancestry()),
               newest,
               clock.nanos(),
               quickest);

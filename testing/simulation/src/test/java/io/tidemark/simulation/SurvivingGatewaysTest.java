@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
@@ -14,6 +15,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SurvivingGatewaysTest {
   private final Payments nodes = new Payments(SimulatedCluster.Shape.small(3).withServing(1));
   private final SimulatedNode serving = nodes.simulation.nodes().getLast();
+
+  @Test
+  void aCoordinatorThatIsMerelyAGenerationBehindStillCounts() {
+    int leader = nodes.nodesWhere("is_leader")[0];
+    int reader = (leader + 1) % 3;
+    nodes.simulation.network().cut(nodes.node(leader).id(), nodes.node(reader).id());
+    nodes.simulation.network().cut(nodes.node(reader).id(), nodes.node(leader).id());
+    nodes.simulation.runFor(Duration.ofSeconds(8));
+
+    for (int paid = 1; paid <= 3; paid++) {
+      assertThat(nodes.pay(leader, 1)).isTrue();
+      assertThat(nodes.count(reader)).contains(paid);
+    }
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})

@@ -41,11 +41,8 @@ public record Announcement(
   }
 
   /** Returns all that a gateway may be told, if it may have served commits that were since lost. */
-  ToGateway.@Nullable Unrecognised doubtAbout(Knowledge knowledge) {
+  ToGateway.Unrecognised doubtAbout(Knowledge knowledge) {
     Placement placement = placements.latest();
-    if (knowledge.newest().fits(placement)) {
-      return null;
-    }
     long generation = placement.generation();
     return new ToGateway.Unrecognised(
         new HistoryPoint(

@@ -117,9 +117,10 @@ public final class Announcer {
     if (current == null) {
       return;
     }
-    ToGateway doubt = current.doubtAbout(gateway.knowledge());
     ToGateway news =
-        doubt == null ? current.updateFor(gateway.gateway(), gateway.knowledge()) : doubt;
+        gateway.knowledge().newest().fits(current.placements().latest())
+            ? current.updateFor(gateway.gateway(), gateway.knowledge())
+            : current.doubtAbout(gateway.knowledge());
     if (news != null) {
       network.send(gateway.gateway(), Channel.GATEWAY, news);
     }

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.reads;
 
+import java.util.TreeMap;
+import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
@@ -20,8 +22,10 @@ final class EpochWitness {
   private final Network network;
   private final Clock clock;
   private final RoundPeriod period;
-  private final AtomicReference<HistoryPoint> highestTold =
-      new AtomicReference<>(HistoryPoint.ORIGIN);
+  private final AtomicReference<ToCoordinator.Confirm> highestTold =
+      new AtomicReference<>(
+          new ToCoordinator.Confirm(
+              0, new ToCoordinator.Knowledge(HistoryPoint.ORIGIN, -1, 0), new TreeMap<>()));
   private volatile long highestAnnounced;
   private volatile @Nullable Testimony testimony;
 
@@ -55,21 +59,21 @@ final class EpochWitness {
     Testimony current = testimony;
     if (current != null) {
       Announcement latest = current.announcement;
-      ToGateway doubt = latest.doubtAbout(request.knowledge());
-      if (doubt != null) {
-        network.send(gateway, Channel.GATEWAY, doubt);
+      Placement placement = latest.placements().latest();
+      if (!request.sharesHistoryWith(placement)) {
+        network.send(gateway, Channel.GATEWAY, latest.doubtAbout(request.knowledge()));
         return;
       }
       // An epoch that was lost shows as such only once the next generation has begun.
-      HistoryPoint told =
+      ToCoordinator.Confirm told =
           highestTold.accumulateAndGet(
-              request.knowledge().newest(),
+              request,
               (old, next) ->
-                  old.stamp().epoch() < next.stamp().epoch()
-                          || old.contradicts(latest.placements().latest())
+                  (old.knowledge().epoch() < next.knowledge().epoch()
+                          || !old.sharesHistoryWith(placement))
                       ? next
                       : old);
-      long highest = Math.max(told.stamp().epoch(), highestAnnounced);
+      long highest = Math.max(told.knowledge().epoch(), highestAnnounced);
       network.send(
           gateway,
           Channel.CONFIRMED,
