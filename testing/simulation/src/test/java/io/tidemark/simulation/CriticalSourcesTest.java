@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
@@ -21,25 +22,13 @@ class CriticalSourcesTest {
   private final Simulation simulation = new Simulation(1);
   private final SimulatedCluster cluster =
       new SimulatedCluster(simulation, SimulatedCluster.Shape.small(1).withCoordinators(1), logs);
+  private int salesPerClick = 1;
   private int sent;
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "true, true"})
   void theCriticalSourceGoesFirstAndTheOtherGoesOn(boolean sourcesMeet, boolean afterAnOutage) {
-    simulation.runFor(Duration.ofSeconds(3));
-    String source =
-        "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
-    define(source.formatted("clicks"));
-    define(source.formatted("sales"));
-    define("CREATE MATERIALIZED VIEW clicked AS SELECT count(*) FROM clicks");
-    define(
-        "CREATE MATERIALIZED VIEW sold WITH (priority = 'critical') AS SELECT count(*) FROM sales");
-    if (sourcesMeet) {
-      define(
-          "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM (SELECT payer FROM clicks UNION ALL SELECT payer FROM sales) u");
-    }
-    load(2);
-    simulation.nodes().forEach(node -> node.slowLoops("worker"::equals, Duration.ofMillis(100)));
+    startSlowly(sourcesMeet);
     if (afterAnOutage) {
       load(10);
       simulation.nodes().forEach(SimulatedNode::restart);
@@ -60,11 +49,58 @@ class CriticalSourcesTest {
     }
   }
 
+  @Test
+  void aLightSourceKeepsInStepWithACriticalOnesBacklog() {
+    salesPerClick = 401;
+    startSlowly(false);
+    define(
+        "CREATE MATERIALIZED VIEW apart AS SELECT abs((SELECT max(payer) FROM clicks) - (SELECT max(payer) FROM sales))");
+    long killedMillis = wallMillis();
+    simulation.nodes().forEach(SimulatedNode::kill);
+    load(90, killedMillis);
+    simulation.nodes().forEach(SimulatedNode::start);
+    load(10);
+
+    for (int look = 0; look < 10; look++) {
+      load(2);
+      assertThat(count("apart")).isLessThan(5 * EVENTS_PER_SECOND);
+    }
+    assertThat(count("sold")).isLessThan(sent / 2);
+  }
+
+  private void startSlowly(boolean sourcesMeet) {
+    simulation.runFor(Duration.ofSeconds(3));
+    String source =
+        "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
+    define(source.formatted("clicks"));
+    define(source.formatted("sales"));
+    define("CREATE MATERIALIZED VIEW clicked AS SELECT count(*) FROM clicks");
+    define(
+        "CREATE MATERIALIZED VIEW sold WITH (priority = 'critical') AS SELECT count(*) FROM sales");
+    if (sourcesMeet) {
+      define(
+          "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM (SELECT payer FROM clicks UNION ALL SELECT payer FROM sales) u");
+    }
+    load(2);
+    simulation.nodes().forEach(node -> node.slowLoops("worker"::equals, Duration.ofMillis(100)));
+  }
+
   private void load(int seconds) {
+    load(seconds, wallMillis());
+  }
+
+  private long wallMillis() {
+    return simulation.nodes().getFirst().platform().clock().wallMillis();
+  }
+
+  private void load(int seconds, long fromMillis) {
     for (int tick = 0; tick < 10 * seconds; tick++) {
-      long nowMillis = simulation.nodes().getFirst().platform().clock().wallMillis();
+      long nowMillis = fromMillis + 100L * tick;
       for (int i = 0; i < EVENTS_PER_SECOND / 10; i++, sent++) {
-        logs.values().forEach(log -> log.append(sent % PARTITIONS, nowMillis, sent, 0, 1L));
+        logs.get("sales").append(sent % PARTITIONS, nowMillis, sent, 0, 1L);
+        if (sent % salesPerClick == 0) {
+          logs.get("clicks").append(sent % PARTITIONS, nowMillis, sent, 0, 1L);
+        }
       }
       simulation.runFor(Duration.ofMillis(100));
     }

@@ -147,8 +147,8 @@ final class SourceAlignment {
     }
 
     void cut(SortedSet<RelationId> group) {
-      RelationId last = paceSetter(group);
-      long horizon = horizon(group, oldestOf(last));
+      RelationId last = hindrance(group);
+      long horizon = horizon(group, group.stream().mapToLong(this::oldestOf).min().orElseThrow());
       group.forEach(id -> horizons.put(id, horizon));
       if (horizon == SourceReader.UNLIMITED
           || completeMillis(last) > nowMillis - Timings.DIRECT.healthyLagMillis()) {
@@ -171,13 +171,12 @@ final class SourceAlignment {
     }
 
     /**
-     * Returns the source that is furthest behind. Critical ones do not count beside another's
-     * lasting backlog, or they would share the lanes with it until they happened to be ahead.
+     * Returns the source whose backlog the others may leave behind. It is the last one, except that critical ones do not count beside a rival, or they would share the lanes with it until they happened to be ahead.
      */
-    private RelationId paceSetter(SortedSet<RelationId> group) {
+    private RelationId hindrance(SortedSet<RelationId> group) {
       Comparator<RelationId> byAge = Comparator.comparingLong(this::oldestOf);
       return group.stream()
-          .filter(id -> !catalog.hasCriticalReader(id))
+          .filter(id -> group.stream().anyMatch(other -> outranks(other, id)))
           .min(byAge)
           .filter(id -> backlogs.lasts(id) && oldestOf(id) != SourceReader.UNLIMITED)
           .orElseGet(() -> Collections.min(group, byAge));
@@ -194,8 +193,9 @@ final class SourceAlignment {
               && (backlogs.isBystander(source, last) || outranks(source, last)));
     }
 
+    /** A critical source gains nothing by leaving a far lighter one behind. */
     private boolean outranks(RelationId source, RelationId other) {
-      return catalog.hasCriticalReader(source) && !catalog.hasCriticalReader(other);
+      return catalog.hasCriticalReader(source) && !catalog.hasCriticalReader(other) && !backlogs.isFarLighter(other, source);
     }
 
     /** Returns the sources of the views that need none of those held, and have events to gain. */

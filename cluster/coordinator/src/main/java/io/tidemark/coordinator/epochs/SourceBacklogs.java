@@ -136,7 +136,11 @@ final class SourceBacklogs {
 
   /** Returns whether a source keeps up, or would have but for another's far heavier load. */
   boolean isBystander(RelationId source, RelationId other) {
-    return settled.contains(source) && CostlyViews.FAR_MORE * events(source) <= events(other);
+    return settled.contains(source) && isFarLighter(source, other);
+  }
+
+  boolean isFarLighter(RelationId source, RelationId other) {
+    return CostlyViews.FAR_MORE * events(source) <= events(other);
   }
 
   /**
