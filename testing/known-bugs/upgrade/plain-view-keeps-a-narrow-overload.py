@@ -13,10 +13,11 @@ def check(rig):
     sql = cluster.switch_to(rig.release("0.4.0")).up("--nodes", 1, "--shards", 2, "--no-warm-up").session()
     for name in "int", "bigint", "numeric":
         sql.query(f"CREATE FUNCTION f({name}) RETURNS text RETURN '{name}'")
+    sql.query("CREATE TABLE t (id int); INSERT INTO t VALUES (1)")
     query = "SELECT f(id), f(1.5) AS other FROM base"
-    sql.query(f"CREATE VIEW base AS SELECT 1::{'bigint' if os.environ.get('CONTROL') else 'int'} AS id")
+    sql.query(f"CREATE MATERIALIZED VIEW base AS SELECT id::{'bigint' if os.environ.get('CONTROL') else 'int'} FROM t")
     sql.query(f"CREATE VIEW top AS {query}")
-    sql.query("CREATE OR REPLACE VIEW base AS SELECT 2::bigint AS id")
+    sql.query("CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT id::bigint FROM t")
     sql = cluster.switch_to().up().session()
     if sql.read("TABLE top") != sql.read(query):
         raise Short(f"the view gives {sql.read('TABLE top')}, and its query {sql.read(query)}")

@@ -1,6 +1,5 @@
 package io.tidemark.protocol;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.SessionOrder;
@@ -12,6 +11,7 @@ import io.tidemark.types.Stamp;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 

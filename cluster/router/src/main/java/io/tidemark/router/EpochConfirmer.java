@@ -1,11 +1,9 @@
 package io.tidemark.router;
 
-import java.util.SortedMap;
-import java.util.Collections;
-import io.tidemark.protocol.Placement;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.protocol.CoordinatorList;
+import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.router.Cluster.Confirmation;
@@ -19,10 +17,12 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -149,7 +149,8 @@ final class EpochConfirmer {
   /** Hears that a coordinator is still in an earlier generation, and cannot place a later one. */
   synchronized void noteBehind(long generation) {
     long own = feed.placement().generation();
-    laggardsGeneration = own == laggardHeardIn ? Math.min(laggardsGeneration, generation) : generation;
+    laggardsGeneration =
+        own == laggardHeardIn ? Math.min(laggardsGeneration, generation) : generation;
     laggardHeardIn = own;
   }
 

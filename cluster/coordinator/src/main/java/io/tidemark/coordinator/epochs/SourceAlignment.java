@@ -171,7 +171,9 @@ final class SourceAlignment {
     }
 
     /**
-     * Returns the source whose backlog the others may leave behind. It is the last one, except that critical ones do not count beside a rival, or they would share the lanes with it until they happened to be ahead.
+     * Returns the source whose backlog the others may leave behind. It is the last one, except that
+     * critical ones do not count beside a rival, or they would share the lanes with it until they
+     * happened to be ahead.
      */
     private RelationId hindrance(SortedSet<RelationId> group) {
       Comparator<RelationId> byAge = Comparator.comparingLong(this::oldestOf);
@@ -195,7 +197,9 @@ final class SourceAlignment {
 
     /** A critical source gains nothing by leaving a far lighter one behind. */
     private boolean outranks(RelationId source, RelationId other) {
-      return catalog.hasCriticalReader(source) && !catalog.hasCriticalReader(other) && !backlogs.isFarLighter(other, source);
+      return catalog.hasCriticalReader(source)
+          && !catalog.hasCriticalReader(other)
+          && !backlogs.isFarLighter(other, source);
     }
 
     /** Returns the sources of the views that need none of those held, and have events to gain. */

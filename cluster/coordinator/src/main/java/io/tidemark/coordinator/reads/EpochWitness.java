@@ -1,14 +1,14 @@
 package io.tidemark.coordinator.reads;
 
-import java.util.TreeMap;
-import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.HistoryPoint;
+import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 

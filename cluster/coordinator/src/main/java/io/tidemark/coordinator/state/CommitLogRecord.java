@@ -92,7 +92,8 @@ public sealed interface CommitLogRecord {
 
   /** Adds the defects that are found as the cluster version is raised to all catalogs. */
   record MarkDefects(
-      SortedMap<RelationId, List<Defect>> defects, SortedMap<RelationId, Definition.Repair> repaired)
+      SortedMap<RelationId, List<Defect>> defects,
+      SortedMap<RelationId, Definition.Repair> repaired)
       implements CommitLogRecord {}
 
   /** Confirms or drops those of them that were suspicions, by an epoch's errors. */

@@ -1,11 +1,11 @@
 package io.tidemark.expression.function;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Tells how PostgreSQL declares the functions whose parameters here follow their arguments. */
 final class GenericDeclarations {

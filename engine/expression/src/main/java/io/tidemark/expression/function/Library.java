@@ -1,11 +1,11 @@
 package io.tidemark.expression.function;
 
-import java.util.Map;
-import static io.tidemark.types.SqlType.INTERVAL;
-import static io.tidemark.types.SqlType.TEXT;
-import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.BIGINT;
+import static io.tidemark.types.SqlType.INTEGER;
+import static io.tidemark.types.SqlType.INTERVAL;
 import static io.tidemark.types.SqlType.REAL;
+import static io.tidemark.types.SqlType.TEXT;
+
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -14,6 +14,7 @@ import io.tidemark.types.TypeNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** All functions and operators, and PostgreSQL's rules for choosing among their overloads. */

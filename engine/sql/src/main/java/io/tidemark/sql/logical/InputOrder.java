@@ -154,7 +154,8 @@ public final class InputOrder {
     if (groups.calls().values().stream().noneMatch(InputOrder::goesByOrder)) {
       return groups;
     }
-    Rows rows = continued(groups.input(), groups.keys(), List.of(), sparesKeys ? Reach.STATED : Reach.ALL);
+    Rows rows =
+        continued(groups.input(), groups.keys(), List.of(), sparesKeys ? Reach.STATED : Reach.ALL);
     Map<ColumnRef, LogicalNode.Aggregation> sorted = new LinkedHashMap<>(groups.calls());
     sorted.replaceAll((_, call) -> goesByOrder(call) ? sortedBy(call, rows.order()) : call);
     return new LogicalNode.Aggregate(rows.node(), groups.keys(), sorted);

@@ -160,7 +160,8 @@ public final class LogicalNodes {
           new LogicalNode.Ordered(input.apply(from), order, lateral);
       case LogicalNode.Barrier barrier -> new LogicalNode.Barrier(input.apply(barrier.input()));
       case LogicalNode.Values(var rows, var columns, boolean isOrdered) ->
-          new LogicalNode.Values(rows.stream().map(row -> Expr.map(row, expr)).toList(), columns, isOrdered);
+          new LogicalNode.Values(
+              rows.stream().map(row -> Expr.map(row, expr)).toList(), columns, isOrdered);
       case LogicalNode.Filter(var from, var conditions) ->
           new LogicalNode.Filter(input.apply(from), Expr.map(conditions, expr));
       case LogicalNode.Extend(var from, var definitions) ->

@@ -1,21 +1,22 @@
 package io.tidemark.sql.optimize;
 
-import com.google.common.collect.Sets;
-import java.util.HashMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import io.tidemark.sql.logical.Sorts;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Sets;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.logical.Sorts;
 import io.tidemark.types.SqlType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package io.tidemark.sql.optimize;
 
-import java.util.Collections;
-import io.tidemark.types.RelationId;
 import com.google.common.collect.Streams;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
@@ -16,7 +14,9 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.types.RelationId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -98,7 +98,11 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
             case Relation.View view -> keyOf(view);
             case null, default -> List.of();
           };
-      return new FormulaRows(columns, (key.isEmpty() || Collections.max(key) >= columns.size()) ? null : key.stream().map(columns::get).toList());
+      return new FormulaRows(
+          columns,
+          (key.isEmpty() || Collections.max(key) >= columns.size())
+              ? null
+              : key.stream().map(columns::get).toList());
     }
 
     private List<Integer> keyOf(Relation.View view) {
@@ -106,7 +110,9 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
       if (key == null) {
         key =
             readsEachOnce(view.plan())
-                ? new Reader(catalog, new Formulas(Map.of()), viewKeys).read(view.plan()).keyPositions()
+                ? new Reader(catalog, new Formulas(Map.of()), viewKeys)
+                    .read(view.plan())
+                    .keyPositions()
                 : List.of();
         viewKeys.put(view.id(), key);
       }
@@ -133,7 +139,9 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
               .filter(Expr.Literal.class::isInstance)
               .distinct()
               .count();
-      return leading > 0 && leading == values.rows().size() ? rows.keyedBy(rows.at(List.of(0))) : rows;
+      return leading > 0 && leading == values.rows().size()
+          ? rows.keyedBy(rows.at(List.of(0)))
+          : rows;
     }
 
     private FormulaRows union(Rel rel, List<FormulaRows> branches) {
@@ -205,7 +213,9 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
           filter(left.plus(right.columns()), join.condition())
               .columns()
               .subList(0, join.types().size());
-      return readsEachOnce(join) ? left.joined(right).with(columns) : new FormulaRows(columns, null);
+      return readsEachOnce(join)
+          ? left.joined(right).with(columns)
+          : new FormulaRows(columns, null);
     }
 
     private FormulaRows ranking(Rel.TopN top, FormulaRows rows) {
