@@ -139,8 +139,8 @@ final class SourceBacklogs {
     return settled.contains(source) && isFarLighter(source, other);
   }
 
-  boolean isFarLighter(RelationId source, RelationId other) {
-    return CostlyViews.FAR_MORE * events(source) <= events(other);
+  boolean isFarLighter(RelationId light, RelationId heavy) {
+    return CostlyViews.FAR_MORE * events(light) <= events(heavy);
   }
 
   /**
