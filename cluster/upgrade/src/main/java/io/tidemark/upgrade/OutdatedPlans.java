@@ -16,10 +16,6 @@ import java.util.TreeMap;
 
 /** Finds what an earlier release has bound otherwise than this one does, whatever the reason. */
 final class OutdatedPlans {
-  /** It names no operator, since a replacement keeps only those that the new plan has too. */
-  private static final Defect DEFECT =
-      new Defect("an earlier release gave its query another meaning", 0, null);
-
   private OutdatedPlans() {}
 
   static Optional<Defect> in(Relation.View view, Catalog catalog, ViewGraphs graphs) {
@@ -31,7 +27,7 @@ final class OutdatedPlans {
         StoredTexts.planOf(view, catalog)
             .map(plan -> !meansTheSame(plan, view, catalog, graphs))
             .orElseGet(() -> callsFunction(view, catalog));
-    return differs ? Optional.of(DEFECT) : Optional.empty();
+    return differs ? Optional.of(Defect.OTHER_MEANING) : Optional.empty();
   }
 
   private static boolean callsFunction(Relation relation, Catalog catalog) {

@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Defect(
     String cause, int operator, @Nullable String column, boolean coversNulls, long evidenceEpoch) {
+  /** It names no operator, since a replacement keeps only those that the new plan has too. */
+  public static final Defect OTHER_MEANING =
+      new Defect("an earlier release gave its query another meaning", 0, null);
+
   public Defect(String cause, int operator, @Nullable String column, boolean coversNulls) {
     this(cause, operator, column, coversNulls, 0);
   }

@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 
 import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
@@ -293,7 +294,7 @@ final class Replacements {
 
   /**
    * A call that {@code isNew}, since its arguments have other types now, chooses among all
-   * functions.
+   * functions. A view that an earlier release has misread chooses anew for every call.
    */
   private static Relation bindAgain(
       Relation.Derived dependent,
@@ -308,7 +309,11 @@ final class Replacements {
       DefinitionContext statement = parse(definition);
       Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
       binding.noteReplaced(dependent);
-      binding.inputs().reveal((_, call) -> isNew.test(call));
+      boolean isInDoubt = dependent.defects().contains(Defect.OTHER_MEANING);
+      binding
+          .inputs()
+          .reveal((function, call) ->
+              isNew.test(call) || (isInDoubt && StoredTexts.couldHaveMeant(dependent, function)));
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
           .renamed(dependent.name());

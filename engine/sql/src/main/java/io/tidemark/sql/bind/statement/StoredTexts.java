@@ -39,6 +39,11 @@ public final class StoredTexts {
         .map(fresh -> new Definition.Repair(fresh.definition(), fresh.columns()));
   }
 
+  /** Ids only rise, so a function with a higher one came after the text. */
+  static boolean couldHaveMeant(Relation text, Relation.SqlFunction function) {
+    return function.id().compareTo(text.id()) < 0;
+  }
+
   private static <T> Optional<T> bound(
       Relation.Derived relation,
       Catalog catalog,
@@ -49,11 +54,9 @@ public final class StoredTexts {
       Binding binding =
           new Binding(catalog, new Parameters(List.of()), statement, relation.definition());
       binding.noteReplaced(relation);
-      // Ids only rise, so these are the functions that the text could have meant.
       binding
           .inputs()
-          .reveal((function, call) ->
-              isInDoubt.test(call) && function.id().compareTo(relation.id()) < 0);
+          .reveal((function, call) -> isInDoubt.test(call) && couldHaveMeant(relation, function));
       return Optional.of(binder.apply(statement, binding));
     } catch (SqlException | InvariantViolation _) {
       // No text may keep a cluster from starting.
