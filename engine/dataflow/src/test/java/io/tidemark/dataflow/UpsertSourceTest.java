@@ -1,5 +1,8 @@
 package io.tidemark.dataflow;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,7 +57,8 @@ class UpsertSourceTest {
     assertThat(send("a,4,0," + (now - 1) + ",1,f").read("total")).containsExactly("1,3");
 
     send("b,1,1," + (now + Duration.ofHours(2).toMillis()) + ",2,f");
-    assertThat(send("b,2,0," + now + ",2,f").lookUp("prices", "b")).containsExactly("b,1");
+    send("b,2,0," + now + ",2,f");
+    assertOrderIsUnknown("b");
   }
 
   @Test
@@ -62,9 +66,51 @@ class UpsertSourceTest {
     long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
     String event = "a,%d,0,%d,%1$d,f,NULL,f,NULL,%d";
     send("a,1,1," + (now + 60_000) + ",0,f");
-    assertThat(send(event.formatted(2, now, now - 60_000)).read("prices")).containsExactly("a,1");
-    assertThat(send(event.formatted(3, now - 60_000, now)).read("prices")).containsExactly("a,1");
+    send(event.formatted(2, now, now - 60_000));
+    assertOrderIsUnknown("a");
+    send(event.formatted(3, now - 60_000, now));
+    assertOrderIsUnknown("a");
     assertThat(send(event.formatted(4, now, now - 2000)).read("prices")).containsExactly("a,4");
+  }
+
+  /** F is dated a day ahead in one partition, and D deletes in another. A space ends an epoch. */
+  @ParameterizedTest
+  @ValueSource(strings = {"FD", "F D", "D F", "FFD", "D F F"})
+  void inABacklogATimeThatIsAheadDecidesNothing(String epochs) {
+    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
+    AtomicInteger offset = new AtomicInteger();
+    String ahead = "a,1,0," + (now + Duration.ofDays(1).toMillis()) + ",%d,f";
+    String delete = "a,NULL,1," + (now - 600_000) + ",%d,t";
+    for (String epoch : epochs.split(" ", -1)) {
+      send(
+          epoch
+              .chars()
+              .mapToObj(kind -> (kind == 'F' ? ahead : delete).formatted(offset.getAndIncrement()))
+              .toArray(String[]::new));
+    }
+    assertOrderIsUnknown("a");
+    assertThatThrownBy(() -> engine.read("total")).hasMessageContaining("dated ahead");
+
+    send("a,7,1,%d,9,f,NULL,f,NULL,%1$d".formatted(now));
+    assertThat(engine.read("total")).containsExactly("1,7");
+  }
+
+  @Test
+  void aFastClockDoesNoHarmWhereTheOrderIsPlain() {
+    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
+    long ahead = now + 300_000;
+    send("stays,1,0," + ahead + ",0,f", "stays,2,0," + now + ",1,f");
+    send("long ago,1,0," + (now - 3_600_000) + ",2,f", "long ago,2,1," + ahead + ",0,f");
+    send("one clock,1,0," + (ahead - 60_000) + ",3,f", "one clock,2,1," + ahead + ",1,f");
+    send("gone,NULL,0," + now + ",4,t", "gone,NULL,1," + ahead + ",2,t");
+    send("seen,1,0," + now + ",5,f");
+    send("seen,2,1," + ahead + ",3,f,NULL,f,NULL," + now);
+    assertThat(engine.read("prices"))
+        .containsExactlyInAnyOrder("stays,2", "long ago,2", "one clock,2", "seen,2");
+  }
+
+  private void assertOrderIsUnknown(String key) {
+    assertThatThrownBy(() -> engine.lookUp("prices", key)).hasMessageContaining("dated ahead");
   }
 
   @Test

@@ -29,8 +29,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one key's records in turn, where some leave values out, were rejected, are repeats or
- * have {@link MixedIds}. A value that is left out is taken from the key's row only if no record in
+ * Applies one key's records in turn, where some leave values out, were rejected, are repeats, or
+ * have {@link MixedIds} or {@link FalseTimes}. A value that is left out is taken from the key's row only if no record in
  * between can have changed it. Otherwise it is unknown, as is all that a rejected record may have
  * changed. The row then has a {@link Flaw}.
  */
@@ -88,6 +88,7 @@ final class PartialUpdates {
    */
   Outcome apply(
       Batch batch,
+      FalseTimes falseTimes,
       List<Integer> rows,
       Vector[] stored,
       int key,
@@ -116,7 +117,7 @@ final class PartialUpdates {
     if (flaw != null) {
       state.error = flaw.error();
     }
-    inOrder(batch.columns(), rows).forEach(state::take);
+    inOrder(batch.columns(), rows).forEach(step -> state.take(step, falseTimes));
     return state.outcome();
   }
 
@@ -176,7 +177,27 @@ final class PartialUpdates {
       Arrays.fill(givers, STORED);
     }
 
-    void take(Step step) {
+    /** Takes a record, and withholds the row if a false time may have decided on it. */
+    void take(Step step, FalseTimes falseTimes) {
+      boolean staysInDoubt =
+          mayBeDeleted
+              && error != null
+              && error.toText().contains(FalseTimes.REASON)
+              && !falseTimes.endsDoubt(step.row, millis);
+      boolean isInDoubt =
+          step.partition != owner
+              && (hasRow || field(columns, Upserts.TOMBSTONE, step.row) == 0)
+              && falseTimes.mayMislead(step.row, step.millis, millis, !changed);
+      take(step);
+      if (staysInDoubt || isInDoubt) {
+        assumeUnknownRow();
+        doubts.borrowed.clear();
+        mayBeDeleted = true;
+        blame(step.row, FalseTimes.REASON);
+      }
+    }
+
+    private void take(Step step) {
       BytesVector bits = (BytesVector) columns[width + Upserts.LEFT_OUT];
       BitSet leftOut = bits.isNull(step.row) ? new BitSet() : BitSet.valueOf(bits.bytes(step.row));
       BitSet given = new BitSet();

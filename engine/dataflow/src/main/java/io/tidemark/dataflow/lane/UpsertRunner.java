@@ -43,18 +43,6 @@ final class UpsertRunner implements NodeRunner {
   /** Stands for a key's stored record where a row of the batch is expected. */
   private static final int STORED = -1;
 
-  /** How far a record's time may lie from the epoch's, and still be of the present. */
-  private static final long PRESENT_MILLIS = Duration.ofHours(1).toMillis();
-
-  /** A time this far ahead is false. A nearer one may be right, and this node's clock slow. */
-  private static final long FALSE_MILLIS = Duration.ofDays(365).toMillis();
-
-  /** A record bears the epoch's clock out if it was written, and is dated, this close to it. */
-  private static final long JUST_NOW_MILLIS = Duration.ofSeconds(10).toMillis();
-
-  /** A time this far ahead of a clock that is borne out is false. */
-  private static final long AHEAD_MILLIS = 3 * JUST_NOW_MILLIS;
-
   private final OperatorNode.Upserting node;
   private final PartialUpdates partialUpdates;
   private final RowReader reader;
@@ -109,7 +97,8 @@ final class UpsertRunner implements NodeRunner {
       known.addFrom(before.isNull(key) ? tombstones : before, key);
     }
     Vector[] stored = format.decodeToEnds(keys, known, null, keys.size);
-    forgetFalseTimes(batch, stored, turn.timeMicros() / 1000);
+    FalseTimes falseTimes = new FalseTimes(batch, width, turn.timeMicros() / 1000);
+    falseTimes.forget(stored, numbers);
     BytesVector notes = new BytesVector();
     for (int key = 0; key < keys.size; key++) {
       StoredNotes.addNote(notes, known, key, format.endOf(key));
@@ -117,8 +106,9 @@ final class UpsertRunner implements NodeRunner {
     Map<Integer, RepeatedChanges> changes = new HashMap<>();
     IdType[] idTypes =
         MixedIds.typesOf(notes, (BytesVector) batch.column(width + Upserts.NOTE), numbers);
-    Map<Integer, List<Integer>> partial =
-        keysWithPartialUpdates(batch, known, idTypes, followChanges(batch, known, notes, changes));
+    BitSet unordered = followChanges(batch, known, notes, changes);
+    unordered.or(falseTimes.contestedKeys(stored, known, numbers));
+    Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch, known, idTypes, unordered);
     changes.keySet().removeAll(partial.keySet());
     Map<Integer, PartialUpdates.Outcome> outcomes = new HashMap<>();
     partial.forEach((key, rows) ->
@@ -126,6 +116,7 @@ final class UpsertRunner implements NodeRunner {
             key,
             partialUpdates.apply(
                 batch,
+                falseTimes,
                 rows,
                 stored,
                 key,
@@ -190,29 +181,11 @@ final class UpsertRunner implements NodeRunner {
     StoredNotes.addJoined(to, rests, row, encodedNote, 0);
   }
 
-  /**
-   * A record of the present follows one that was read earlier, however far ahead that is dated. In
-   * a backlog, an old record looks like one of the present to a clock that is slow.
-   */
-  private void forgetFalseTimes(Batch batch, Vector[] stored, long nowMillis) {
-    long[] storedMillis = ((LongVector) stored[width + Upserts.TIME_MILLIS]).values;
-    for (int row = 0; row < batch.size(); row++) {
-      long offMillis = Math.abs(field(batch.columns(), Upserts.TIME_MILLIS, row) - nowMillis);
-      long ageMillis =
-          Math.abs(field(batch.columns(), Upserts.WRITTEN_AFTER_MILLIS, row) - nowMillis);
-      long aheadMillis =
-          Math.max(offMillis, ageMillis) <= JUST_NOW_MILLIS ? AHEAD_MILLIS : FALSE_MILLIS;
-      if (offMillis <= PRESENT_MILLIS && storedMillis[numbers[row]] > nowMillis + aheadMillis) {
-        storedMillis[numbers[row]] = Long.MIN_VALUE;
-      }
-    }
-  }
-
   /** Returns the batch's rows of those keys for which the last record may not tell everything. */
   private Map<Integer, List<Integer>> keysWithPartialUpdates(
-      Batch batch, BytesVector known, IdType[] idTypes, BitSet mayRepeat) {
+      Batch batch, BytesVector known, IdType[] idTypes, BitSet unordered) {
     Map<Integer, List<Integer>> rows = new TreeMap<>();
-    mayRepeat.stream().forEach(key -> rows.put(key, new ArrayList<>()));
+    unordered.stream().forEach(key -> rows.put(key, new ArrayList<>()));
     for (int row = 0; row < batch.size(); row++) {
       int key = numbers[row];
       if (!batch.column(width + Upserts.LEFT_OUT).isNull(row)
