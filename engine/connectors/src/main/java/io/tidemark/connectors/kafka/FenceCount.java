@@ -18,8 +18,10 @@ final class FenceCount {
    * Counts those between an offset and the last stable one.
    *
    * @param writing the producers that are within a transaction before the first batch
+   * @param unmatched the fences before the offset whose transactions are of other producers
    */
-  FenceCount(long offset, long stableEnd, Set<Long> writing) {
+  FenceCount(long offset, long stableEnd, Set<Long> writing, long unmatched) {
+    this.unmatched = unmatched;
     this.offset = offset;
     this.stableEnd = stableEnd;
     this.writing = new HashSet<>(writing);

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import java.util.List;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -12,7 +14,13 @@ final class FenceSearch {
   /** The producers that are known to be within a transaction at the fetch offset. */
   private final Set<Long> writing = new HashSet<>();
 
-  private FenceCount count = new FenceCount(0, 0, Set.of());
+  /**
+   * At least so many fences before the fetch offset still await their markers. It goes from reader
+   * to reader in the {@link Marks}, or each of those transactions could stand for a lost record.
+   */
+  private long open;
+
+  private FenceCount count = new FenceCount(0, 0, Set.of(), 0);
   private long stableEnd;
   private long logEnd;
 
@@ -23,7 +31,8 @@ final class FenceSearch {
   void begin(long offset, FetchedBatches fetched, long lastStableOffset, long fetchedLogEnd) {
     logEnd = fetchedLogEnd;
     stableEnd = fetched.gapless() ? lastStableOffset : 0;
-    count = new FenceCount(Math.max(offset, evenAt), stableEnd, writing);
+    long unseen = fetched.gapless() && offset >= evenAt ? Math.max(0, open - writing.size()) : 0;
+    count = new FenceCount(Math.max(offset, evenAt), stableEnd, writing, unseen);
     if (fetched.gapless()) {
       fetched.all().forEach(count::add);
     }
@@ -47,20 +56,37 @@ final class FenceSearch {
     return count.unmatched() > 0 && !isSearching();
   }
 
-  /** Notes that the fetch is going to be read. */
-  void finish(FetchedBatches fetched) {
+  /**
+   * Notes that the fetch from an offset is going to be read. Returns the mark after each of its
+   * committed batches, and then the one after its last batch.
+   */
+  int[] finish(long offset, FetchedBatches fetched) {
     evenAt = Math.max(evenAt, Math.min(count.offset(), stableEnd));
+    open = open > 0 && fetched.hasGapFrom(offset) ? 0 : open;
+    List<DefaultRecordBatch> committed = fetched.committed();
+    int[] marks = new int[committed.size() + 1];
+    int marked = 0;
+    long expected = offset;
     for (RecordBatch batch : fetched.all()) {
+      open += fetched.gapless() ? Math.max(0, batch.baseOffset() - expected) : 0;
+      expected = Math.max(expected, batch.nextOffset());
       if (batch.isControlBatch()) {
+        open = Math.max(0, open - 1);
         writing.remove(batch.producerId());
       } else if (batch.isTransactional()) {
         writing.add(batch.producerId());
       }
+      marks[committed.size()] = Marks.exact(batch.partitionLeaderEpoch(), open);
+      if (marked < committed.size() && committed.get(marked).baseOffset() == batch.baseOffset()) {
+        marks[marked++] = marks[committed.size()];
+      }
     }
+    return marks;
   }
 
-  /** Notes that the fetch offset has gone back. */
-  void rewind() {
+  /** Takes the mark of a fetch offset at which reading begins, or begins again. */
+  void beginAt(int mark) {
+    open = Marks.openFences(mark);
     writing.clear();
   }
 }

@@ -118,7 +118,7 @@ record FetchedBatches(
    * batches or in the rest of the log, where a {@link FenceSearch} then has to find it.
    */
   boolean gapsFitFences(long offset, long logEnd) {
-    FenceCount count = new FenceCount(offset, Long.MAX_VALUE, Set.of());
+    FenceCount count = new FenceCount(offset, Long.MAX_VALUE, Set.of(), 0);
     for (DefaultRecordBatch batch : all) {
       count.add(batch);
       if (!isWhole(batch) || count.unmatched() >= MOST_OPEN_FENCES) {

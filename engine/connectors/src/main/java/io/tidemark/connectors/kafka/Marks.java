@@ -5,13 +5,20 @@ import io.tidemark.connectors.SourceReader;
 /**
  * A Kafka offset's {@linkplain SourceReader#mark mark}. It is the leader epoch of the record before
  * the offset, or, below {@link SourceReader#NO_MARK}, a leader epoch that lasted at least until the
- * offset and may have no record before it. One bit of that epoch says whether a leader was seen to
- * lack that record.
+ * offset and may have no record before it. The bits above the epoch count the {@linkplain
+ * FenceSearch fences} whose transactions are open there, and say whether a leader was seen to lack
+ * that record.
  */
 final class Marks {
+  private static final int EPOCH_BITS = 24;
+  private static final int MOST_FENCES = 63;
   private static final int TRUNCATED = 1 << 30;
 
   private Marks() {}
+
+  static int exact(int leaderEpoch, long openFences) {
+    return leaderEpoch | ((int) Math.min(openFences, MOST_FENCES) << EPOCH_BITS);
+  }
 
   static int atMost(int leaderEpoch) {
     return leaderEpoch < 0 ? SourceReader.NO_MARK : -2 - leaderEpoch;
@@ -23,7 +30,11 @@ final class Marks {
 
   /** Returns -1 for no mark. */
   static int leaderEpoch(int mark) {
-    return mark == SourceReader.NO_MARK ? -1 : bits(mark) & ~TRUNCATED;
+    return bits(mark) % (1 << EPOCH_BITS);
+  }
+
+  static int openFences(int mark) {
+    return isExact(mark) ? (mark >> EPOCH_BITS) & MOST_FENCES : 0;
   }
 
   static boolean wasTruncated(int mark) {
@@ -32,7 +43,7 @@ final class Marks {
 
   /** Sets or clears that bit of a mark. */
   static int withTruncation(int mark, boolean truncated) {
-    int bits = leaderEpoch(mark) | (truncated ? TRUNCATED : 0);
+    int bits = (bits(mark) % TRUNCATED) | (truncated ? TRUNCATED : 0);
     return isExact(mark) ? bits : atMost(bits);
   }
 

@@ -23,7 +23,7 @@ final class PartitionBuffer {
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
-  private record Held(DefaultRecordBatch batch, long freedBytes, long writtenAfterMillis) {}
+  private record Held(DefaultRecordBatch batch, int mark, long freedBytes, long writtenAfterMillis) {}
 
   /** A fetch that waits for the markers of its transactions, or the transactions of its fences. */
   private record Unsettled(FetchedBatches fetched, Moment asked, boolean first) {}
@@ -117,6 +117,7 @@ final class PartitionBuffer {
 
   void expect(int mark) {
     continuity.moveTo(mark);
+    fences.beginAt(mark);
     deliveredMark = mark;
   }
 
@@ -241,21 +242,21 @@ final class PartitionBuffer {
       abandonSearch();
       return;
     }
-    fences.finish(waited.fetched);
     unsettled = null;
     FetchedBatches fetched = transactions.finish(waited.fetched);
+    int[] marks = fences.finish(fetchOffset, fetched);
     free(waited.fetched.heapBytes() - fetched.heapBytes());
     if (!fetched.all().isEmpty()) {
-      RecordBatch last = fetched.all().getLast();
-      fetchOffset = Math.max(fetchOffset, last.nextOffset());
-      continuity.moveTo(last.partitionLeaderEpoch());
+      fetchOffset = Math.max(fetchOffset, fetched.all().getLast().nextOffset());
+      continuity.moveTo(marks[marks.length - 1]);
       blockedMillis = NOT_BLOCKED;
       undecided = false;
       parked = false;
     }
-    int left = fetched.committed().size();
-    for (DefaultRecordBatch batch : fetched.committed()) {
-      batches.add(new Held(batch, --left == 0 ? fetched.heapBytes() : 0, endSeenMillis));
+    int count = fetched.committed().size();
+    for (int i = 0; i < count; i++) {
+      long freedBytes = i == count - 1 ? fetched.heapBytes() : 0;
+      batches.add(new Held(fetched.committed().get(i), marks[i], freedBytes, endSeenMillis));
     }
     endSeenMillis = isCaughtUp() ? waited.asked.wallMillis() : endSeenMillis;
     deletesKnown = waited.first || isCaughtUp() ? waited.asked : deletesKnown;
@@ -275,19 +276,18 @@ final class PartitionBuffer {
   /** Moves past a slice that was cut by the order. */
   void pass(Slicer.Order order, Slicer slice) {
     resting = slice.resting;
-    int leaderEpoch = order.batch().partitionLeaderEpoch();
     boolean blocked = slice.end == Slicer.End.HORIZON && judgedUpTo == fetchOffset;
     blockedMillis = blocked ? slice.nextMillis : NOT_BLOCKED;
     undecided &= blocked;
     waiting = slice.end == Slicer.End.WAIT;
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
-      deliveredMark = leaderEpoch;
+      deliveredMark = batches.getFirst().mark;
       lastMillis = Math.min(slice.lastMillis, order.horizonMillis());
     } else if (slice.end != Slicer.End.BATCH
         && Math.min(order.limit(), slice.nextOffset) > position) {
       position = Math.min(order.limit(), slice.nextOffset);
-      deliveredMark = Marks.atMost(leaderEpoch);
+      deliveredMark = Marks.atMost(order.batch().partitionLeaderEpoch());
     }
     if (slice.end == Slicer.End.BATCH) {
       free(batches.remove().freedBytes);
@@ -309,7 +309,7 @@ final class PartitionBuffer {
     deletesKnown = fetchOffset == position ? deletesKnown : null;
     endSeenMillis = fetchOffset == position ? endSeenMillis : 0;
     unsettled = null;
-    fences.rewind();
+    fences.beginAt(deliveredMark);
     if (fetchOffset != position) {
       fetchOffset = position;
       continuity.moveTo(deliveredMark);

@@ -43,6 +43,11 @@ class FenceSearchTest implements SourceReader.Sink {
 
   private List<SourceGaps.Gap> waived = List.of();
   private long events;
+  private long position;
+  private int mark;
+
+  /** Whether a new reader takes over after each event. */
+  private boolean restarts;
 
   @ParameterizedTest
   @CsvSource({
@@ -66,8 +71,9 @@ class FenceSearchTest implements SourceReader.Sink {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 7, 50})
-  void soDoThoseOfManyProducersAtOnce(int batchesPerFetch) throws IOException {
+  @CsvSource({"1, false", "2, false", "7, false", "50, false", "7, true"})
+  void soDoThoseOfManyProducersAtOnce(int batchesPerFetch, boolean restarting) throws IOException {
+    restarts = restarting;
     Random random = new Random(batchesPerFetch);
     StringBuilder log = new StringBuilder();
     BitSet open = new BitSet();
@@ -84,6 +90,24 @@ class FenceSearchTest implements SourceReader.Sink {
     assertThat(read(log.insert(75, '.').toString(), batchesPerFetch)).contains(STOPS);
   }
 
+  @ParameterizedTest
+  @CsvSource({".a.b.AB, 9", ".a.b.aAB, 1", ".a.b.AB.aA, 2"})
+  void aTransactionThatBeganBeforeTheReaderStandsForNoLoss(String log, int batchesPerFetch)
+      throws IOException {
+    assertThat(read(".a|.b.A", batchesPerFetch)).isEmpty();
+    assertThat(readOn(log, batchesPerFetch)).contains(STOPS);
+
+    waived = List.of(new SourceGaps.Gap(0, position, log.length()));
+    restarts = true;
+    assertThat(readOn(log + ".aA.bB", batchesPerFetch)).isEmpty();
+  }
+
+  @Test
+  void aLossThatAnOpenTransactionHidesIsFoundOnceThatHasEnded() throws IOException {
+    assertThat(read("..aA|.b.cC", 9)).isEmpty();
+    assertThat(readOn("..aA.b.cCB", 9)).contains(STOPS);
+  }
+
   @Test
   void fencesAfterAWaivedLossPassInTheSameFetch() throws IOException {
     waived = List.of(new SourceGaps.Gap(0, 0, 4));
@@ -93,6 +117,13 @@ class FenceSearchTest implements SourceReader.Sink {
 
   /** Returns why the reader stopped, or nothing if it came to the last stable offset. */
   private String read(String log, int batchesPerFetch) throws IOException {
+    position = 0;
+    mark = SourceReader.NO_MARK;
+    return readOn(log, batchesPerFetch);
+  }
+
+  /** Does the same with a new reader, which has only the last one's position and mark. */
+  private String readOn(String log, int batchesPerFetch) throws IOException {
     int stableEnd = (log + "|").indexOf('|');
     try (var surroundings = new RealSurroundings();
         var broker = new LoopbackBroker(surroundings.clock(), _ -> new byte[0]);
@@ -104,15 +135,23 @@ class FenceSearchTest implements SourceReader.Sink {
         identity = ((SourceMonitor.Found) monitor.latest()).identity();
       }
       front.change = new Log(log.replace("|", ""), stableEnd, batchesPerFetch)::serve;
-      try (SourceReader reader = source.reader(surroundings, new WantedColumns(new BitSet()))) {
-        reader.needs(NeededRecords.events(true, 0, waived));
-        reader.seek(identity, 0, 0);
-        TestTopic.await(() -> {
-          events += reader.poll(1000, SourceReader.UNLIMITED, this);
-          return reader.failure().isPresent() || reader.position(0) >= stableEnd;
-        });
-        return reader.failure().orElse("");
+      String failure = "";
+      while (failure.isEmpty() && position < stableEnd) {
+        try (SourceReader reader = source.reader(surroundings, new WantedColumns(new BitSet()))) {
+          reader.needs(NeededRecords.events(true, 0, waived));
+          reader.seek(identity, 0, position);
+          reader.expect(0, mark);
+          TestTopic.await(() -> {
+            int count = reader.poll(restarts ? 1 : 1000, SourceReader.UNLIMITED, this);
+            events += count;
+            return reader.failure().isPresent() || reader.position(0) >= stableEnd || (restarts && count > 0);
+          });
+          position = reader.position(0);
+          mark = reader.mark(0);
+          failure = reader.failure().orElse("");
+        }
       }
+      return failure;
     }
   }
 
