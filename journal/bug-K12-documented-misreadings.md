@@ -23,8 +23,4 @@ let old records win under a slow clock. The rule for envelopes changed what exis
 **Cost.** A sound event that is sparse and has such an object is rejected until that field is a column. An envelope with only one
 column inside still passes for a row.
 
-**What is left.** In a backlog, a false time still decides if it is under a year ahead, or is not read in an earlier epoch than its rival.
-No reader can mend that. Take two records of a key in two partitions, dated noon and two o'clock. Either the second was written first by a
-producer whose clock was ahead, or both times are right. The log is the same in both cases, and the right rows differ. The reader's
-clock cannot decide, since it may be slow itself, and after two o'clock neither time is in the future. Only the broker can record the order, with
-`message.timestamp.type = LogAppendTime`.
+**What is left.** [False times in a backlog](bug-K12-false-time-in-a-backlog.md).

@@ -13,7 +13,16 @@ That was read, and not run. The watch of uncompacted offsets is gone.
 
 **Cost.** A source stops on a broker that hides offsets and gives neither sign.
 
-**What is left.** On Redpanda, a reader that begins within a transaction cannot know whether it has passed that transaction's fence. It is served
-`gap, b, gap, commit of a`. Either the second gap is the fence of a transaction of `a` that wrote nothing here, or `a` began before the reader did and the gap is a lost event.
-The log before the reader could tell, until retention removes it. That search was not built. [The other case](gaps.md#counting-fences-across-fetches) has the same bytes in the whole log.
-A stop would hit every restart on a busy topic. `testing/known-bugs/sources/lost-event-passes-for-a-fence.py` shows it.
+**Second fix.** On Redpanda, each pause or restart began the count of fences anew, so a transaction that was open there could stand for a lost record. The mark of each offset now carries
+how many fences before it await their markers, and the next reader goes on from that. Searching the log backwards was not chosen, since it costs a transaction's length at every restart.
+The number is never too high unless a record was lost: a marker of a transaction whose fence was not seen only lowers it.
+
+`FenceSearchTest.aTransactionThatBeganBeforeTheReaderStandsForNoLoss` and `aLossThatAnOpenTransactionHidesIsFoundOnceThatHasEnded` were seen to fail first. Redpanda is still only imitated.
+A mark now has 24 bits for the leader epoch.
+
+**What is left.** There is no such number at a source's first offset, after a waived gap, or in the marks of 0.4.0. A source that begins where retention has cut the log is served
+`gap, b, gap, commit of b, commit of a`. Either the second gap is the fence of a transaction of `a` that wrote nothing here, or `a` began earlier and the gap is a lost event.
+Where the log before the offset is still there, as with `start_at`, a search backwards could tell. That was not built.
+`testing/known-bugs/sources/lost-event-passes-for-a-fence.py` shows it.
+
+[A transaction that ends behind an open one](gaps.md#counting-fences-across-fetches) gives the same bytes as a loss until the open one ends. The source now stops after that, but has served rows without the record.

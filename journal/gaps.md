@@ -53,7 +53,7 @@ is its fence (`producer_state.cc`), so that holds the stable offset back. This w
 
 A transaction whose own fence is not counted can still stand for one lost offset:
 
-- It was open where the reader began. Its fence has no producer's name, so only a count from the log's start could place it, and retention removes that start.
+- It was open where the source began. Later readers [inherit the count](bug-K45-loss-passes-for-a-fence.md). Its fence has no producer's name, so only a count from the log's start could place it, and retention removes that start.
 - It began and ended behind an open one. The same bytes result if it began at the lost offset, and another has begun since without writing.
   Only a moment with no open transaction tells the two apart, and a busy topic may never have one.
 

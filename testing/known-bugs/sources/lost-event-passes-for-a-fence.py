@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A source on Redpanda is paused within a transaction, and the broker loses an unread event. A front before Kafka imitates both.
+"""A source on Redpanda begins within a transaction, and the broker loses an unread event. A front before Kafka imitates both.
 
 Right: the source stops.
 Wrong: the lost offset passes for the fence of that transaction.
@@ -68,20 +68,15 @@ def check(rig):
     rig.start_broker()
     sql, kafka = rig.cluster().up("--nodes", 1).session(), rig.producer()
     kafka.create("orders")
-    sql.query(rig.source("orders", "amount integer", brokers=start_front(rig, as_redpanda)))
+    commit_first = begin(kafka, "first", b'{"amount":1}')
+    sql.query(rig.source("orders", "amount integer", brokers=start_front(rig, as_redpanda), start_at="latest"))
     sql.query("CREATE MATERIALIZED VIEW total AS SELECT sum(amount) FROM orders")
-    commit_first, commit_second = begin(kafka, "first", b'{"amount":1}'), begin(kafka, "second", b'{"amount":10}')
+    commit_second = begin(kafka, "second", b'{"amount":10}')
     kafka.send("orders", b"hidden", b'{"amount":100}')
-    commit_first()
-    if not until(lambda: sql.read("TABLE total") == ["1"], 20):
-        raise OSError(f"the view begins with {sql.read('TABLE total')}: {sql.complaint('orders')}")
-    sql.query("ALTER SOURCE orders PAUSE")
-    sql.query("CREATE TABLE after_the_pause (n int)")
-    sql.query("INSERT INTO after_the_pause VALUES (1)")
     commit_second()
-    sql.query("ALTER SOURCE orders RESUME")
+    commit_first()
     if not until(lambda: sql.read("SELECT state FROM tidemark.sources") == ["stopped"], 10):
-        raise Short(f"the view has {sql.read('TABLE total')} of 111, and the source runs")
+        raise Short(f"the view has {sql.read('TABLE total')} of 110, and the source runs")
     return sql.complaint("orders")
 
 

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.kafka;
 
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**

@@ -23,7 +23,8 @@ final class PartitionBuffer {
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
-  private record Held(DefaultRecordBatch batch, int mark, long freedBytes, long writtenAfterMillis) {}
+  private record Held(
+      DefaultRecordBatch batch, int mark, long freedBytes, long writtenAfterMillis) {}
 
   /** A fetch that waits for the markers of its transactions, or the transactions of its fences. */
   private record Unsettled(FetchedBatches fetched, Moment asked, boolean first) {}

@@ -128,7 +128,11 @@ final class TransactionEnds {
     List<DefaultRecordBatch> committed =
         fetched.committed().stream().filter(batch -> !isAborted(batch)).toList();
     return new FetchedBatches(
-        committed, fetched.all(), committed.isEmpty() ? 0 : fetched.heapBytes(), fetched.emptied(), fetched.gapless());
+        committed,
+        fetched.all(),
+        committed.isEmpty() ? 0 : fetched.heapBytes(),
+        fetched.emptied(),
+        fetched.gapless());
   }
 
   /** Forgets the markers before an offset to which no fetch will go back. */

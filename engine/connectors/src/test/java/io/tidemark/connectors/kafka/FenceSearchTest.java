@@ -32,7 +32,6 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Reads logs as Redpanda would serve them. In each, a dot is an offset that is not served, a small
@@ -144,7 +143,9 @@ class FenceSearchTest implements SourceReader.Sink {
           TestTopic.await(() -> {
             int count = reader.poll(restarts ? 1 : 1000, SourceReader.UNLIMITED, this);
             events += count;
-            return reader.failure().isPresent() || reader.position(0) >= stableEnd || (restarts && count > 0);
+            return reader.failure().isPresent()
+                || reader.position(0) >= stableEnd
+                || (restarts && count > 0);
           });
           position = reader.position(0);
           mark = reader.mark(0);

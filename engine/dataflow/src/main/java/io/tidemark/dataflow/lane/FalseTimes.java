@@ -1,35 +1,14 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.dataflow.bytes.KeyTable;
-import io.tidemark.dataflow.bytes.RowFormat;
-import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.bytes.Slices;
-import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.layout.Flaw;
-import io.tidemark.dataflow.layout.RowReader;
-import io.tidemark.dataflow.layout.StoredNotes;
-import io.tidemark.plan.IdType;
-import io.tidemark.plan.RecordNote;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
-import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
-import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the record times of a batch of upserts that lie ahead of the epoch's. Only times order a

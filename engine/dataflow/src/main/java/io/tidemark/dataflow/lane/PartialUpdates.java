@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one key's records in turn, where some leave values out, were rejected, are repeats, or
- * have {@link MixedIds} or {@link FalseTimes}. A value that is left out is taken from the key's row only if no record in
- * between can have changed it. Otherwise it is unknown, as is all that a rejected record may have
- * changed. The row then has a {@link Flaw}.
+ * have {@link MixedIds} or {@link FalseTimes}. A value that is left out is taken from the key's row
+ * only if no record in between can have changed it. Otherwise it is unknown, as is all that a
+ * rejected record may have changed. The row then has a {@link Flaw}.
  */
 final class PartialUpdates {
   /** Stands for the key's stored record where a row of the batch is expected. */

@@ -20,7 +20,6 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

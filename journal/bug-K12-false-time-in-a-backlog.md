@@ -1,0 +1,21 @@
+# K12: in a backlog, a time that was ahead kept a key from its later records
+
+**Found by** the review of 14958fd2. [The first fix](bug-K12-documented-misreadings.md) left this part.
+
+**How it showed.** During a pause, a key was written in one partition with a time a day ahead, and then deleted in another. It kept its row, as it did in a new source of that topic.
+
+**Cause.** The later time won, although it lay in the future. The delete cannot simply win instead, since a cluster whose clock is a day slow sees the same.
+
+**Fix.** That conflict can be seen, so the row is now unknown and reads of it give `55000` (`FalseTimes`). The key's next record ends that, if the reader sees it arrive or it is dated after both.
+Further records of the backlog do not. Nothing changes for a key that stays in its partition, for two deletes, or for two times that are both ahead.
+
+**Not chosen.** Doubting every time that is ahead would fail, in a first read, keys that moved years ago and whose producer is a minute fast. So the time must be further ahead than its rival is old.
+
+**Test.** `UpsertSourceTest.inABacklogATimeThatIsAheadDecidesNothing`, which was seen to fail first, and `aFastClockDoesNoHarmWhereTheOrderIsPlain`.
+Three older assertions expected the row that was dated ahead, and now expect the error.
+
+**Cost.** Under a wrong clock, a key that moves during a backlog can be unknown although its times were in the right order.
+
+**What is left.** Take two records of a key in two partitions, dated noon and two o'clock, and read at three. Either the second was written first by a
+producer whose clock was ahead, or both times are right. The log is the same in both cases, and the right rows differ. At half past one, the clock may be half an hour fast and the order right, or three hours and the order wrong.
+Only the broker can record the order, with `message.timestamp.type = LogAppendTime`. `testing/known-bugs/sources/false-time-keeps-a-key-in-a-backlog.py` shows it.
