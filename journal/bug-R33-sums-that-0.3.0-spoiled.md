@@ -22,4 +22,13 @@ only a pin still had, so that pin gave `55000`. Such views are no longer suspect
 
 **Cost.** After the upgrade, a cluster with such an aggregate answers only once an epoch has committed, which reads those groups once. Right views with many long keys are marked too.
 
-**What is left.** If the long groups have been deleted since, or were few and came from over eight lanes at once, the view has the very shape of one that never had any, and is not marked. Only a comparison with its input could tell.
+## When the long groups have gone
+
+Such a view has the very shape of one that never had any, so only its input can tell. The first epoch now [computes that again](bug-V51-zones-within-texts.md). A row and its group lie in different shards,
+so each shard reports a `TotalsChecksum`: its groups' totals less its rows' shares, each times a hash of the key, modulo a prime. The view is marked unless these add up to zero.
+
+**Test.** The reproduction failed before, and passed with it. `OldTotalsTest` sets groups back under six kinds of input. `RandomViewsTest` looks for marks on right views, and 1,500 seeds gave none.
+
+**Cost.** The first epoch reads up to 2 million rows on each lane for each suspected aggregate, also in a cluster that only 0.4.0 has run.
+
+**What is left.** Sums of floats are rounded as they are read, so no checksum fits them, and the reproduction now has those. Input that has failing rows, or cannot be read again, is not compared. Marking all of these would fail many right views for a bug that took megabytes of keys in one epoch.

@@ -31,3 +31,16 @@ the replacement needs their history. The check stays, since without it other vie
 from one of 0.1.0, since that release noted no arrivals. The pairs of a join's own condition are not noted either.
 A view that 0.2.0 replaced no longer says that its rows are from 0.1.0. It is suspended if it loses such a row, and only
 `history = 'discard'` builds it again. `doubtful-row-ends-an-old-join.py` shows both.
+
+## Costly rows that went under 0.2.0
+
+**How it showed.** We ran `costly.history` under 0.1.0, changed its costly row under a later release, and upgraded. After 0.3.0, all four views already gave `55000`. After a `DELETE` under 0.2.0, two gave `54000`, and
+the two with `on_error = 'skip'` counted 2 for 1.
+
+**Cause.** A skipped retraction leaves no count. In other views it does, until a new costly row makes up for it.
+
+**Fix.** `DoubtedInputs` marks such a view if it skips. Any other is marked if [its input](bug-V51-zones-within-texts.md) has a costly row now, or cannot be read again.
+
+**Test.** `StoredCostlyRowsTest`, which was seen to fail on the build before, and `DefectsTest`. The runs above were repeated.
+
+**Cost.** Right views of 0.1.0 are marked too: all that skip and compute with an unbounded `numeric`, and those whose costly row was never changed.

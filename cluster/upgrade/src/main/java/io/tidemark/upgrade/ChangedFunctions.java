@@ -6,6 +6,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.Evidence;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
 import io.tidemark.types.RelationId;
@@ -71,23 +72,36 @@ final class ChangedFunctions {
   /** Returns what they compute of the rows that can be retracted, or else of the others. */
   static List<Expr> computed(
       OperatorNode node, Catalog catalog, ViewGraphs graphs, boolean retractable) {
-    List<Expr> computed = new ArrayList<>();
+    return partsOf(node, catalog, graphs).stream()
+        .filter(part -> part.isRetractable == retractable)
+        .flatMap(part -> part.expressions.stream())
+        .toList();
+  }
+
+  /**
+   * What is computed on one of an operator's edges, or in its join's condition.
+   *
+   * @param edge as in {@link Evidence}
+   */
+  record Part(int edge, boolean isRetractable, List<Expr> expressions) {}
+
+  static List<Part> partsOf(OperatorNode node, Catalog catalog, ViewGraphs graphs) {
+    List<Part> parts = new ArrayList<>();
     for (Edge edge : node.edges()) {
-      if (edge.atOrigin().retractable() == retractable) {
-        edge.pipeline().expressions().forEach(computed::add);
-        // Another view's last formulas are computed on the way, and a failure in any held the row
-        // back.
-        if (edge.origin() instanceof Edge.Stored(RelationId id)
-            && catalog.get(id) instanceof Relation.View input) {
-          graphs.of(input).output().expressions().forEach(computed::add);
-        }
+      Stream<Expr> computed = edge.pipeline().expressions();
+      // Another view's last formulas are computed on the way, and a failure in any held the row
+      // back.
+      if (edge.origin() instanceof Edge.Stored(RelationId id)
+          && catalog.get(id) instanceof Relation.View input) {
+        computed = Stream.concat(computed, graphs.of(input).output().expressions());
       }
+      parts.add(new Part(parts.size(), edge.atOrigin().retractable(), computed.toList()));
     }
-    if (node instanceof OperatorNode.Joining joining
-        && joining.retracts().contains(true) == retractable) {
-      Optional.ofNullable(joining.join().condition()).ifPresent(computed::add);
+    if (node instanceof OperatorNode.Joining joining) {
+      List<Expr> condition = Optional.ofNullable(joining.join().condition()).stream().toList();
+      parts.add(new Part(Evidence.CONDITION, joining.retracts().contains(true), condition));
     }
-    return computed;
+    return parts;
   }
 
   /** Judges an operator that 0.1.0 may have filled. */

@@ -13,7 +13,6 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Finds the operators whose rows an earlier release computed with other time zone rules. Those
@@ -22,12 +21,20 @@ import java.util.stream.Stream;
 final class ChangedZones {
   private ChangedZones() {}
 
-  /** Returns whether an operator's rows depend on texts that may name their own zone. */
+  /** Returns whether an operator's rows depend on zones that its input may name. */
   static boolean mayReadZoneNames(OperatorNode node, Catalog catalog, ViewGraphs graphs) {
-    return Stream.of(false, true)
-        .map(retractable -> ChangedFunctions.computed(node, catalog, graphs, retractable))
-        .flatMap(computed -> ExprTrees.nodes(computed).stream())
-        .anyMatch(ChangedZones::castsTextToInstant);
+    return ChangedFunctions.partsOf(node, catalog, graphs).stream()
+        .anyMatch(ChangedZones::areNamedByRows);
+  }
+
+  static boolean areNamedByRows(ChangedFunctions.Part part) {
+    return ExprTrees.nodes(part.expressions()).stream().anyMatch(ChangedZones::castsTextToInstant)
+        || (ZoneUses.in(part.expressions()).contains(ZoneUses.ANY_ZONE)
+            && hasChanged(ZoneUses.ANY_ZONE));
+  }
+
+  private static boolean hasChanged(String zone) {
+    return !ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone));
   }
 
   private static boolean castsTextToInstant(Expr expr) {
@@ -38,7 +45,10 @@ final class ChangedZones {
         && ChangedFunctions.TEXTS.contains(ChangedFunctions.kindOf(expr.children().getFirst()));
   }
 
-  /** Judges an operator, except for the retractable rows whose rules release 0.3.0 has noted. */
+  /**
+   * Judges an operator's constant zones, except for the retractable rows whose rules release 0.3.0
+   * has noted.
+   */
   static Optional<Defect> at(
       OperatorNode node, int operator, Relation.View view, Catalog catalog, ViewGraphs graphs) {
     List<Expr> all =
@@ -52,7 +62,7 @@ final class ChangedZones {
       expiring.rule().conditions().forEach(condition -> all.add(condition.clock()));
     }
     return ZoneUses.in(all).stream()
-        .filter(zone -> !ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone)))
+        .filter(zone -> !zone.equals(ZoneUses.ANY_ZONE) && hasChanged(zone))
         .findFirst()
         .map(zone ->
             new Defect(

@@ -2,8 +2,12 @@ package io.tidemark.upgrade;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.Expr;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -38,7 +42,7 @@ final class CostlyCalls {
       // With the flag g, a pattern may match before each character. Otherwise only the references
       // to its groups multiply the text.
       case "regexp_replace" ->
-          (call.arguments().size() > 3 && constant(call, 3).orElse("g").contains("g"))
+          replacesAllMatches(call)
               ? bytes(call, 2) >= FREE_GROWTH
               : constant(call, 2).map(text -> count("\\", text)).orElse(UNBOUNDED) > FREE_GROWTH;
       case "power", "pow", "^" -> constant(call, 1).isEmpty() && call.type().kind() == Kind.NUMERIC;
@@ -54,6 +58,31 @@ final class CostlyCalls {
           call.arguments().size() > 1 && bytes(call, 1) > SHORT_SET_TO_TRIM;
       default -> false;
     };
+  }
+
+  /** Returns whether only a very long number or text in a column makes any of these too costly. */
+  static boolean mayMeetLongValues(List<Expr> expressions) {
+    return ExprTrees.nodes(expressions).stream()
+        .anyMatch(expr ->
+            expr instanceof Expr.Call call
+                && (replacesAllMatches(call)
+                    || (call.type().kind() == Kind.NUMERIC
+                        && ExprTrees.nodes(call.arguments()).stream()
+                            .anyMatch(CostlyCalls::mayBeLongNumber))));
+  }
+
+  private static boolean replacesAllMatches(Expr.Call call) {
+    return call.function().equals("regexp_replace")
+        && call.arguments().size() > 3
+        && constant(call, 3).orElse("g").contains("g");
+  }
+
+  private static boolean mayBeLongNumber(Expr expr) {
+    return expr instanceof Expr.ColumnRef && isUnboundedNumber(expr.type());
+  }
+
+  private static boolean isUnboundedNumber(SqlType type) {
+    return Objects.requireNonNullElse(type.element(), type).equals(SqlType.NUMERIC);
   }
 
   /** Returns how often a call's first argument can contain its second. */

@@ -14,9 +14,13 @@ record LaterDefects(Catalog catalog, CommittedEpoch latest, ViewGraphs graphs) {
     if (!(relation instanceof Relation.View view) || view.graph() == null) {
       return List.of();
     }
-    return Stream.concat(
+    DoubtedInputs inputs = new DoubtedInputs(catalog, latest, graphs);
+    boolean isComplete = !view.building() && inputs.isLevelWithInput(view);
+    return Stream.of(
             OutdatedPlans.in(view, catalog, graphs).stream(),
-            SplitSums.suspectedIn(graphs.physical(view), latest.epoch() + 1).stream())
+            SplitSums.suspectedIn(graphs.physical(view), latest.epoch() + 1, isComplete).stream(),
+            inputs.in(view))
+        .flatMap(defects -> defects)
         .toList();
   }
 }

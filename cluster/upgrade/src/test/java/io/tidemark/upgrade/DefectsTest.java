@@ -98,11 +98,13 @@ class DefectsTest {
                     .formatted(argument))
         .under(3)
         .run(VIEW + "noted" + days.formatted(argument));
-    assertThat(cluster.spoiled())
+    assertThat(cluster.doubted())
         .isEqualTo(
             ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone))
                 ? List.of()
-                : List.of("changed", "adds"));
+                : zone.equals(ZoneUses.ANY_ZONE)
+                    ? List.of("changed", "adds", "noted")
+                    : List.of("changed", "adds"));
   }
 
   @ParameterizedTest
@@ -114,9 +116,30 @@ class DefectsTest {
         .under(3)
         .run(VIEW + "days" + days.formatted(argument))
         .run(VIEW + "shifted" + days.formatted("(x * interval '1 hour')"));
-    assertThat(cluster.spoiled())
+    assertThat(cluster.doubted())
         .isEqualTo(
             ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone)) ? List.of() : List.of("days"));
+  }
+
+  @Test
+  void theInputCannotClearAViewThatHasPutOffChanges() {
+    cluster.under(3).run(VIEW + "v AS SELECT s::timestamptz, count(*) FROM t GROUP BY 1");
+    assertThat(cluster.laterDefectsOf("v")).singleElement().matches(Defect::isSuspicion);
+    assertThat(cluster.burst("v").laterDefectsOf("v")).hasSize(1).noneMatch(Defect::isSuspicion);
+  }
+
+  @Test
+  void aViewOfTheFirstReleaseThatSkipsCostlyRowsIsMarkedWhateverItsInputHasNow() {
+    String query = " AS SELECT count(*) FROM t WHERE regexp_replace(s, 'a*b|a', 'x', 'g') <> ''";
+    String skip = " WITH (on_error = 'skip')";
+    cluster
+        .run(VIEW + "skips" + skip + query)
+        .run(VIEW + "fails" + query)
+        .under(2)
+        .run(VIEW + "newer" + skip + query);
+    assertThat(cluster.laterDefectsOf("skips")).hasSize(1).noneMatch(Defect::isSuspicion);
+    assertThat(cluster.laterDefectsOf("fails")).singleElement().matches(Defect::isSuspicion);
+    assertThat(cluster.laterDefectsOf("newer")).isEmpty();
   }
 
   @Test

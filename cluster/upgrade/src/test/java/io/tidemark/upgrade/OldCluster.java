@@ -2,6 +2,7 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
@@ -154,6 +155,24 @@ final class OldCluster {
   /** Returns the relations in which an upgrade finds defects. */
   List<String> spoiled() {
     return spoiledIn(upgraded());
+  }
+
+  /** Returns those, and the ones whose input has yet to be looked at. */
+  List<String> doubted() {
+    Catalog upgraded = upgraded();
+    Map<RelationId, List<Defect>> later = Upgrade.laterDefects(List.of(upgraded), backup().epoch());
+    return spoiledIn(Defect.addAll(id -> later.getOrDefault(id, List.of()).stream(), upgraded));
+  }
+
+  List<Defect> laterDefectsOf(String view) {
+    return Upgrade.laterDefects(List.of(upgraded()), backup().epoch())
+        .getOrDefault(idOf(view), List.of());
+  }
+
+  /** Leaves a view with work that it has put off. */
+  OldCluster burst(String view) {
+    errors.add(ViewError.bursts(idOf(view), 1));
+    return this;
   }
 
   static List<String> spoiledIn(Catalog catalog) {

@@ -169,6 +169,14 @@ final class Engine {
     return this;
   }
 
+  long lastEpoch() {
+    return epoch;
+  }
+
+  List<ViewError> countedErrors() {
+    return counted;
+  }
+
   Catalog catalog() {
     return catalog;
   }

@@ -6,9 +6,7 @@ import java.util.List;
 
 /**
  * Watches the operators that release 0.1.0 may have filled. It had no limits on a row's cost, so it
- * may have added a row whose retraction now fails, and would never be taken out. Operators in which
- * releases up to 0.3.0 have cast texts to instants are watched in the same way, for {@link
- * ViewError#shiftedTime}.
+ * may have added a row whose retraction now fails, and would never be taken out.
  */
 public final class CostlyRetractions {
   private CostlyRetractions() {}
@@ -17,12 +15,16 @@ public final class CostlyRetractions {
     return weight < 0 && error.state() == SqlState.PROGRAM_LIMIT_EXCEEDED;
   }
 
-  /** Returns whether an error doubts an operator at which that row must have failed as it came. */
+  /**
+   * Returns whether an error doubts an operator at which that row must have failed as it came, or
+   * is {@link Evidence} that has been judged.
+   */
   static boolean isGroundless(ViewError error, Catalog catalog) {
     return error.kind() == RelationState.DOUBTED
         && !(catalog.find(error.view()).orElse(null) instanceof Relation.View view
-            && (view.oldOperators().contains(error.operator())
-                || view.defects().stream().anyMatch(defect -> defect.isConfirmedBy(error, view))));
+            && (error.confined()
+                ? view.defects().stream().anyMatch(Defect::isSuspicion)
+                : view.oldOperators().contains(error.operator())));
   }
 
   /** Returns a view's new version, in which the operators that it keeps are still watched. */

@@ -19,17 +19,20 @@ import org.jspecify.annotations.Nullable;
  *     version may keep. It is 0 for a source.
  * @param column the source's column whose values are in doubt, or null if whole rows are
  * @param coversNulls whether it is also in doubt where that column is NULL
- * @param evidenceEpoch 0, unless this is only a suspicion. The workers then look at the operator's
- *     rows in that epoch, and nothing is served until they have confirmed it or not.
+ * @param wanted null, unless this is only a suspicion that waits for this
  */
 public record Defect(
-    String cause, int operator, @Nullable String column, boolean coversNulls, long evidenceEpoch) {
+    String cause,
+    int operator,
+    @Nullable String column,
+    boolean coversNulls,
+    @Nullable Evidence wanted) {
   /** It names no operator, since a replacement keeps only those that the new plan has too. */
   public static final Defect OTHER_MEANING =
       new Defect("an earlier release gave its query another meaning", 0, null);
 
   public Defect(String cause, int operator, @Nullable String column, boolean coversNulls) {
-    this(cause, operator, column, coversNulls, 0);
+    this(cause, operator, column, coversNulls, null);
   }
 
   public Defect(String cause, int operator, @Nullable String column) {
@@ -61,7 +64,7 @@ public record Defect(
   }
 
   public boolean isSuspicion() {
-    return evidenceEpoch > 0;
+    return wanted != null;
   }
 
   /** Returns the epoch that settles a catalog's suspicions, or 0 if it has none. */
@@ -69,7 +72,7 @@ public record Defect(
     return catalog
         .views()
         .flatMap(view -> view.defects().stream())
-        .mapToLong(Defect::evidenceEpoch)
+        .mapToLong(defect -> defect.wanted == null ? 0 : defect.wanted.epoch())
         .max()
         .orElse(0);
   }
@@ -79,16 +82,18 @@ public record Defect(
     return catalog.rewriting(relation ->
         relation.withDefects(
             relation.defects().stream()
-                .filter(each ->
-                    !each.isSuspicion()
-                        || evidence.stream().anyMatch(error -> each.isConfirmedBy(error, relation)))
+                .filter(each -> each.standsBy(evidence, relation))
                 .map(each -> new Defect(each.cause, each.operator, each.column, each.coversNulls))
                 .distinct()
                 .toList()));
   }
 
-  boolean isConfirmedBy(ViewError doubt, Relation holder) {
-    return isSuspicion() && doubt.view().equals(holder.id()) && doubt.operator() == operator;
+  private boolean standsBy(List<ViewError> doubts, Relation holder) {
+    return wanted == null
+        || wanted.isAmong(
+            doubts.stream()
+                .filter(doubt -> doubt.view().equals(holder.id()) && doubt.operator() == operator)
+                .toList());
   }
 
   /** Returns the cause, and the ways on. */

@@ -316,7 +316,8 @@ public sealed interface Relation {
    * @param inheritance what it keeps of its previous version's state
    * @param defaults for an index, those of the columns that were added after it was created
    * @param graph what runs, and never changes. It is null until the statement is submitted.
-   * @param oldOperators those that {@link CostlyRetractions} watches, counted from 1
+   * @param oldOperators those that are wrong if 0.3.0 or earlier gave them certain rows, counted
+   *     from 1
    */
   record View(
       RelationId id,

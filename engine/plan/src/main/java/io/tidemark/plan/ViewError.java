@@ -207,25 +207,6 @@ public record ViewError(
         1);
   }
 
-  /** Says that a view has read a text which an earlier release may have read as another time. */
-  public static ViewError shiftedTime(RelationId view) {
-    return of(
-        view,
-        RelationState.DOUBTED,
-        "CREATE OR REPLACE is needed, or ACCEPT STATE if no such row came before release 0.4.0, since"
-            + " a text names a time zone whose rules have changed",
-        1);
-  }
-
-  /** Says that a view's rows confirm a suspicion. */
-  public static ViewError confirming(RelationId view, Defect suspicion) {
-    return of(
-        view,
-        RelationState.DOUBTED,
-        "CREATE OR REPLACE is needed, or ACCEPT STATE, since " + suspicion.cause(),
-        1);
-  }
-
   /** Counts the writes that have changed some of a table's rows, and will change more. */
   public static ViewError largeWrites(RelationId table, long writes) {
     return of(table, RelationState.LOCKED, "a large write is being applied", writes);

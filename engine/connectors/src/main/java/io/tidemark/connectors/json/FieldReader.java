@@ -11,7 +11,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Utf8;
 import io.tidemark.types.Vector;
-import io.tidemark.types.text.ShiftedTimes;
 import io.tidemark.types.text.TextFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -188,8 +187,6 @@ sealed class FieldReader
           // This stands for a cast in a view, which knows no other spellings.
           Decimals.checkCheap(type, text, from, length);
           TextFormat.parse(type, text, from, length, column);
-          // Views must cast such a text themselves, to notice it.
-          return type.kind() != SqlType.Kind.TIMESTAMPTZ || !ShiftedTimes.take();
         } else {
           values.parse(type, text, from, length, column);
         }

@@ -64,6 +64,14 @@ final class JoinChanges {
     chain();
   }
 
+  /** Takes only keys, whose stored rows are then read for their own sake. */
+  void loadKeys(BytesVector keys) {
+    distinctKeys.clear();
+    distinctKeys.intern(keys, new int[keys.size]);
+    counts = new int[keys.size];
+    bytes = new long[keys.size];
+  }
+
   int size() {
     return rows.size;
   }

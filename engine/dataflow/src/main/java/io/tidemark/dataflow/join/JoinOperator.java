@@ -46,6 +46,7 @@ public final class JoinOperator {
   private final Pairing pairing;
   private final JoinOutput output;
   private final boolean canUnpair;
+  private final boolean forgetsMatched;
 
   /**
    * Creates a join that keeps each side's rows in its table, which needs no order, and in the table
@@ -62,7 +63,7 @@ public final class JoinOperator {
       Map<Integer, Lookup> shared,
       FailedPairs failures) {
     // A match that cannot go away settles a left row of EXISTS or NOT EXISTS for good.
-    boolean forgetsMatched =
+    forgetsMatched =
         !retracts.getLast()
             && join.condition() == null
             && (join.kind() == Rel.JoinKind.SEMI || join.kind() == Rel.JoinKind.ANTI);
@@ -124,6 +125,11 @@ public final class JoinOperator {
         : new AppendOnlySide(table, forgetsMatched);
   }
 
+  /** Returns whether it stores every row that can match. */
+  public boolean keepsAllRows() {
+    return !forgetsMatched;
+  }
+
   List<Side> sides() {
     return List.of(left, right);
   }
@@ -177,13 +183,7 @@ public final class JoinOperator {
     if (pause != null) {
       return new Backlog.Progress(pause, Arrays.copyOf(changes.matches, changes.size()));
     }
-    if (side.alone != Side.Alone.NEVER) {
-      for (int change = 0; change < changes.size(); change++) {
-        long weight = side.alone.copies(changes.matches[change]) * changes.weights[change];
-        output.addAlone(side, changes.columns(), change, weight);
-      }
-      output.flushAlone(side, changes.columns());
-    }
+    output.sendAlone(side);
     side.table.write(changes, state);
     return null;
   }

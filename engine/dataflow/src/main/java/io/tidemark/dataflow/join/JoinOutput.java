@@ -38,6 +38,18 @@ final class JoinOutput {
     send(pairs.columns(), 0, columns.length, selected, count);
   }
 
+  /** Sends those of a side's changes that their numbers of matches call for. */
+  void sendAlone(Side side) {
+    if (side.alone != Side.Alone.NEVER) {
+      JoinChanges changes = side.changes;
+      for (int change = 0; change < changes.size(); change++) {
+        long weight = side.alone.copies(changes.matches[change]) * changes.weights[change];
+        addAlone(side, changes.columns(), change, weight);
+      }
+      flushAlone(side, changes.columns());
+    }
+  }
+
   /** Queues a row without a partner. {@link #flushAlone} must follow before any other output. */
   void addAlone(Side side, Vector[] from, int row, long weight) {
     if (weight != 0) {

@@ -56,6 +56,7 @@ public final class LocalDataflow implements Dataflow {
   private final Map<Integer, ActiveRoutes.Follower> followers = new HashMap<>();
   private final RejectionSweep rejectionSweep;
   private final Feeding feeding;
+  private final Inquiry inquiry;
 
   /** Other threads read this without waiting, and may see an earlier task. */
   private StageSchedule.@Nullable Task running;
@@ -73,6 +74,7 @@ public final class LocalDataflow implements Dataflow {
     wiring = new Wiring(catalog, schedule, index.commonFilters, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
+    inquiry = new Inquiry(catalog, schedule, wiring.errors);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
   }
 
@@ -151,6 +153,11 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
+    if (stage == StageSchedule.FIRST_SHARD_STAGE
+        && evidenceEpoch > 0
+        && epoch.number() == evidenceEpoch) {
+      inquiry.lookAt(state);
+    }
     feeding.enterStage(epoch);
     wiring.enterStage(state, epoch);
     open(parcels);
@@ -204,9 +211,6 @@ public final class LocalDataflow implements Dataflow {
    * whether it has work left.
    */
   private boolean visit(StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch) {
-    if (epoch.number() == evidenceEpoch) {
-      LongGroups.check(task, catalog, state, wiring.errors.at(task));
-    }
     if (schedule.isStopped(task)) {
       if (schedule.follows(task)) {
         throw ViewFailure.because(
@@ -223,7 +227,7 @@ public final class LocalDataflow implements Dataflow {
     }
     if (shard == SINGLETON_SHARD && !zonesChecked.get(task.number())) {
       zonesChecked.set(task.number());
-      ZoneRuleNotes.check(task, schedule, state, wiring.errors.at(task));
+      ZoneRuleNotes.check(task, catalog, schedule, state, wiring.errors.at(task));
     }
     wiring.drainDirectCombiner(task);
     NodeRunner.Turn turn = feeding.turnOf(task, shard, state, epoch);

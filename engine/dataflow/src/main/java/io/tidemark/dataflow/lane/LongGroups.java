@@ -2,16 +2,10 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.graph.Freeing;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import java.util.List;
 
 /**
  * Looks for the long groups beside which release 0.3.0 spoiled sums. That took 8 MiB for one shard
@@ -24,17 +18,9 @@ final class LongGroups {
 
   private LongGroups() {}
 
-  /** Reports the evidence for a suspicion of a task. */
-  static void check(StageSchedule.Task task, Catalog catalog, ShardReader state, ErrorLog errors) {
-    for (Defect defect : catalog.find(task.view()).map(Relation::defects).orElse(List.of())) {
-      if (defect.isSuspicion()
-          && defect.operator() == task.index() + 1
-          && task.node() instanceof OperatorNode.Grouping groups
-          && Freeing.allTablesOf(groups).mapToLong(table -> longBytesIn(table, state)).sum()
-              >= TELLING_BYTES) {
-        errors.addDoubt(ViewError.confirming(task.view(), defect));
-      }
-    }
+  static boolean areIn(OperatorNode.Grouping groups, ShardReader state) {
+    return Freeing.allTablesOf(groups).mapToLong(table -> longBytesIn(table, state)).sum()
+        >= TELLING_BYTES;
   }
 
   private static long longBytesIn(TableId table, ShardReader state) {

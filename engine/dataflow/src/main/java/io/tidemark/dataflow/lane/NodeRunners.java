@@ -127,15 +127,8 @@ record NodeRunners(
    * routes share them.
    */
   static StoredRows rowsOf(StageSchedule.Task task) {
-    if (!task.isStored() && task.node() instanceof OperatorNode.Grouping node) {
-      List<SqlType> types = node.spec().outputTypes();
-      return new StoredRows(
-          node.table(),
-          new GroupReader(
-              node.spec(),
-              Pipeline.identity(types),
-              ExprTrees.allColumns(types.size()),
-              FailedGroups.in(task.graph().relation())));
+    if (!task.isStored() && task.node() instanceof OperatorNode.Grouping) {
+      return groupsOf(task);
     }
     if (!task.isStored() && task.node() instanceof OperatorNode.SmallTopN node) {
       return new StoredRows(node.table(), new ListReader(node.topN(), node.table())::read);
@@ -149,6 +142,19 @@ record NodeRunners(
       return new StoredRows(kept.table(), RowReader.of(task.graph().relation(), reader));
     }
     return StoredRows.of(StoredLayout.of(task.graph()));
+  }
+
+  /** Returns an aggregate's groups, without the last formulas of its view. */
+  static StoredRows groupsOf(StageSchedule.Task task) {
+    OperatorNode.Grouping node = (OperatorNode.Grouping) task.node();
+    List<SqlType> types = node.spec().outputTypes();
+    return new StoredRows(
+        node.table(),
+        new GroupReader(
+            node.spec(),
+            Pipeline.identity(types),
+            ExprTrees.allColumns(types.size()),
+            FailedGroups.in(task.graph().relation())));
   }
 
   /** Returns whether a node has put off work in a shard, and so must run even if no rows come. */
@@ -390,17 +396,7 @@ record NodeRunners(
 
   /** Makes a runner that reads the rows of an edge again. */
   private NodeRunner rereading(RelationId view, Edge edge, Function<SentRows, NodeRunner> runner) {
-    StageSchedule.Task producer = schedule.producer(view, edge).orElseThrow();
-    // Only a failed formula of an aggregate depends on the reader. Other rows say if they exist.
-    boolean goesByColumn =
-        producer.node() instanceof OperatorNode.Grouping
-            ? edge.readsOnlyItsColumnsIn(schedule.relationOf(view))
-            : edge.origin() instanceof Edge.Stored;
-    StoredRows stored =
-        goesByColumn
-            ? StoredRows.of(StoredLayout.of(producer.graph()), edge.pipeline().columnsRead())
-            : rowsOf(producer);
-    SentRows rows = new SentRows(view, stored, edge);
+    SentRows rows = SentRows.along(schedule, view, edge);
     return rows.readBy(runner.apply(rows));
   }
 

@@ -1,8 +1,11 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.join.JoinOperator;
+import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
@@ -31,6 +34,20 @@ final class SentRows implements JoinOperator.Lookup, PartitionRows {
     this.view = view;
     this.stored = stored;
     this.edge = new PipelineRunner(edge.pipeline());
+  }
+
+  static SentRows along(StageSchedule schedule, RelationId view, Edge edge) {
+    StageSchedule.Task producer = schedule.producer(view, edge).orElseThrow();
+    // Only a failed formula of an aggregate depends on the reader. Other rows say if they exist.
+    boolean goesByColumn =
+        producer.node() instanceof OperatorNode.Grouping
+            ? edge.readsOnlyItsColumnsIn(schedule.relationOf(view))
+            : edge.origin() instanceof Edge.Stored;
+    StoredRows stored =
+        goesByColumn
+            ? StoredRows.of(StoredLayout.of(producer.graph()), edge.pipeline().columnsRead())
+            : NodeRunners.rowsOf(producer);
+    return new SentRows(view, stored, edge);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,15 @@ record StoredRows(TableId table, RowReader reader, long defaultBytes) {
   /** Hands over the keys and values in a range, page by page. */
   void scan(ShardReader state, KeyRange range, BiConsumer<BytesVector, BytesVector> pages) {
     forEachPage(state, range, null, Long.MAX_VALUE, RowCost.NONE, _ -> true, pages);
+  }
+
+  /** Hands over all keys and values, in pages that fit what is made of them. */
+  void scanWhile(
+      ShardReader state,
+      RowCost cost,
+      BooleanSupplier goesOn,
+      BiConsumer<BytesVector, BytesVector> pages) {
+    forEachPage(state, KeyRange.ALL, null, Long.MAX_VALUE, cost, _ -> goesOn.getAsBoolean(), pages);
   }
 
   private byte @Nullable [] forEachPage(

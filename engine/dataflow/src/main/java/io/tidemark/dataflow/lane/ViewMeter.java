@@ -13,7 +13,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -30,9 +29,6 @@ final class ViewMeter {
   private final Function<RelationId, HeapGuard.Account> accounts;
   private final StageSchedule schedule;
   private final List<ViewFailure.Culprit> culprits;
-
-  /** Hears whose work has just ended. */
-  private final Consumer<StageSchedule.@Nullable Task> afterStep;
 
   /** By task, since the costs were last taken. */
   private final long[] nanosByTask;
@@ -51,9 +47,7 @@ final class ViewMeter {
   ViewMeter(
       LongSupplier clockNanos,
       Function<RelationId, HeapGuard.Account> accounts,
-      StageSchedule schedule,
-      Consumer<StageSchedule.@Nullable Task> afterStep) {
-    this.afterStep = afterStep;
+      StageSchedule schedule) {
     this.schedule = schedule;
     culprits = schedule.tasks().stream().map(schedule::culpritFor).toList();
     nanosByTask = new long[schedule.tasks().size()];
@@ -76,7 +70,6 @@ final class ViewMeter {
         nanosByOperator.merge(culprits.get(before.number()), nanos, Long::sum);
       }
     }
-    afterStep.accept(before);
     current = task;
     sinceNanos = now;
     HeapGuard.chargeTo(task == null ? null : accounts.apply(task.view()));

@@ -9,6 +9,9 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.ZoneUses;
 import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.Evidence;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -27,7 +30,11 @@ final class ZoneRuleNotes {
 
   /** Fails a task's view if the rules differ from those that a shard has noted. */
   static void check(
-      StageSchedule.Task task, StageSchedule schedule, ShardWriter state, ErrorLog errors) {
+      StageSchedule.Task task,
+      Catalog catalog,
+      StageSchedule schedule,
+      ShardWriter state,
+      ErrorLog errors) {
     List<String> zones = ZoneUses.in(recomputed(task, schedule));
     if (zones.isEmpty()) {
       return;
@@ -42,13 +49,23 @@ final class ZoneRuleNotes {
     for (int zone = 0; zone < names.size; zone++) {
       if (noted.isNull(zone)
           ? mayHaveChanged(names.text(zone), table, state)
-          : !noted.text(zone).equals(rules.text(zone))) {
+          : !noted.text(zone).equals(rules.text(zone))
+              && !(noted.text(zone).equals(jdkRulesOf(ANY_ZONE))
+                  && isUnderInquiry(task, catalog))) {
         errors.addCondition(
             ViewError.changedMeaning(
                 task.view(), "the rules of %s have changed".formatted(zones.get(zone))));
       }
     }
     state.put(table, names, rules);
+  }
+
+  /** Returns whether the zones in a task's input are being compared with the JDK's. */
+  private static boolean isUnderInquiry(StageSchedule.Task task, Catalog catalog) {
+    return catalog.get(task.view()).defects().stream()
+        .filter(defect -> defect.operator() == task.index() + 1)
+        .map(Defect::wanted)
+        .anyMatch(wanted -> wanted != null && wanted.kind() == Evidence.Kind.CHANGED_ZONES);
   }
 
   /** Returns what a task computes once more when a row is retracted. */

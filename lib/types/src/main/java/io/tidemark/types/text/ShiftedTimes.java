@@ -2,12 +2,11 @@ package io.tidemark.types.text;
 
 import java.time.LocalDateTime;
 import java.time.zone.ZoneRulesProvider;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * Notes, for each thread, that it has read a text which names its zone, and which releases up to
- * 0.3.0 may have read as another instant.
- */
+/** Notices the zones and the texts to which releases up to 0.3.0 may have given other times. */
 public final class ShiftedTimes {
   /** These have changed since the rules 2026a. An updated JDK could no longer tell. */
   private static final Set<String> CHANGED_IN_2026 =
@@ -24,31 +23,41 @@ public final class ShiftedTimes {
           "Canada/Mountain",
           "Canada/Pacific");
 
-  private static final ThreadLocal<Boolean> MET = ThreadLocal.withInitial(() -> false);
+  private static final ScopedValue<Runnable> ON_MET = ScopedValue.newInstance();
+
+  /** By name, since rules take long to compare. */
+  private static final Map<String, Boolean> HAS_CHANGED = new ConcurrentHashMap<>();
 
   private ShiftedTimes() {}
 
-  /** Returns whether this thread has read such a text since the last {@link #take}. */
-  public static boolean wereMet() {
-    return MET.get();
+  /** Runs some work, and returns whether it has read such a zone or text. */
+  public static boolean areMetBy(Runnable work) {
+    boolean[] met = {false};
+    ScopedValue.where(ON_MET, () -> met[0] = true).run(work);
+    return met[0];
   }
 
-  /** Returns the same, and forgets it. */
-  public static boolean take() {
-    boolean met = wereMet();
-    if (met) {
-      MET.set(false);
+  static void note(Zone zone) {
+    if (ON_MET.isBound()
+        && HAS_CHANGED.computeIfAbsent(
+            zone.name(),
+            name ->
+                CHANGED_IN_2026.contains(name)
+                    || !JdkZones.rulesChecksum(zone).equals(zone.rulesChecksum()))) {
+      ON_MET.get().run();
     }
-    return met;
   }
 
   static void note(Zone zone, LocalDateTime local) {
+    if (!ON_MET.isBound()) {
+      return;
+    }
     String name = zone.name();
     if ((local.getYear() >= 2026 && CHANGED_IN_2026.contains(name))
         || (ZoneRulesProvider.getAvailableZoneIds().contains(name)
             && new Zone(name, ZoneRulesProvider.getRules(name, false)).offsetOf(local)
                 != zone.offsetOf(local))) {
-      MET.set(true);
+      ON_MET.get().run();
     }
   }
 }

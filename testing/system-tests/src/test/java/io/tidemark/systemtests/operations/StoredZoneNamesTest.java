@@ -2,6 +2,7 @@ package io.tidemark.systemtests.operations;
 
 import static io.tidemark.systemtests.operations.StoredArchives.resource;
 
+import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -9,10 +10,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Changes rows whose texts name a zone that release 0.3.0 has read by the rules 2026a. */
+/** Opens views whose rows name zones that release 0.3.0 has read by the rules 2026a. */
 @Timeout(400)
 class StoredZoneNamesTest {
   private static final Path ARCHIVE = StoredArchives.HOME.resolve("zone-names/0.3.0.tar.gz");
+  private static final Path INPUTS = StoredArchives.HOME.resolve("zone-inputs/0.3.0.tar.gz");
 
   @TempDir Path dir;
 
@@ -24,6 +26,13 @@ class StoredZoneNamesTest {
   }
 
   @Test
+  void onlyTheViewsWhoseInputMayHaveAChangedZoneAreMarked() throws Exception {
+    try (LocalCluster cluster = StoredArchives.start(INPUTS, dir)) {
+      new StoredScript(cluster, null, dir).run(resource("zone-inputs.checks"));
+    }
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "store", matches = "0[.]3[.]0")
   void store() throws Exception {
     try (LocalCluster cluster = StoredArchives.startToStore(dir)) {
@@ -31,5 +40,16 @@ class StoredZoneNamesTest {
       cluster.killAll();
     }
     StoredArchives.pack(dir, ARCHIVE);
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "store", matches = "0[.]3[.]0")
+  void storeInputs() throws Exception {
+    try (KafkaBroker kafka = StoredArchives.startKafka(dir);
+        LocalCluster cluster = StoredArchives.startToStore(dir)) {
+      new StoredScript(cluster, kafka, dir).run(resource("zone-inputs.history"));
+      cluster.killAll();
+    }
+    StoredArchives.pack(dir, INPUTS);
   }
 }

@@ -1,0 +1,96 @@
+package io.tidemark.dataflow.lane;
+
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.Evidence;
+import io.tidemark.plan.Relation;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.types.HeapGuard;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.text.ShiftedTimes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Gathers one lane's {@link Evidence} on the state that an earlier release has left. It must see a
+ * shard before the first epoch has changed it.
+ */
+final class Inquiry {
+  /** For each suspicion. Nothing is served meanwhile, and a longer epoch would be rolled back. */
+  private static final long MAX_ROWS = 2_000_000;
+
+  private final Catalog catalog;
+  private final StageSchedule schedule;
+  private final ErrorLog errors;
+  private final Map<Subject, Long> rowsLeft = new HashMap<>();
+
+  private record Subject(int task, Evidence wanted) {}
+
+  Inquiry(Catalog catalog, StageSchedule schedule, ErrorLog errors) {
+    this.catalog = catalog;
+    this.schedule = schedule;
+    this.errors = errors;
+  }
+
+  void lookAt(ShardWriter state) {
+    for (StageSchedule.Task task : schedule.tasks()) {
+      for (Defect defect : catalog.find(task.view()).map(Relation::defects).orElse(List.of())) {
+        Evidence wanted = defect.wanted();
+        if (wanted != null && defect.operator() == task.index() + 1) {
+          Subject subject = new Subject(task.number(), wanted);
+          InputReplay replay =
+              new InputReplay(catalog, schedule, state, rowsLeft.getOrDefault(subject, MAX_ROWS));
+          OptionalLong found = gather(wanted, task, replay, state);
+          rowsLeft.put(subject, replay.rowsLeft());
+          errors.addCondition(wanted.report(task.view(), defect.operator(), found));
+        }
+      }
+    }
+  }
+
+  private static OptionalLong gather(
+      Evidence wanted, StageSchedule.Task task, InputReplay replay, ShardWriter state) {
+    Runnable compute =
+        () -> {
+          if (wanted.edge() == Evidence.CONDITION) {
+            replay.pair(task);
+          } else {
+            replay.along(task, task.node().edges().get(wanted.edge()), _ -> {});
+          }
+        };
+    try {
+      return switch (wanted.kind()) {
+        case LONG_GROUPS -> vote(LongGroups.areIn((OperatorNode.Grouping) task.node(), state));
+        case OTHER_TOTALS -> compareTotals(task, replay);
+        case CHANGED_ZONES -> vote(ShiftedTimes.areMetBy(compute) || !replay.isWhole());
+        case COSTLY_ROWS -> {
+          compute.run();
+          yield vote(
+              replay.failures().contains(SqlState.PROGRAM_LIMIT_EXCEEDED) || !replay.isWhole());
+        }
+      };
+    } catch (HeapGuard.Exhausted | SqlException | ArithmeticException _) {
+      // Input that is too large to compute must not keep the cluster from starting.
+      return wanted.kind() == Evidence.Kind.OTHER_TOTALS ? OptionalLong.empty() : vote(true);
+    }
+  }
+
+  private static OptionalLong vote(boolean confirms) {
+    return OptionalLong.of(confirms ? 1 : 0);
+  }
+
+  private static OptionalLong compareTotals(StageSchedule.Task task, InputReplay replay) {
+    OperatorNode.Grouping node = (OperatorNode.Grouping) task.node();
+    TotalsChecksum checksum = new TotalsChecksum(node.spec());
+    node.edges().forEach(edge -> replay.along(task, edge, checksum::subtractInput));
+    replay.groupsOf(task, checksum::addGroups);
+    return replay.isWhole() && replay.failures().isEmpty()
+        ? checksum.result()
+        : OptionalLong.empty();
+  }
+}
