@@ -10,7 +10,7 @@ Yet Redpanda's transactions, an endless `delete.retention.ms` and tiered storage
 | --- | --- | --- |
 | The first view of a compacted topic of events | It needs `history = 'available'`. | Passing the gaps from before the source was created. The view would count less in silence, and the source would have to store where the log then ended. |
 | Settings during an outage ([K1](bug-K1-missed-compacted-deletes.md)) | After 5 s in which no leader saw them, any delete may be gone (`SettingsWatch`). A reader trusted a setting for that long already. | Reading the topic again and dropping the keys that it lacks. That needs no operator, but a pass over all stored keys, and was not built. |
-| A delete that expires during a first read | The survey counts the deletes in up to 16,384 batches of a partition, and a fetch with gaps must still have them. A checksum of them is committed, so another reader can survey them again. Beyond those batches, or if the checksum differs, the read must be younger than `delete.retention.ms`. | Only that age. A first read under a short or hidden setting would always stop. |
+| A delete that expires during a first read | The survey counts the deletes of a partition, [in parts](bug-K47-many-deletes-stop-a-first-read.md), and a fetch with gaps must still have them. A checksum of them is committed, so another reader can survey them again. If the checksum differs, the read must be younger than `delete.retention.ms`. | Only that age. A first read under a short or hidden setting would always stop. |
 | Redpanda's fences | A missing offset for each transaction that follows, if the topic was never seen compacted. The cluster's id or the topic's settings must be Redpanda's. | The same on any broker: compaction that was on only during an outage made Kafka's gap pass (K45). Any broker while the topic is watched, which [let Kafka's own losses pass](bug-K45-loss-passes-for-a-fence.md). Only the id, which a proxy may replace. Any gap under `cleanup.policy = delete`, which hides a lost segment and a policy that was changed back. One offset just before a transaction's first batch, which two producers at once break. |
 | A truncation that the broker does not report | Ask each later leader `OffsetForLeaderEpoch` before fetching from it (`LeaderEpochCheck`). The record before the position must not be of an earlier epoch either, since a log that never had ours names the end of an earlier one. | Only comparing that record's epoch. It missed a record that compaction had removed (K46), and a log that had grown back to the same end. |
 | A move, if the log cannot be read at the old source's offsets | Refuse, after 15 s if a broker only fails to answer. A check that was made while the old source stood and the new one was behind is made again. | Taking every failure but a truncation for a pass (K46). |

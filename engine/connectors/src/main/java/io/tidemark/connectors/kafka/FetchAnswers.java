@@ -231,6 +231,7 @@ final class FetchAnswers {
       FetchedBatches brought =
           gapRule.upToEndOfWaiver(
               partition.index, asked.offset(), FetchedBatches.of(data, granted));
+      brought = holes.upToEndOfPart(partition.index, asked.offset(), brought);
       FetchedBatches fetched =
           partition.lossAfter == asked.offset()
               ? brought
@@ -249,14 +250,23 @@ final class FetchAnswers {
       GapSurvey survey =
           holes.surveyFor(
               leader.id(), partition.index, asked.offset(), fetched, data.highWatermark(), first);
+      try {
+        if (survey == null
+            && !holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
+            && !gapRule.allow(asked, fetched)) {
+          return Next.GO_ON;
+        }
+      } catch (UnreadableLog loss) {
+        // It costs another pass, so it is the last resort.
+        survey = holes.surveyOfPart(leader.id(), partition.index, asked.offset());
+        if (survey == null) {
+          throw loss;
+        }
+      }
       if (survey != null) {
         synchronized (partitions) {
           partition.survey = survey;
         }
-        return Next.GO_ON;
-      }
-      if (!holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
-          && !gapRule.allow(asked, fetched)) {
         return Next.GO_ON;
       }
       holes.search(

@@ -1,8 +1,10 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.LogHoles.FirstRead;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the gaps that a first read finds in a partition from those of a cleaning that overtakes it.
@@ -20,6 +22,7 @@ final class GapSurvey {
   private long offset;
   private long cleanBefore;
   private boolean looksBack;
+  private boolean isOfPart;
 
   /**
    * Makes the survey of a broker's replica, for a reader that is at an offset. If the read has the
@@ -30,6 +33,20 @@ final class GapSurvey {
     this.read = read;
     this.readTo = readTo;
     offset = read.deletes() == null ? readTo : Math.min(readTo, read.deletes().from());
+  }
+
+  /** Makes one that only lists a part of the {@link SeenDeletes} again. */
+  static GapSurvey ofPart(int broker, int partition, LogHoles.Deletes part) {
+    GapSurvey survey =
+        new GapSurvey(
+            broker, new FirstRead(partition, part.to(), part.to(), 0, 0, part), part.to());
+    survey.isOfPart = true;
+    return survey;
+  }
+
+  /** Returns that part, or null for a survey of gaps. */
+  LogHoles.@Nullable Deletes part() {
+    return isOfPart ? read.deletes() : null;
   }
 
   /** Returns where to fetch next. */

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,22 @@ final class HoleFinder {
         || (seen != null && seen.areAllIn(offset, fetched));
   }
 
+  /** Ends a fetch with gaps where its part of the {@link SeenDeletes} ends. */
+  synchronized FetchedBatches upToEndOfPart(int partition, long offset, FetchedBatches fetched) {
+    SeenDeletes seen = seenDeletes.get(partition);
+    long end = seen == null ? 0 : seen.endOfPartAt(offset);
+    return end > 0 && fetched.hasGapFrom(offset) && fetched.all().getFirst().baseOffset() < end
+        ? fetched.before(end)
+        : fetched;
+  }
+
+  /** Returns a survey that may yet show the gaps at an offset to be old, or null. */
+  synchronized @Nullable GapSurvey surveyOfPart(int broker, int partition, long offset) {
+    SeenDeletes seen = seenDeletes.get(partition);
+    LogHoles.Deletes part = seen == null ? null : seen.unlistedAt(offset);
+    return part == null ? null : GapSurvey.ofPart(broker, partition, part);
+  }
+
   private long cleanBefore(int partition) {
     FirstRead read = all.firstReadOf(partition);
     return read == null || read.cleanBefore() == FirstRead.UNSURVEYED
@@ -89,6 +106,12 @@ final class HoleFinder {
   /** Takes a survey that is over. */
   synchronized void note(GapSurvey survey) {
     int partition = survey.result().partition();
+    LogHoles.Deletes part = survey.part();
+    if (part != null) {
+      Optional.ofNullable(seenDeletes.get(partition))
+          .ifPresent(seen -> seen.list(part, survey.deletes));
+      return;
+    }
     if (survey.hasAllDeletes()) {
       seenDeletes.put(partition, survey.deletes);
     }

@@ -1,10 +1,8 @@
 package io.tidemark.connectors.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.RealSurroundings;
-import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.TestTopic;
 import io.tidemark.plan.NeededRecords;
@@ -12,31 +10,14 @@ import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.IntStream;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.EndTransactionMarker;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/**
- * Reads logs as Redpanda would serve them. In each, a dot is an offset that is not served, a small
- * letter is a producer's event, and its capital is the commit. A bar marks the last stable offset.
- */
+/** Reads {@link ScriptedLog}s as Redpanda would serve them. A bar marks the last stable offset. */
 class FenceSearchTest implements SourceReader.Sink {
   private static final String STOPS = "may have removed events that views count";
 
@@ -128,12 +109,8 @@ class FenceSearchTest implements SourceReader.Sink {
         var broker = new LoopbackBroker(surroundings.clock(), _ -> new byte[0]);
         var front = new BrokerFront(broker.address())) {
       KafkaSource source = UnusualBrokersTest.source(front, "");
-      String identity;
-      try (SourceMonitor monitor = source.monitor(surroundings)) {
-        TestTopic.await(() -> monitor.latest() instanceof SourceMonitor.Found);
-        identity = ((SourceMonitor.Found) monitor.latest()).identity();
-      }
-      front.change = new Log(log.replace("|", ""), stableEnd, batchesPerFetch)::serve;
+      String identity = ScriptedLog.identityOf(source, surroundings);
+      front.change = new ScriptedLog(log.replace("|", ""), stableEnd, batchesPerFetch)::serve;
       String failure = "";
       while (failure.isEmpty() && position < stableEnd) {
         try (SourceReader reader = source.reader(surroundings, new WantedColumns(new BitSet()))) {
@@ -153,48 +130,6 @@ class FenceSearchTest implements SourceReader.Sink {
         }
       }
       return failure;
-    }
-  }
-
-  private record Log(String offsets, int stableEnd, int batchesPerFetch) {
-    void serve(ApiMessage request, ApiMessage answer) {
-      var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
-      switch (answer) {
-        case MetadataResponseData metadata -> metadata.setClusterId("redpanda.1f0c");
-        case DescribeConfigsResponseData settings ->
-            settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy)));
-        case FetchResponseData fetched ->
-            fetched
-                .responses()
-                .getFirst()
-                .partitions()
-                .getFirst()
-                .setErrorCode((short) 0)
-                .setHighWatermark(offsets.length())
-                .setLastStableOffset(stableEnd)
-                .setRecords(batchesFor((FetchRequestData) request));
-        default -> {}
-      }
-    }
-
-    private MemoryRecords batchesFor(FetchRequestData fetch) {
-      int from = (int) fetch.topics().getFirst().partitions().getFirst().fetchOffset();
-      ByteBuffer bytes = ByteBuffer.allocate(100 * batchesPerFetch);
-      IntStream.range(from, fetch.isolationLevel() == 0 ? offsets.length() : stableEnd)
-          .filter(offset -> offsets.charAt(offset) != '.')
-          .limit(batchesPerFetch)
-          .forEach(offset -> bytes.put(batchAt(offset).buffer()));
-      return MemoryRecords.readableRecords(bytes.flip());
-    }
-
-    private MemoryRecords batchAt(int offset) {
-      char producer = Character.toLowerCase(offsets.charAt(offset));
-      var event = new SimpleRecord("{}".getBytes(UTF_8));
-      var commit = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
-      return producer == offsets.charAt(offset)
-          ? MemoryRecords.withTransactionalRecords(
-              offset, Compression.NONE, producer, (short) 0, 0, 0, event)
-          : MemoryRecords.withEndTransactionMarker(offset, 0, 0, producer, (short) 0, commit);
     }
   }
 
