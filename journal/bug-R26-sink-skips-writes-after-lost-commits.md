@@ -16,5 +16,8 @@ A sink that sent nothing of the lost commits goes on. Positions of release 0.4.0
 
 **Cost.** Positions have a new format, which 0.4.0 cannot read.
 
-**What is left.** A client holds a pin as a bare number. In `lost-pin-reads-another-history.py`, 46 of 50 lost pins were granted again, and read the new history's rows.
-That needs either pins that name their generation, which changes what clients store, or epochs that skip numbers. Neither was tried.
+**A sink that comes back.** A tester of the fix dropped a sink and created it again in the commits that were then lost. The old one returned, and ran on a topic with its successor's rows.
+Positions now name their cluster, and a slice also shows the leader those of vanished sinks from after its own creation. Another cluster's sinks do not count, and neither do those that 0.4.0 ran.
+`aSinkThatLostCommitsBringBackStopsIfItsSuccessorHasWrittenToItsTopic` failed first.
+
+[Pins](bug-R26-lost-pin-reads-another-history.md) had the same fault.

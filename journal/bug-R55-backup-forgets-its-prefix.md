@@ -10,4 +10,5 @@
 
 **Test.** `BackupManifestTest`. The simulation passed with the fix too, but it takes three minutes and 8 GB, so it was not kept.
 
-**What is left.** A manifest of release 0.4.0 has no such id. So this can still happen to a backup that has uploaded nothing since the upgrade.
+**Manifests of 0.4.0** have no such id. So as the lineage gets one, it also keeps the generations' ids of that moment for good, which takes at most 2 KB.
+`BackupManifestTest.soItDoesIfRelease040HasWrittenIt` shows that. A paused backup could have written a new manifest instead, but it promises to upload nothing, and its store may be away.

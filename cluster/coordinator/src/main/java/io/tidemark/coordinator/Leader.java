@@ -489,9 +489,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     }
     verdict.culprits().forEach(placementManager.trust()::withdraw);
     String reason =
-        "epoch %d waits for %s"
+        "the epoch after %d waits for %s"
             .formatted(
-                proposed.epoch() + 1,
+                proposed.epoch(),
                 verdict.culprits().isEmpty() ? "no worker in particular" : verdict.culprits());
     if (!verdict.rollBack()) {
       LOG.info("Going on without some copies, because {}", reason);

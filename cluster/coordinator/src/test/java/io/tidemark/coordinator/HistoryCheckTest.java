@@ -39,7 +39,7 @@ class HistoryCheckTest {
             new NodeId("c"),
             platform -> workers = new WorkerHeartbeats(platform.clock(), platform.network()))
         .start();
-    KnownHistory known = KnownHistory.NONE.sealing(new Stamp(generationOfCommit, 50));
+    KnownHistory known = KnownHistory.NONE.sealing(List.of(new Stamp(generationOfCommit, 47)));
     workers.accept(
         WORKER,
         new WorkerStatus(

@@ -51,7 +51,9 @@ public record BackupManifest(
      */
     public boolean isOf(Lineage lineage) {
       return isRememberedBy(lineage)
-          || (lastingId != Lineage.NO_ID && lastingId == lineage.lastingId());
+          || (lastingId != Lineage.NO_ID && lastingId == lineage.lastingId())
+          || (lineage.prehistory() != null
+              && lineage.prehistory().generationIds().contains(generationId));
     }
 
     public boolean isRememberedBy(Lineage lineage) {

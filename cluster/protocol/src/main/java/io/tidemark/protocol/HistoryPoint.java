@@ -4,7 +4,7 @@ import io.tidemark.types.Stamp;
 
 /**
  * Names a committed epoch for what may outlive it. Its number is not enough: a cluster that has
- * lost commits, with its coordinators or their disks, uses their numbers again.
+ * lost commits, with its coordinators or their disks, soon has higher ones.
  *
  * @param stamp the epoch, with a generation that had it
  * @param generationId see {@link Lineage#ids}
@@ -22,8 +22,11 @@ public record HistoryPoint(Stamp stamp, long generationId) {
 
   /** Returns whether it lies on the way to a placement, or anywhere in that one's generation. */
   public boolean fits(Placement placement) {
-    return placement.lineage().mayInclude(stamp.generation(), generationId)
-        && (stamp.generation() == UNKNOWN_GENERATION || placement.hasKept(stamp));
+    Lineage lineage = placement.lineage();
+    if (stamp.generation() == UNKNOWN_GENERATION) {
+      return lineage.prehistory() == null || stamp.epoch() <= lineage.prehistory().lastEpoch();
+    }
+    return lineage.mayInclude(stamp.generation(), generationId) && placement.hasKept(stamp);
   }
 
   /** Returns whether it is certain to be of another history, however outdated the placement is. */

@@ -1,6 +1,7 @@
 package io.tidemark.protocol;
 
 import io.tidemark.types.Stamp;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,10 +61,14 @@ public record KnownHistory(
     return lastingId != Lineage.NO_ID && theirs != Lineage.NO_ID && lastingId != theirs;
   }
 
-  /** Adds what follows from an epoch having been sealed. */
-  public KnownHistory sealing(Stamp head) {
+  /**
+   * Adds what follows from a replica's epochs having been sealed, the first of which is committed.
+   */
+  public KnownHistory sealing(List<Stamp> epochs) {
+    Stamp head = epochs.getLast();
+    Stamp settled = epochs.get(Math.max(0, epochs.size() - 1 - Timings.EPOCHS_IN_FLIGHT));
     return entering(head.generation(), Lineage.NO_ID)
-        .committing(new Stamp(head.generation(), head.epoch() - Timings.EPOCHS_IN_FLIGHT));
+        .committing(new Stamp(head.generation(), settled.epoch()));
   }
 
   @Override

@@ -17,16 +17,27 @@ import org.jspecify.annotations.Nullable;
  *     copy uses the same generation numbers as the history that it has lost, but not these.
  * @param lastingId stays the same for good, but a restored copy has another. Release 0.4.0 had
  *     none.
+ * @param prehistory what there had been when it got that id
  */
-public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids, long lastingId) {
+public record Lineage(
+    List<Stamp> starts,
+    SortedMap<Long, Long> ids,
+    long lastingId,
+    @Nullable Prehistory prehistory) {
   public static final Lineage NONE =
-      new Lineage(List.of(), Collections.emptySortedMap(), Lineage.NO_ID);
+      new Lineage(List.of(), Collections.emptySortedMap(), Lineage.NO_ID, null);
 
   /** The id of a generation that has none, or whose id is not known. */
   public static final long NO_ID = 0;
 
   /** A replica that slept through more recoveries than this is rebuilt. */
   private static final int REMEMBERED = 256;
+
+  /**
+   * What is kept for good of the history under release 0.4.0, whose sinks and backups have stored
+   * nothing else by which to know it.
+   */
+  public record Prehistory(long lastEpoch, List<Long> generationIds) {}
 
   /** Adds a generation that goes on from the given committed epoch. */
   public Lineage then(long generation, long baseEpoch) {
@@ -36,7 +47,7 @@ public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids, long lastin
     List<Stamp> longer =
         new ArrayList<>(starts.subList(starts.size() < REMEMBERED ? 0 : 1, starts.size()));
     longer.add(new Stamp(generation, baseEpoch));
-    return new Lineage(longer, ids, lastingId);
+    return new Lineage(longer, ids, lastingId, prehistory);
   }
 
   /** Records the id of the newest generation. */
@@ -49,14 +60,18 @@ public record Lineage(List<Stamp> starts, SortedMap<Long, Long> ids, long lastin
     if (more.size() > REMEMBERED) {
       more.pollFirstEntry();
     }
-    return new Lineage(starts, more, lastingId);
+    return new Lineage(starts, more, lastingId, prehistory);
   }
 
   /** Takes the newest generation's id as the lasting one, unless it has one. */
   public Lineage withLastingId() {
     return lastingId != NO_ID || ids.isEmpty()
         ? this
-        : new Lineage(starts, ids, idOf(ids.lastKey()));
+        : new Lineage(
+            starts,
+            ids,
+            idOf(ids.lastKey()),
+            new Prehistory(starts.getLast().epoch(), List.copyOf(ids.values())));
   }
 
   /**

@@ -12,11 +12,13 @@ import java.util.stream.Stream;
  * changes, as one line of text.
  *
  * @param history see {@link SinkProgress.Identity#history}
+ * @param cluster the {@link Lineage#lastingId} of the one that wrote it
  * @param point the epoch of the last change
  * @param key the last key of the outbox that has been sent whole
  * @param copies how many rows after that key have been sent too, which only appending sinks need
  */
-public record SinkPosition(long history, HistoryPoint point, byte[] key, long copies) {
+public record SinkPosition(
+    long history, long cluster, HistoryPoint point, byte[] key, long copies) {
   private static final String FORMAT = "2";
 
   /** Release 0.4.0 wrote the version of a placement where the generation now stands. */
@@ -25,11 +27,12 @@ public record SinkPosition(long history, HistoryPoint point, byte[] key, long co
   public static SinkPosition parse(String text) {
     String[] words = text.split(" ", -1);
     boolean isOld = words.length == 6 && words[0].equals(FORMAT_WITHOUT_GENERATION);
-    if (!isOld && (words.length != 7 || !words[0].equals(FORMAT))) {
+    if (!isOld && (words.length != 8 || !words[0].equals(FORMAT))) {
       throw new IllegalArgumentException("the sink's stored position has an unknown format");
     }
     return new SinkPosition(
         Long.parseLong(words[1]),
+        isOld ? Lineage.NO_ID : Long.parseLong(words[7]),
         new HistoryPoint(
             new Stamp(
                 isOld ? HistoryPoint.UNKNOWN_GENERATION : Long.parseLong(words[2]),
@@ -37,6 +40,11 @@ public record SinkPosition(long history, HistoryPoint point, byte[] key, long co
             isOld ? Lineage.NO_ID : Long.parseLong(words[6])),
         Base64.getDecoder().decode(words[4]),
         Long.parseLong(words[5]));
+  }
+
+  /** Needs no parsing, since other clusters may write formats of later releases. */
+  public static boolean isOfCluster(String text, long cluster) {
+    return text.endsWith(" " + cluster);
   }
 
   public long epoch() {
@@ -51,7 +59,8 @@ public record SinkPosition(long history, HistoryPoint point, byte[] key, long co
             epoch(),
             Base64.getEncoder().encodeToString(key),
             copies,
-            point.generationId())
+            point.generationId(),
+            cluster)
         .map(String::valueOf)
         .collect(Collectors.joining(" "));
   }

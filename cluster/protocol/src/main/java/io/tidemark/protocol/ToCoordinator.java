@@ -122,9 +122,10 @@ public sealed interface ToCoordinator {
    * Says that a slice's writer has fenced all others, and waits for leave to send.
    *
    * @param number tells it from the slice's other writers
-   * @param sent how far the target has this cluster's changes, if it has any
+   * @param sent how far the target has this cluster's changes, from this slice and from sinks that
+   *     are gone
    */
-  record SliceOpening(long number, @Nullable HistoryPoint sent) {}
+  record SliceOpening(long number, List<HistoryPoint> sent) {}
 
   /**
    * Answers a {@link ToWorker.BackUp}. It lacks the shards that the worker could not read.

@@ -73,6 +73,7 @@ public sealed interface ToWorker {
   /**
    * Ends the open epoch, unless this is a generation's first barrier, and opens the next.
    *
+   * @param previousEpoch the one before the next. A generation's first epoch skips numbers.
    * @param timeMicros the timestamp of the epoch that ends
    * @param assignment who works in the next epoch, or null if that stays as it is. If it has a new
    *     member, the plan has its catalog.
@@ -81,6 +82,7 @@ public sealed interface ToWorker {
    * @param sinks as of the last commit
    */
   record Barrier(
+      long previousEpoch,
       long timeMicros,
       EpochPlan next,
       @Nullable Assignment assignment,
@@ -99,6 +101,7 @@ public sealed interface ToWorker {
   record Ship(
       Stamp served,
       long generationId,
+      long lastingId,
       long placementVersion,
       int shardCount,
       List<String> allSinks,

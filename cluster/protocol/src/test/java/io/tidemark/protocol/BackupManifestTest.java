@@ -15,6 +15,18 @@ class BackupManifestTest {
     assertThat(author.isOf(lineage(2000, 300))).isFalse();
   }
 
+  @Test
+  void soItDoesIfRelease040HasWrittenIt() {
+    Lineage upgraded = Lineage.NONE.then(1, 0).naming(1, 77);
+    for (int number = 2; number <= 300; number++) {
+      upgraded = upgraded.then(number, number).naming(number, 1000 + number).withLastingId();
+    }
+    var author = new BackupManifest.Author(1, 77, 0, "", null, Lineage.NO_ID);
+
+    assertThat(author.isOf(upgraded)).isTrue();
+    assertThat(author.isOf(lineage(2000, 300))).isFalse();
+  }
+
   private static Lineage lineage(long firstId, int generations) {
     Lineage lineage = Lineage.NONE;
     for (int number = 1; number <= generations; number++) {

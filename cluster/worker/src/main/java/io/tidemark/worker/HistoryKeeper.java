@@ -109,7 +109,13 @@ final class HistoryKeeper {
     hasReadStore = true;
     for (int number : store.shards().stream().toArray()) {
       Shard replica = requireNonNull(store.shard(number));
-      known = known.committing(replica.horizon()).sealing(replica.head());
+      known =
+          known
+              .committing(replica.horizon())
+              .sealing(
+                  replica.epochs().stream()
+                      .filter(each -> each.epoch() >= replica.horizon().epoch())
+                      .toList());
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.connectors;
 import io.tidemark.types.Vector;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,12 @@ public interface SinkTarget {
      * position that any of them has committed.
      */
     CompletableFuture<Optional<String>> open();
+
+    /**
+     * Returns the positions that the opening has come across, by their slices. They include all
+     * that were committed at the target after this slice's.
+     */
+    Map<String, String> foundPositions();
 
     /**
      * Fences the writers that other sinks had at the target when this one opened and found no

@@ -94,18 +94,20 @@ public interface Dataflow {
    * What operators may know of their epoch.
    *
    * @param number tells whether a shard's last run was in the epoch before; 0 if that is not known
+   * @param previous the number of the epoch before
    * @param timeMicros the epoch's timestamp, which never falls
    * @param sinks as of the last commit before the epoch was opened
    */
   record EpochContext(
       long number,
+      long previous,
       long timeMicros,
       Backfill backfill,
       ThrottledViews caution,
       List<SinkProgress> sinks,
       Watermarks watermarks) {
     public EpochContext(long number, long timeMicros, Backfill backfill, ThrottledViews caution) {
-      this(number, timeMicros, backfill, caution, List.of(), (_, _) -> Watermark.NONE);
+      this(number, number - 1, timeMicros, backfill, caution, List.of(), (_, _) -> Watermark.NONE);
     }
 
     public EpochContext(long number, long timeMicros, Backfill backfill) {

@@ -477,6 +477,7 @@ final class Engine {
   private Dataflow.EpochContext context() {
     return new Dataflow.EpochContext(
         epoch,
+        epoch - 1,
         timeMicros,
         this::phase,
         caution.resumingInTurn(catalog, counted),

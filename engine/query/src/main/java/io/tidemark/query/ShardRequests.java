@@ -58,7 +58,7 @@ public interface ShardRequests {
     return write(
         request,
         null,
-        new WriteTarget(catalog, shard, epoch, 0, changes),
+        new WriteTarget(catalog, shard, epoch, epoch - 1, 0, changes),
         WriteAdmission.UNLIMITED);
   }
 }

@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard of users' tables in one epoch, and those who hear of its changes. */
 public record WriteTarget(
-    Catalog catalog, ShardWriter shard, long epoch, long timeMicros, Listener listener) {
+    Catalog catalog,
+    ShardWriter shard,
+    long epoch,
+    long previousEpoch,
+    long timeMicros,
+    Listener listener) {
   /** Refuses a change of a table that one of its views could not take. */
   public void requireUnblocked(RelationId table) {
     SqlException refusal = listener.whyBlocked(table);

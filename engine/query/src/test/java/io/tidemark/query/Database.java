@@ -148,6 +148,7 @@ public final class Database {
             catalog,
             shards.getFirst(),
             epoch + 1,
+            epoch,
             timeMicros,
             new WriteTarget.Listener() {
               @Override

@@ -174,6 +174,15 @@ class TransferTest extends StoreStory {
     assertThat(Rows.scan(target.snapshot(source.head()), STOCK)).isEqualTo(Map.of("lamp", "5"));
   }
 
+  @Test
+  void theNumbersThatARecoverySkipsDoNotCountAsMissedEpochs() {
+    Stamp before = fill();
+    var _ = TestNode.transfer(shard(), target, before);
+    Stamp after = shard().seal(new Stamp(before.generation() + 1, 1L << 44)).stamp();
+
+    assertThat(TestNode.transfer(shard(), target, after)).isLessThan(1000);
+  }
+
   /** Writes so much that the rows end up in a segment, and the start of the log is deleted. */
   private Stamp fill(long... pins) {
     for (String letter : List.of("a", "b", "c")) {

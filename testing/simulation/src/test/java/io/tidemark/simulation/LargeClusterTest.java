@@ -11,7 +11,9 @@ import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -127,8 +129,15 @@ class LargeClusterTest {
   }
 
   private void awaitEpochs(int count, Duration limit) {
-    long target = newestEpoch() + count;
-    simulation.await("epoch " + target, limit, () -> newestEpoch() >= target);
+    // They are counted one by one, since a recovery skips numbers.
+    Set<Long> seen = new HashSet<>(Set.of(newestEpoch()));
+    simulation.await(
+        count + " epochs",
+        limit,
+        () -> {
+          seen.add(newestEpoch());
+          return seen.size() > count;
+        });
   }
 
   private void checkAnswers() {

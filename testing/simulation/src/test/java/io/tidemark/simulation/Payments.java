@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A cluster with one table, for tests that stage their faults step by step. Nodes go by number. */
 final class Payments {
@@ -108,6 +111,17 @@ final class Payments {
   /** Tells the first node, from its next start on, not to wait for these workers. */
   void giveUp(int... numbers) {
     nodes(numbers).forEach(node -> cluster.lostWorkers.add(node.id()));
+  }
+
+  List<SimulatedDisk.Image> copyDisks() {
+    return IntStream.range(0, 3).mapToObj(node -> disk(node).copy()).toList();
+  }
+
+  void startOn(List<SimulatedDisk.Image> disks) {
+    kill(0, 1, 2);
+    IntStream.range(0, 3).forEach(node -> disk(node).restore(disks.get(node)));
+    start(0, 1, 2);
+    assertThat(count(0)).isPresent();
   }
 
   SimulatedDisk disk(int number) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,13 +34,13 @@ class SinkHistoriesTest {
   @CsvSource({"false, false", "false, true", "true, true"})
   void aSinkStopsIfItsTopicHasCommitsThatTheClusterHasLost(
       boolean inLaterGeneration, boolean epochsPassThemFirst) {
-    List<SimulatedDisk.Image> old = copyDisks();
+    List<SimulatedDisk.Image> old = nodes.copyDisks();
     if (inLaterGeneration) {
-      startOn(old);
+      nodes.startOn(old);
     }
     IntStream.range(2, 6).forEach(id -> run("INSERT INTO stock VALUES (%d)".formatted(id)));
     topics.away = epochsPassThemFirst;
-    startOn(old);
+    nodes.startOn(old);
     run("INSERT INTO stock VALUES (9)");
     assertThat(nodes.pay(0, 200)).isTrue();
     topics.away = false;
@@ -49,17 +50,57 @@ class SinkHistoriesTest {
   }
 
   @Test
+  void aSinkThatLostCommitsBringBackStopsIfItsSuccessorHasWrittenToItsTopic() {
+    List<SimulatedDisk.Image> old = nodes.copyDisks();
+    run("DROP SINK out");
+    run(CREATE);
+    run("INSERT INTO stock VALUES (2)");
+
+    nodes.startOn(old);
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(status()).startsWith("stopped its topic is ahead");
+
+    run("DROP SINK out");
+    run(CREATE);
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+    assertThat(status()).isEqualTo("running null");
+  }
+
+  @Test
+  void aPositionOfRelease040IsAheadIfThisReleaseHadTakenOverBeforeItsEpoch() {
+    rewritePositionsAsOf040("$1");
+
+    run("INSERT INTO stock VALUES (9)");
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(status()).startsWith("stopped its topic is ahead");
+  }
+
+  @Test
   void aSinkGoesOnIfTheLostCommitsHadNothingForIt() {
-    List<SimulatedDisk.Image> old = copyDisks();
+    List<SimulatedDisk.Image> old = nodes.copyDisks();
     assertThat(nodes.pay(0, 20)).isTrue();
-    startOn(old);
+    nodes.startOn(old);
 
     assertThatItSendsTheNextRow();
   }
 
   @Test
   void aSinkGoesOnFromAPositionOfRelease040() {
-    topics.rewritePositions(text -> text.replaceAll("2 (\\S+) \\S+ (.*) \\S+", "1 $1 77 $2"));
+    // As after an upgrade, the position then lies before the cluster's first own epoch.
+    run(Backups.create("1 day"));
+    nodes.simulation.runFor(Duration.ofSeconds(10));
+    new Backups(nodes.simulation, nodes.cluster).restore(Long.MAX_VALUE);
+    run("ALTER SINK out RESUME");
+    long history =
+        Codec.decode(
+                nodes.outcome(nodes.session(0).latest()).orElseThrow().origin(), RestorePoint.class)
+            .epoch()
+            .sinks()
+            .getFirst()
+            .identity()
+            .history();
+    rewritePositionsAsOf040(Long.toString(history));
 
     assertThatItSendsTheNextRow();
   }
@@ -121,11 +162,11 @@ class SinkHistoriesTest {
   @Test
   void aBackupStopsIfItHasCommitsThatTheClusterHasLost() {
     run(Backups.create("1 day"));
-    List<SimulatedDisk.Image> old = copyDisks();
+    List<SimulatedDisk.Image> old = nodes.copyDisks();
     assertThat(nodes.pay(0, 50)).isTrue();
     nodes.simulation.runFor(Duration.ofSeconds(10));
 
-    startOn(old);
+    nodes.startOn(old);
     assertThat(nodes.pay(0, 200)).isTrue();
     nodes.simulation.runFor(Duration.ofSeconds(15));
 
@@ -141,15 +182,9 @@ class SinkHistoriesTest {
     assertThat(topics.rowsAt("out", Long.MAX_VALUE)).containsExactly("1", "9");
   }
 
-  private List<SimulatedDisk.Image> copyDisks() {
-    return IntStream.range(0, 3).mapToObj(node -> nodes.disk(node).copy()).toList();
-  }
-
-  private void startOn(List<SimulatedDisk.Image> disks) {
-    nodes.kill(0, 1, 2);
-    IntStream.range(0, 3).forEach(node -> nodes.disk(node).restore(disks.get(node)));
-    nodes.start(0, 1, 2);
-    assertThat(nodes.count(0)).isPresent();
+  private void rewritePositionsAsOf040(String history) {
+    topics.rewritePositions(
+        text -> text.replaceAll("2 (\\S+) \\S+ (\\S+ \\S* \\S+) .*", "1 " + history + " 77 $2"));
   }
 
   private void run(String sql) {

@@ -97,13 +97,7 @@ final class SinkTopics {
     return new SinkTarget() {
       @Override
       public CompletableFuture<SequencedMap<String, String>> positions(List<String> slices) {
-        return call(() -> {
-          SequencedMap<String, String> found = new LinkedHashMap<>(positions);
-          found
-              .keySet()
-              .removeIf(slice -> !topicOfSlice.get(slice).equals(sink.options().get("topic")));
-          return found;
-        });
+        return call(() -> positionsAt(sink));
       }
 
       @Override
@@ -112,6 +106,12 @@ final class SinkTopics {
         return new Writer(sink, slice);
       }
     };
+  }
+
+  private SequencedMap<String, String> positionsAt(Sink sink) {
+    SequencedMap<String, String> found = new LinkedHashMap<>(positions);
+    found.keySet().removeIf(slice -> !topicOfSlice.get(slice).equals(sink.options().get("topic")));
+    return found;
   }
 
   private final class Writer implements SinkTarget.SliceWriter {
@@ -127,6 +127,11 @@ final class SinkTopics {
     public CompletableFuture<Optional<String>> open() {
       return gate.thenCompose(_ -> call(() -> writers.put(slice, this)))
           .thenCompose(_ -> call(() -> Optional.ofNullable(positions.get(slice))));
+    }
+
+    @Override
+    public Map<String, String> foundPositions() {
+      return positionsAt(sink);
     }
 
     @Override

@@ -75,6 +75,7 @@ public final class EpochDriver {
   private Assignment assignment;
 
   private CommittedEpoch proposed;
+  private long firstNumber;
   private long timeMicros;
   private long proposedNanos;
   private long resentNanos;
@@ -289,7 +290,7 @@ public final class EpochDriver {
   }
 
   private boolean isTimeToClose(UncommittedEpoch open) {
-    long inFlight = open.number() - 1 - state.history().latest().epoch();
+    long inFlight = open.number() - Math.max(firstNumber, state.history().latest().epoch() + 1);
     long ageNanos = clock.nanos() - open.openedNanos;
     if (lastClosed) {
       return false;
@@ -337,7 +338,10 @@ public final class EpochDriver {
       closing.closedNanos = clock.nanos();
       closing.timeMicros = timeMicros;
     }
-    long number = (closing == null ? proposed.epoch() : closing.number()) + 1;
+    if (closing == null) {
+      firstNumber = EpochNumbers.firstAfter(proposed, commits.agreedWallMillis());
+    }
+    long number = closing == null ? firstNumber : closing.number() + 1;
     EpochPlanner.Planned planned =
         planner.plan(new Stamp(generation, number), assignment, timeMicros);
     lastClosed = windingDown;
@@ -350,6 +354,7 @@ public final class EpochDriver {
     }
     ToWorker.Barrier barrier =
         new ToWorker.Barrier(
+            closing == null ? proposed.epoch() : closing.number(),
             timeMicros,
             plan,
             reassigns ? assignment : null,

@@ -109,7 +109,7 @@ public final class GatewayLeases {
                   null);
           long silentNanos = clock.nanos() - WorkerHeartbeats.SILENCE.toNanos();
           Lease lease = new Lease(status, silentNanos, silentNanos);
-          lease.lastPossibleEpoch = wasServing ? history.latest().epoch() + 1 : 0;
+          lease.lastPossibleEpoch = wasServing ? -1 : 0;
           leases.computeIfAbsent(gateway, _ -> new TreeMap<>()).put(INHERITED, lease);
         });
   }
@@ -235,7 +235,7 @@ public final class GatewayLeases {
       return Stream.of(status.held(), status.pins(), known, List.of(newest)).flatMap(List::stream);
     }
     if (lease.lastPossibleEpoch < 0) {
-      lease.lastPossibleEpoch = committing - 1;
+      lease.lastPossibleEpoch = status.incarnation() == INHERITED ? committing : committing - 1;
     }
     List<Long> leased = history.readableEpochs(status.floor(), lease.lastPossibleEpoch);
     return Stream.of(status.held(), status.pins(), leased).flatMap(List::stream);

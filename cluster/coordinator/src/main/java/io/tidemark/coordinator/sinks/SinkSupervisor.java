@@ -125,7 +125,13 @@ public final class SinkSupervisor {
                 node,
                 Channel.WORKER,
                 new ToWorker.Ship(
-                    served.stamp(), generationId, placement.version(), shards, all, sinks)));
+                    served.stamp(),
+                    generationId,
+                    placement.lineage().lastingId(),
+                    placement.version(),
+                    shards,
+                    all,
+                    sinks)));
   }
 
   /** Takes a report, unless it comes from a worker that has been deposed. */
@@ -273,7 +279,7 @@ public final class SinkSupervisor {
     Optional<HistoryPoint> abandoned =
         statusesOf(progress)
             .flatMap(status -> Stream.ofNullable(status.opening()))
-            .flatMap(opening -> Stream.ofNullable(opening.sent()))
+            .flatMap(opening -> opening.sent().stream())
             .filter(sent -> !sent.leadsTo(state.placement(), state.history().latest().epoch()))
             .findFirst();
     if (abandoned.isPresent()) {

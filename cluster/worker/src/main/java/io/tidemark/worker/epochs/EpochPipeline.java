@@ -267,6 +267,7 @@ public final class EpochPipeline {
       // An epoch that has failed must not be tried again alike.
       epoch.program.plan().scheduler().setShare(0);
     }
+    epoch.previous = barrier.previousEpoch();
     epoch.resting = barrier.resting();
     epoch.sinks = barrier.sinks();
     epochs.add(epoch);
@@ -294,7 +295,7 @@ public final class EpochPipeline {
   /** Returns whether the former leaders' last deltas have been applied here. */
   private boolean hasInherited(WorkerEpoch epoch) {
     return IntStream.of(epoch.inherited)
-        .allMatch(shard -> replicas.standsAt(shard, epoch.stamp().epoch() - 1));
+        .allMatch(shard -> replicas.standsAt(shard, epoch.previous));
   }
 
   /** Starts the oldest epoch's next stage if all its input is here. */

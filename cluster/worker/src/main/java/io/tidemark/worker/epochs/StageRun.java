@@ -62,6 +62,7 @@ final class StageRun {
     this.epochContext =
         new Dataflow.EpochContext(
             epoch.stamp().epoch(),
+            epoch.previous,
             epoch.timeMicros,
             epoch.program.backfill(epoch.plan),
             epoch.plan.caution().slowing(context.lanes().getFirst().overruns().recent()),

@@ -47,6 +47,9 @@ final class WorkerEpoch {
    */
   volatile boolean resting;
 
+  /** The number of the epoch before. */
+  long previous;
+
   /** Lanes set it. */
   volatile boolean outOfRoom;
 

@@ -199,6 +199,7 @@ final class WriteSequencer {
               catalog,
               shard,
               epoch,
+              context.previous(),
               context.timeMicros(),
               listener(catalog, shard, views, context));
       for (Queued queued : writes) {

@@ -38,8 +38,9 @@ final class EarlyDeltas {
     }
   }
 
-  @Nullable Delta get(long epoch) {
-    return byEpoch.get(epoch);
+  @Nullable Delta firstAfter(long epoch) {
+    var next = byEpoch.higherEntry(epoch);
+    return next == null ? null : next.getValue();
   }
 
   void dropThrough(long epoch) {

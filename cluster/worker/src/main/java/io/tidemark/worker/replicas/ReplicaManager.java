@@ -287,9 +287,9 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     for (ReplicaProgress replica : touched) {
       if (replica.isIdle()) {
         List<Delta> run = new ArrayList<>();
-        for (Delta next = replica.early.get(replica.queued.epoch() + 1);
+        for (Delta next = replica.early.firstAfter(replica.queued.epoch());
             next != null && next.predecessor().equals(replica.queued);
-            next = replica.early.get(replica.queued.epoch() + 1)) {
+            next = replica.early.firstAfter(replica.queued.epoch())) {
           replica.queued = next.stamp();
           unsyncedBytes += next.changes().length;
           run.add(next);

@@ -9,6 +9,7 @@ import io.tidemark.dataflow.sink.OutboxFormat;
 import io.tidemark.dataflow.sink.OutboxReader;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
+import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.SinkPosition;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -241,17 +243,39 @@ final class Shipper {
         stored -> {
           SinkPosition found = stored.map(SinkPosition::parse).orElse(null);
           check(now, found, sentKey);
-          boolean isOwn = found != null && found.history() == now.progress.identity().history();
           unconfirmed =
               new Unconfirmed(
                   new ToCoordinator.SliceOpening(
-                      platform.clock().nanos(), isOwn ? requireNonNull(found).point() : null),
+                      platform.clock().nanos(), commitsAt(now, opened, found)),
                   found);
           if (transactionBytes == MAX_TRANSACTION_BYTES || !now.maySend()) {
             // Otherwise a commit has failed, and only the next one shows that the cause has gone.
             failure = null;
           }
         });
+  }
+
+  /**
+   * Returns the commits that the cluster must still have. Lost ones may have dropped this sink, and
+   * had another write to its topic.
+   */
+  private static List<HistoryPoint> commitsAt(
+      Order now, SinkTarget.SliceWriter opened, @Nullable SinkPosition own) {
+    Stream<SinkPosition> successors =
+        opened.foundPositions().entrySet().stream()
+            .filter(
+                each -> !now.ship.allSinks().contains(SinkProgress.Identity.sinkOf(each.getKey())))
+            .map(Map.Entry::getValue)
+            .filter(text -> SinkPosition.isOfCluster(text, now.ship.lastingId()))
+            .map(SinkPosition::parse)
+            .filter(other -> other.epoch() > now.progress.skippedEpoch());
+    return Stream.concat(
+            Stream.ofNullable(own)
+                .filter(each -> each.history() == now.progress.identity().history()),
+            successors)
+        .map(SinkPosition::point)
+        .distinct()
+        .toList();
   }
 
   /** Fails unless the slice can go on from the position that the target has. */

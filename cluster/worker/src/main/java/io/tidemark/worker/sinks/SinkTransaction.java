@@ -87,7 +87,8 @@ final class SinkTransaction {
 
   SinkPosition end(long history, ToWorker.Ship order) {
     Stamp stamp = new Stamp(order.served().generation(), parts.getLast().page.epoch());
-    return new SinkPosition(history, new HistoryPoint(stamp, order.generationId()), key, copies);
+    return new SinkPosition(
+        history, order.lastingId(), new HistoryPoint(stamp, order.generationId()), key, copies);
   }
 
   /** Adds what it takes of the outbox, by the epochs of the keys there. */

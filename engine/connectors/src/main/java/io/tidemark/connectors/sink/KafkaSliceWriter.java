@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -41,6 +42,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   private @Nullable SinkBrokers brokers;
   private @Nullable TargetTopic target;
   private long checkedNanos;
+  private final Map<String, String> foundPositions = new TreeMap<>();
 
   /** The slices of any sinks that had written to the topic before this one. */
   private final Set<String> neighbours = new TreeSet<>();
@@ -60,6 +62,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
           encoder = sink.newEncoder();
           ProgressTopic.Contents found = takeOver(new ProgressTopic(sink, brokers), target);
           requireSameKeys(found);
+          found.progress().forEach((name, each) -> foundPositions.put(name, each.position()));
           SliceProgress own = found.progress().get(slice);
           if (own == null) {
             neighbours.addAll(found.slices());
@@ -81,6 +84,11 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
           return Optional.ofNullable(own).map(SliceProgress::position);
         },
         thread);
+  }
+
+  @Override
+  public Map<String, String> foundPositions() {
+    return foundPositions;
   }
 
   /** Fences the slice's earlier writers, and reads what they have committed. */

@@ -155,7 +155,8 @@ public final class LocalDataflow implements Dataflow {
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
     if (stage == StageSchedule.FIRST_SHARD_STAGE
         && evidenceEpoch > 0
-        && epoch.number() == evidenceEpoch) {
+        && epoch.previous() < evidenceEpoch
+        && evidenceEpoch <= epoch.number()) {
       inquiry.lookAt(state);
     }
     feeding.enterStage(epoch);

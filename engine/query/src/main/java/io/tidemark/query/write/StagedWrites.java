@@ -247,7 +247,10 @@ final class StagedWrites {
     if (followsOthers ? run.applyAllOrNothing(admission) : run.advance(admission)) {
       end(write);
     } else {
-      noteLocks(write, 1, new PriorVersion(target.epoch() - (followsOthers ? 0 : 1), List.of()));
+      noteLocks(
+          write,
+          1,
+          new PriorVersion(followsOthers ? target.epoch() : target.previousEpoch(), List.of()));
     }
     return outcomeOf(write);
   }
@@ -258,7 +261,7 @@ final class StagedWrites {
    */
   private boolean followsOthers(StagedWrite write) {
     return write.tableIds().stream()
-        .anyMatch(table -> new WriteHistory(target, table).hasChangedSince(target.epoch() - 1));
+        .anyMatch(table -> new WriteHistory(target, table).hasChangedSince(target.previousEpoch()));
   }
 
   private void advance(StagedWrite write) {

@@ -173,7 +173,7 @@ final class Exporter implements Shard.Export {
   /** A transfer takes a time that follows the replica's size, however many epochs have gone by. */
   private boolean costsMoreThanTheSegments(Stamp after, Stamp last) {
     long epochBytes = EPOCH_COST_BYTES + (long) EPOCH_COST_BYTES_PER_REPLICA * store.replicaCount();
-    return (last.epoch() - after.epoch()) * epochBytes
+    return files.skipped.countBetween(after.epoch(), last.epoch()) * epochBytes
         > SEGMENT_COST_BYTES + replica.state.stack().fileBytes() + replica.state.size().liveBytes();
   }
 

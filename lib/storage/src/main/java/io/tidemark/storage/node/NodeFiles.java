@@ -45,6 +45,7 @@ final class NodeFiles {
   final Disk folder;
   final Manifest manifest;
   final WriteAheadLog log;
+  final SkippedEpochs skipped = new SkippedEpochs();
 
   private final Loop loop;
   private final ReentrantReadWriteLock closing = new ReentrantReadWriteLock();

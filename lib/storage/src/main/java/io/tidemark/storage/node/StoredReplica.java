@@ -206,6 +206,7 @@ final class StoredReplica {
   }
 
   private void advance(LogRecord.Append record) {
+    files.skipped.note(record.predecessor().epoch(), record.stamp().epoch());
     state.apply(record.predecessor(), record.stamp(), record.changes());
     state.collect(record.horizon(), _ -> false);
     countChange();
@@ -214,6 +215,7 @@ final class StoredReplica {
   private void collectAndLog(EpochState predecessor, byte[] delta, Retention retention) {
     collect(retention, state::collectGradually);
     countChange();
+    files.skipped.note(predecessor.stamp().epoch(), state.head().stamp().epoch());
     log(predecessor, delta);
   }
 

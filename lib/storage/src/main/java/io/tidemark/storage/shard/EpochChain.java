@@ -113,6 +113,11 @@ final class EpochChain {
     return all.range(all.placeAfter(after), all.placeAfter(last));
   }
 
+  int countAfter(EpochState epoch) {
+    Sorted all = sorted;
+    return all.end - all.placeAfter(epoch.number());
+  }
+
   /** Returns those of the numbered epochs that are here, from one number up to before another. */
   List<EpochState> among(long[] numbers, long from, long end) {
     return Arrays.stream(numbers)

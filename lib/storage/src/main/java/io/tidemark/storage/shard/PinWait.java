@@ -94,7 +94,7 @@ final class PinWait {
     long limitBytes = rowMemory * (24 + tables.shard % 32) / 64;
     boolean isWorthAFile = limitBytes >= budget.smallestArchiveBytes();
     if (undoBytes > (isWorthAFile ? OVERRUN : 1) * limitBytes
-        || chain.head().number() - pin.number() > MAX_EPOCHS
+        || chain.countAfter(pin) > MAX_EPOCHS
         || tables.stack.archives().size() >= MAX_ARCHIVES
         || !budget.hasRoomToLoad()) {
       return catchingUp(target);
@@ -118,7 +118,7 @@ final class PinWait {
     List<EpochState> waiting = waitingPins();
     boolean waits =
         !waiting.isEmpty()
-            && chain.head().number() - waiting.getFirst().number() <= MAX_EPOCHS
+            && chain.countAfter(waiting.getFirst()) <= MAX_EPOCHS
             && tables.undo.heldBytes() <= Math.max(rowMemory / 8, budget.smallTableBytes() / 2);
     return waits ? new Horizon(waiting.getFirst().number(), target.pins()) : catchingUp(target);
   }
