@@ -13,3 +13,5 @@ The key's own type cannot be used, since other producers may spell one key in bo
 
 **What is left.** Flattening writes an object id as a string. Two records with that string are either one document's changes, or those of an object id and of the string of its digits.
 Kafka's own compaction takes them for one key too. `testing/known-bugs/sources/flattened-object-id-and-its-string-share-a-row.case` shows it.
+
+A second look found nothing else to go by: both have the same key bytes, partition and value.

@@ -1,11 +1,31 @@
-# K52: what 0.4.0 misread stays in its views, unmarked
+# K52: what 0.4.0 misread stayed in its views, unmarked
 
 **Found by** the fixer of R5 to R14.
 
-**How it showed.** By reading: those fixes change no stored row.
+**How it showed.** Under 0.4.0, a Protobuf number that was used again put 15 into a sum of 5. The upgrade kept the 15, and so did `CREATE OR REPLACE` with the same text.
 
-**Cause.** Nothing records which schemas a view has counted, or that a column was widened.
+**Cause.** The fixes of the decoders change no stored row, and the catalog does not say which schemas a view has counted.
 
-**Fix.** None. A mark would have to cover every view over an Avro or Protobuf source, and every source with a text column. A Protobuf upsert source does stop at the next record with a renamed field of an added column.
+**Fix.** The registry does. The leader asks it once for each source of an earlier release. `OldReadings` works out which field filled each column then and which does now, for every version.
+Only the columns that differ are marked, in the operators that read them. A source notes in the catalog that this has been done, so it survives a failover and a backup.
 
-**Test.** None.
+| Option | Verdict |
+| --- | --- |
+| Mark every view over Avro or Protobuf | Nearly all of them are right. |
+| Serve nothing until the registry has answered | Its outage would stop the whole cluster. |
+| Mark when it answers | Chosen. Until then the views are served as 0.4.0 served them. |
+| Mark every renamed field, and every float in a `float8` or `numeric` | Both are ordinary, and were nearly always read rightly. |
+
+**Test.** `OldReadingsTest` and `DefectsTest` cover the new classes, and so could not be run before them. A script that upgrades a real cluster of 0.4.0 showed the wrong sum before the fix, and the mark and the repair after it.
+
+**Cost.** A column is marked even if the source never read a record of the version at fault.
+
+**What is left.** Each of these leaves the same catalog and registry as a view that is right.
+
+| Spoiled | Right |
+| --- | --- |
+| A source had a column from the start, and a field was renamed to it later, or the registry stalled. | The rename came first. |
+| A float above 2²⁴ went into a `float8` or `numeric`. | All were smaller. |
+| An added column or a padded `varchar` was widened. | It always had that type. |
+
+Escaped defaults of proto2 and two versions of one import could be found in the registry too. That was not built, nor are pins from before the mark covered.

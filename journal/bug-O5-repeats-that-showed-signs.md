@@ -15,10 +15,15 @@
 
 **Test.** `RepeatedChangesTest`, `debezium-flattened-repeats.case` and `debezium-repeats-within-a-transaction.case`. Only PostgreSQL's positions have been tried against a real database.
 
-**Not chosen.** Doubting every change that looks older is simpler, but withholds the changes of a restored database that the key is known never to have had. Keeping the history across every
-tombstone fails if the replay begins with a delete: the insert after it would stay in doubt for good. So a tombstone starts the key afresh if the key remembers another record without a position.
+**Not chosen.** Doubting every change that looks older is simpler, but withholds the changes of a restored database that the key is known never to have had.
 
-**Cost.** A real A, B, A at one position leaves its row unknown until the key's next change or a snapshot. Flattened events that have only a time share a position within each tick of that clock. An older change at a new position is withheld too, if it has the time of one that the key had.
+**Cost.** Some real changes were withheld, which is [R80](bug-R80-real-changes-withheld.md). Its fix also keeps the history across every tombstone, and passes over one that follows a repeat as it followed the original.
 
-**What is left.** A, B, A without positions is either a replay that has begun or a value that was set back, and every upsert topic has the second. The same holds for a snapshot's row, for a second tombstone,
-and for the first change after a record that left no position. `testing/known-bugs/sources/repeat-without-a-position-turns-a-row-back.case` shows it.
+**What is left.** In each pair the second is ordinary input, so the record is applied. `testing/known-bugs/sources/repeat-without-a-position-turns-a-row-back.case` shows the first.
+
+| The key's records | A repeat | Or |
+| --- | --- | --- |
+| A, B, A without positions, or a change after a record that left none | A replay has begun. | The value was set back. |
+| A change and a bare tombstone | The replay begins at an earlier delete. | The row was deleted. |
+| A change and a snapshot's row | That row was sent twice. | The database was restored, and the snapshot is new. |
+| A, B, A at one shared position, dated within 2 s | The records keep their first times, as in a mirror. | The value was set back within one tick. |

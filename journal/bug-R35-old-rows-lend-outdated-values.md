@@ -10,6 +10,13 @@
 
 **Test.** `RepeatedChangesTest.itsRowsLendNoValueAfterAGap`.
 
-**Not reproduced.** A backup of 0.2.0 lacks its sources' stops ([K2](bug-K2-restore-forgets-stop.md)), and was thought to resume them. K2's steps were run under 0.2.0, and the backup was restored with 0.4.0
-and with this release. The source stopped again, since it still stands before its gap, and nobody has watched the topic's settings since the backup.
-A backup of 0.1.0 is untried, since those steps did not show its source stopped.
+**The backups.** Those of 0.1.0 and 0.2.0 lack their sources' stops ([K2](bug-K2-restore-forgets-stop.md)). Each case was run once with the built release, and restored with this one.
+
+| Release | The source met | After the restore |
+| --- | --- | --- |
+| 0.2.0 | A delete that compaction removed | It stops again. |
+| 0.1.0 | The same | It runs, with the deleted key. That release never stopped there, so no stop was lost. |
+| Both | A log that was truncated and grew back | It stops again. |
+| 0.2.0 | The same, and then retention up to exactly its offset | It runs, and has 101 of 111. |
+
+**What is left.** The last case, which `testing/known-bugs/upgrade/old-backup-forgets-a-hidden-truncation.py` shows. Its backup and its log are just those of a source that had read everything before retention removed it, as in K46.

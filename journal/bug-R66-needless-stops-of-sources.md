@@ -6,8 +6,12 @@
 
 **Cause.** Each check lacks the fact that would clear it.
 
-**Fix.** [The first is fixed](bug-R8-avro-aliases-in-unions-and-chains.md). No attempt was made on the others.
+**Fix.** [The first is fixed](bug-R8-avro-aliases-in-unions-and-chains.md).
 
-Without a unit, `20270104` is a date, and nothing records whether a source has read one. Kafka does not say what compaction removed. The hashes are stored in every row.
+So is the first unit. Without one, the only number that a timestamp takes is a date such as `20270104`. Readers now note that in the epoch. If they never did, neither a backfill nor a move is refused.
 
-**Test.** `avro-renames.case`, and an expected failure for the unit.
+An added column was also unknown if its hash was that of an earlier column. Their names are now compared.
+
+**What is left.** Sources of earlier releases have no such note, and an added column may have given a number its default. Kafka does not say what compaction removed. The hashes of fields without a column are stored in every row, in place of their names.
+
+**Test.** `avro-renames.case`. `first-timestamp-unit.case` and `AddedColumnsOfUpsertsTest` were seen to fail first, though the move in that case was added later.

@@ -100,6 +100,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final SinkSupervisor sinks;
   private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
+  private final SchemaReviews schemaReviews;
   private final EpochSizer pacing = new EpochSizer();
   private final PartitionAssigner readers;
   private final StallDetector stalls;
@@ -168,6 +169,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     sinks = new SinkSupervisor(platform, state, workers, author);
     sinkChecks =
         new SinkChecks(clock, state, connectors, backups, this::submitChecked, this::append);
+    schemaReviews = new SchemaReviews(connectors, proposer, migration);
     startedNanos = clock.nanos();
     checkedNanos = startedNanos - checkNanos();
     readers = new PartitionAssigner(clock);
@@ -277,6 +279,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         migration.finish(state).ifPresent(this::append);
       }
       migration.settle(state).ifPresent(this::append);
+      if (phase instanceof Running && state.isUpgraded()) {
+        schemaReviews.step();
+      }
     }
     switch (phase) {
       case Running(EpochDriver driver) -> driver.step();

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.TailDoubt;
@@ -80,5 +81,9 @@ public record SourceProgress(
   /** See {@link LogHoles#droppedLargeValues}. */
   public boolean hasDroppedLargeValues() {
     return holes != null && holes.droppedLargeValues();
+  }
+
+  public DecodingNotes notes() {
+    return holes == null || holes.notes() == null ? DecodingNotes.NONE : holes.notes();
   }
 }

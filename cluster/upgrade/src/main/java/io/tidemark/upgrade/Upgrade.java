@@ -104,6 +104,11 @@ public final class Upgrade implements Migration {
   }
 
   @Override
+  public Catalog mark(Relation.Source source, List<Defect> misread, Catalog catalog) {
+    return new MisreadFields(source, misread).markIn(catalog);
+  }
+
+  @Override
   public Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state) {
     long due = Defect.evidenceEpochOf(state.history().newestCatalog());
     CommittedEpoch latest = state.history().latest();

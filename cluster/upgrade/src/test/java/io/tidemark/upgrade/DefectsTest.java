@@ -243,4 +243,21 @@ class DefectsTest {
         .list("counted", incomplete);
     assertThat(cluster.spoiled()).containsExactly("uncounted");
   }
+
+  @Test
+  void aMisreadColumnMarksOnlyTheStateThatHasIt() {
+    Catalog catalog =
+        cluster
+            .under(3)
+            .run("CREATE SOURCE sales (id int, cents bigint) WITH ($KAFKA)")
+            .run(
+                "CREATE SOURCE prices (id int PRIMARY KEY, cents bigint) WITH ($KAFKA, envelope = 'upsert')")
+            .run("CREATE MATERIALIZED VIEW paid AS SELECT sum(cents) FROM sales")
+            .run("CREATE MATERIALIZED VIEW sold AS SELECT count(id) FROM sales")
+            .upgraded();
+    List<Defect> misread = List.of(new Defect("it was misread", 0, "cents", true));
+    assertThat(catalog.sources())
+        .map(source -> OldCluster.spoiledIn(new MisreadFields(source, misread).markIn(catalog)))
+        .containsExactly(List.of(), List.of("paid"), List.of("prices"));
+  }
 }

@@ -25,6 +25,11 @@ public interface Connectors {
     return reader(source, wanted.columns());
   }
 
+  /** Opens the survey of a source that has a registry. This does not block. */
+  default SchemaSurvey survey(Relation.Source source) {
+    return () -> null;
+  }
+
   /** Returns where a sink sends its changes. This contacts nobody. */
   default SinkTarget target(Sink sink) {
     throw SqlException.unsupported("a sink");

@@ -184,4 +184,13 @@ class AddedColumnsOfUpsertsTest {
           .endsWith("NULL");
     }
   }
+
+  @Test
+  void anEarlierColumnWithTheSameHashHasTakenNoField() {
+    assertThat(OtherFields.hashOf("c15944")).isEqualTo(OtherFields.hashOf("stock"));
+    send(event("1,a", 0, 0)).commit();
+    engine.replace("ALTER SOURCE items ADD COLUMN stock int");
+    engine.replace("ALTER SOURCE items ADD COLUMN c15944 int");
+    assertThat(engine.lookUp("items", "1")).containsExactly("1,a,NULL,NULL");
+  }
 }

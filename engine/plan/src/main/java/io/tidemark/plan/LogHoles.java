@@ -20,20 +20,23 @@ import org.jspecify.annotations.Nullable;
  * @param firstReads at most one for each partition, in their order
  * @param droppedLargeValues whether a replay has ever given an added column its default, for a
  *     value that a wider type might hold
+ * @param notes what else its decoders have done, or null for nothing
  */
 public record LogHoles(
     List<Hole> holes,
     boolean compacted,
     long latestMillis,
     List<FirstRead> firstReads,
-    boolean droppedLargeValues) {
+    boolean droppedLargeValues,
+    @Nullable DecodingNotes notes) {
   public static final LogHoles NONE = new LogHoles(List.of());
   public static final LogHoles COMPACTED = new LogHoles(List.of(), true, 0, List.of());
-  public static final LogHoles OF_LARGE_VALUES = new LogHoles(List.of(), false, 0, List.of(), true);
+  public static final LogHoles OF_LARGE_VALUES =
+      new LogHoles(List.of(), false, 0, List.of(), true, null);
 
   public LogHoles(
       List<Hole> holes, boolean compacted, long latestMillis, List<FirstRead> firstReads) {
-    this(holes, compacted, latestMillis, firstReads, false);
+    this(holes, compacted, latestMillis, firstReads, false, null);
   }
 
   public LogHoles(List<Hole> holes) {
@@ -144,7 +147,8 @@ public record LogHoles(
                     .collect(
                         toMap(FirstRead::partition, read -> read, FirstRead::plus, TreeMap::new))
                     .values()),
-        droppedLargeValues || more.droppedLargeValues);
+        droppedLargeValues || more.droppedLargeValues,
+        DecodingNotes.sum(notes, more.notes));
   }
 
   /** Returns those that still matter to a source at these offsets. */
@@ -154,12 +158,19 @@ public record LogHoles(
         compacted,
         latestMillis,
         firstReads.stream().filter(read -> read.to > position(offsets, read.partition)).toList(),
-        droppedLargeValues);
+        droppedLargeValues,
+        notes);
   }
 
   /** Returns only what holds for the whole source, and for good. */
   public LogHoles lasting() {
-    return new LogHoles(List.of(), compacted, 0, List.of(), droppedLargeValues);
+    return new LogHoles(List.of(), compacted, 0, List.of(), droppedLargeValues, notes);
+  }
+
+  public LogHoles noting(DecodingNotes more) {
+    return more.equals(DecodingNotes.NONE)
+        ? this
+        : plus(new LogHoles(List.of(), false, 0, List.of(), false, more));
   }
 
   public @Nullable FirstRead firstReadOf(int partition) {

@@ -76,6 +76,12 @@ public final class OtherFields {
    * ON_HAND}. It is stored, so it must never change.
    */
   public static char hashOf(String name) {
+    byte[] bytes = folded(name).getBytes(UTF_8);
+    return (char) (Hashing.hash(bytes, 0, bytes.length) & ~IS_NULL);
+  }
+
+  /** Returns what those spellings have in common. */
+  public static String folded(String name) {
     StringBuilder folded = new StringBuilder();
     for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
       int letter = name.codePointAt(at);
@@ -83,8 +89,7 @@ public final class OtherFields {
         folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(letter)));
       }
     }
-    byte[] bytes = folded.toString().getBytes(UTF_8);
-    return (char) (Hashing.hash(bytes, 0, bytes.length) & ~IS_NULL);
+    return folded.toString();
   }
 
   /** Returns whether there may be a field whose name has a hash, perhaps leaving nulls aside. */

@@ -46,6 +46,13 @@ public enum ReadingOption {
     return formerValues(options).anyMatch(former -> differFor(column, former, valueIn(options)));
   }
 
+  /** Returns whether no former value has said anything else for a column than the present one. */
+  public boolean wasOnlyUnsetFor(Column column, Map<String, String> options) {
+    return formerValues(options)
+        .noneMatch(former ->
+            differFor(column, former, valueIn(options)) && differFor(column, former, UNSET));
+  }
+
   /** Returns whether two values read a column differently. */
   public boolean differFor(Column column, String one, String other) {
     Kind kind = kindOf(column);

@@ -85,6 +85,8 @@ public sealed interface Relation {
    *
    * @param primaryKey the key columns of an upsert source; empty for a stream that only appends
    * @param formerNames are on the events that it rejected before it was renamed
+   * @param schemaReview is null for a source of a release before 0.5.0 until its registry has
+   *     answered
    */
   record Source(
       RelationId id,
@@ -97,7 +99,8 @@ public sealed interface Relation {
       boolean building,
       List<ColumnDefault> defaults,
       List<String> formerNames,
-      List<Defect> defects)
+      List<Defect> defects,
+      @Nullable SchemaReview schemaReview)
       implements Relation {
     /** Makes a source that has skipped nothing. */
     public Source(
@@ -118,7 +121,8 @@ public sealed interface Relation {
           false,
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          SchemaReview.NONE);
     }
 
     @Override
@@ -134,7 +138,8 @@ public sealed interface Relation {
           building,
           defaults,
           formerNames,
-          defects);
+          defects,
+          schemaReview);
     }
 
     @Override
@@ -150,7 +155,8 @@ public sealed interface Relation {
           hidden,
           defaults,
           formerNames,
-          defects);
+          defects,
+          schemaReview);
     }
 
     @Override
@@ -167,7 +173,8 @@ public sealed interface Relation {
           building,
           defaults,
           names,
-          defects);
+          defects,
+          schemaReview);
     }
 
     public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
@@ -182,7 +189,8 @@ public sealed interface Relation {
           building,
           allDefaults,
           formerNames,
-          defects);
+          defects,
+          schemaReview);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
@@ -197,7 +205,8 @@ public sealed interface Relation {
           building,
           defaults,
           formerNames,
-          defects);
+          defects,
+          schemaReview);
     }
 
     @Override
@@ -213,7 +222,8 @@ public sealed interface Relation {
           building,
           defaults,
           formerNames,
-          others);
+          others,
+          schemaReview);
     }
 
     public Source skipping(SourceGaps more) {
@@ -228,7 +238,24 @@ public sealed interface Relation {
           building,
           defaults,
           formerNames,
-          defects);
+          defects,
+          schemaReview);
+    }
+
+    public Source reviewed(SchemaReview review) {
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          formerNames,
+          defects,
+          review);
     }
 
     /** Returns whether it begins wherever its log ends when it is first looked at. */

@@ -23,9 +23,7 @@ public final class RelationStates {
     for (Relation relation : catalog.userRelations()) {
       if (!relation.defects().isEmpty()) {
         worst.merge(
-            relation.id(),
-            ViewError.broken(relation.id(), "an earlier release may have spoiled its state"),
-            WORSE);
+            relation.id(), ViewError.broken(relation.id(), "its state may be spoiled"), WORSE);
       }
       for (RelationId input : relation.dependencies()) {
         ViewError inherited = worst.get(input);

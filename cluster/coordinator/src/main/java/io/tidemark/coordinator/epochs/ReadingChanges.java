@@ -2,6 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ColumnUses;
+import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.ReadingOption;
 import io.tidemark.plan.Rel;
@@ -40,13 +41,27 @@ final class ReadingChanges {
     return Offsets.total(progress.offsets()) - Offsets.total(progress.origins()) != rejected;
   }
 
+  /**
+   * Returns whether a column has only got its first unit, and took no number before. An added
+   * column may have given a number its default.
+   */
+  static boolean isHarmless(
+      ReadingOption option, Column column, Relation.Source source, DecodingNotes notes) {
+    return option == ReadingOption.TIMESTAMP_UNIT
+        && option.wasOnlyUnsetFor(column, source.options())
+        && !notes.readNumberAsDate()
+        && Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 5
+        && source.columns().indexOf(column) < source.columns().size() - source.addedValues().size();
+  }
+
   /** Returns why a view must not read a source from some offsets on. */
   static Optional<String> refusal(
       Catalog catalog,
       Relation.View view,
       Relation.Source source,
       long[] starts,
-      ReadingChange change) {
+      ReadingChange change,
+      DecodingNotes notes) {
     List<Integer> partitions = Offsets.behind(starts, change.offsets());
     if (partitions.isEmpty()) {
       return Optional.empty();
@@ -58,6 +73,7 @@ final class ReadingChanges {
     for (Column column : source.columns()) {
       for (ReadingOption option : ReadingOption.values()) {
         if (option.hasChangedFor(column, source.options())
+            && !isHarmless(option, column, source, notes)
             && (column.equals(judged)
                 || uses.contains(new ColumnUses.Use(view.id(), column.name())))) {
           return Optional.of(

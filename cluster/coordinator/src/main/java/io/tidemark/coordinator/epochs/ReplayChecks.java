@@ -134,7 +134,8 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
                   view,
                   (Relation.Source) catalog.get(id),
                   Offsets.extend(firstOffsets.apply(id), read.origins()),
-                  read.readingChange())
+                  read.readingChange(),
+                  read.notes())
                   .stream();
         })
         .findFirst();

@@ -133,14 +133,18 @@ final class SourceDefinitions {
   private @Nullable String cause(Column before, Column after) {
     String name = before.name();
     for (ReadingOption option : ReadingOption.values()) {
+      boolean tookOnlyTexts =
+          !option.differFor(before, option.valueIn(old.source().options()), ReadingOption.UNSET)
+              && ReadingChanges.isHarmless(option, before, old.source(), old.progress().notes());
       if (hasChanged(option, before, old)
           || hasChanged(option, after, fresh)
-          || Stream.of(before, after)
-              .allMatch(column ->
-                  option.differFor(
-                      column,
-                      option.valueIn(old.source().options()),
-                      option.valueIn(fresh.source().options())))) {
+          || (!tookOnlyTexts
+              && Stream.of(before, after)
+                  .allMatch(column ->
+                      option.differFor(
+                          column,
+                          option.valueIn(old.source().options()),
+                          option.valueIn(fresh.source().options()))))) {
         return option.option();
       }
     }
@@ -164,6 +168,7 @@ final class SourceDefinitions {
     ReadingChange change = use.progress().readingChange();
     return change != null
         && option.hasChangedFor(column, use.source().options())
+        && !ReadingChanges.isHarmless(option, column, use.source(), use.progress().notes())
         && !Offsets.behind(old.from(), change.offsets()).isEmpty();
   }
 

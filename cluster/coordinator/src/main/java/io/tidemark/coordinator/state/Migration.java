@@ -1,6 +1,10 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.Relation;
 import io.tidemark.protocol.RestorePoint;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,6 +30,9 @@ public interface Migration {
 
   /** Returns the record for a state that epochs can run on, and that this release has never led. */
   CommitLogRecord.MarkDefects judge(ClusterState state);
+
+  /** Returns a catalog in which the state that a source's misread events have reached is marked. */
+  Catalog mark(Relation.Source source, List<Defect> misread, Catalog catalog);
 
   /** Returns the record that ends the suspicions among those defects, once it is due. */
   Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state);

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
@@ -89,6 +90,13 @@ public final class Proposer {
       }
       default -> append(record);
     }
+  }
+
+  /** Logs the next version of the newest catalog in {@link #history}. */
+  public void define(Catalog next) {
+    CatalogDraft draft = new CatalogDraft(proposed);
+    draft.define(next);
+    append(new CommitLogRecord.Changed(draft.change()));
   }
 
   /** Returns the epochs as they will be once all records so far are in the log. */

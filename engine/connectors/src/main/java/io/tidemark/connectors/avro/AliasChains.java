@@ -1,6 +1,7 @@
 package io.tidemark.connectors.avro;
 
 import io.tidemark.connectors.registry.FieldHistory;
+import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,7 +43,7 @@ final class AliasChains {
     }
   }
 
-  private record Version(List<String> texts, List<Row> rows) {
+  private record Version(List<String> texts, Schema root, List<Row> rows) {
     /** Returns what stands for a record of another version. */
     Optional<Row> like(Schema record, boolean isOnlyRow) {
       return rows.stream()
@@ -66,9 +67,8 @@ final class AliasChains {
     this.debezium = debezium;
     for (List<String> texts : subject.texts()) {
       try {
-        versions.add(
-            new Version(
-                texts, rowsOf(AvroLanguage.schemaOf(texts)).stream().map(Row::new).toList()));
+        Schema root = AvroLanguage.schemaOf(texts);
+        versions.add(new Version(texts, root, rowsOf(root).stream().map(Row::new).toList()));
       } catch (RuntimeException | StackOverflowError _) {
         // The records of such a version are rejected, and those of the others go on.
       }
@@ -110,6 +110,34 @@ final class AliasChains {
     return versions.stream()
         .flatMap(version ->
             version.rows.stream().flatMap(row -> fieldsOf(row.record, version.texts).stream()));
+  }
+
+  Stream<List<OldField>> oldRows() {
+    return versions.stream()
+        .flatMap(version ->
+            version.rows.stream()
+                .map(row ->
+                    fieldsOf(row.record, version.texts).stream()
+                        .map(history -> oldFieldOf(history, row.record, version))
+                        .toList()));
+  }
+
+  /**
+   * Release 0.4.0 followed one alias of another version, and only between records outside unions.
+   */
+  private OldField oldFieldOf(FieldHistory history, Schema record, Version own) {
+    Schema.Field field = record.getField(history.name());
+    Set<String> names = new LinkedHashSet<>(field.aliases());
+    for (Version other : versions) {
+      if (!debezium && !own.root.isUnion() && !other.root.isUnion()) {
+        other.rows.forEach(row -> names.addAll(row.heirsOf(List.of(field.name()))));
+      }
+    }
+    return new OldField(
+        history,
+        names,
+        RecordFields.branchesOf(field.schema()).stream()
+            .anyMatch(branch -> branch.getType() == Schema.Type.FLOAT));
   }
 
   /** Follows the fields of a row. A schema that is none of the versions counts as the oldest. */

@@ -19,6 +19,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -46,6 +47,7 @@ final class ConnectJson {
   /** Base64 that is not empty. */
   private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
 
+  private static final Pattern FRACTION = Pattern.compile("-?\\d+\\.\\d+");
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   /** How to rewrite a value. */
@@ -68,7 +70,7 @@ final class ConnectJson {
   private record Defaulted(String field, JsonNode value, Plan plan) implements Plan {}
 
   /** An object whose fields come with no schema. */
-  private record Untyped(boolean decimalsAreText) implements Plan {}
+  private record Untyped(BooleanSupplier decimalsAreText) implements Plan {}
 
   private record Known(JsonValue schema, Plan plan, NullWitnesses witnesses, ArrayFields arrays) {}
 
@@ -149,7 +151,21 @@ final class ConnectJson {
 
   /** Rewrites a row that Debezium wrote with no schema, as far as its columns leave no doubt. */
   JsonValue withoutSchema(JsonValue row, boolean decimalsAreText) throws UnreadableEvent {
-    return rewritten(row, new Untyped(decimalsAreText));
+    return rewritten(row, new Untyped(() -> decimalsAreText || hasDecimalInText(row)));
+  }
+
+  /** One setting of Debezium's covers all of a row's decimals. */
+  private boolean hasDecimalInText(JsonValue row) {
+    boolean[] found = {false};
+    row.forEachField((name, value) -> {
+      int column = names.find(name).column();
+      found[0] |=
+          column >= 0
+              && columns.get(column).type().kind() == SqlType.Kind.NUMERIC
+              && value.startsWith('"')
+              && FRACTION.matcher(value.text()).matches();
+    });
+    return found[0];
   }
 
   private JsonValue rewritten(JsonValue value, Plan plan) throws UnreadableEvent {
@@ -404,7 +420,8 @@ final class ConnectJson {
   }
 
   /** Some strings, such as "1200", are both a number and base64. Only the user knows which. */
-  private static void checkIsNoBase64(String text, boolean decimalsAreText) throws UnreadableEvent {
+  private static void checkIsNoBase64(String text, BooleanSupplier decimalsAreText)
+      throws UnreadableEvent {
     if (text.length() % 4 != 0
         || !BASE64.matcher(text).matches()
         || text.equalsIgnoreCase("Infinity")) {
@@ -413,7 +430,7 @@ final class ConnectJson {
       throw new UnreadableEvent(
           "a decimal in base64 has its scale only in the schema: set Kafka Connect's"
               + " schemas.enable to true, or Debezium's decimal.handling.mode to string");
-    } else if (!decimalsAreText) {
+    } else if (!decimalsAreText.getAsBoolean()) {
       throw new UnreadableEvent(
           Wrappers.quoted(text)
               + " may be a decimal in base64: if Debezium's decimal.handling.mode is string,"

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalsAreText whether Debezium is said to send decimals as text, and not in base64
  * @param knowsAnyEnvelope whether an event may be rejected for the columns in an unknown field
  * @param droppedLargeValue set once {@link #noteDefaultFor} has met one, by any decoder of a reader
+ * @param readNumberAsDate set likewise; see {@link io.tidemark.plan.DecodingNotes}
  * @param counts how the column at hand reads such a count, or null if the source does not say
  * @param isLenient whether the column at hand takes each value as it stands, as older releases did
  */
@@ -49,6 +50,7 @@ public record ValueParser(
     boolean decimalsAreText,
     boolean knowsAnyEnvelope,
     AtomicBoolean droppedLargeValue,
+    AtomicBoolean readNumberAsDate,
     @Nullable TimestampCounts counts,
     boolean isLenient) {
   public static final ValueParser DEFAULT = new ValueParser(null);
@@ -84,6 +86,7 @@ public record ValueParser(
         decimalsAreText,
         knowsAnyEnvelope,
         new AtomicBoolean(),
+        new AtomicBoolean(),
         null,
         false);
   }
@@ -101,6 +104,7 @@ public record ValueParser(
         decimalsAreText,
         knowsAnyEnvelope,
         droppedLargeValue,
+        readNumberAsDate,
         rules.timestampUnits().countsOf(column),
         (wasCounted && !rules.rejectsAmbiguous()) || rules.isOldKey(column));
   }
@@ -162,6 +166,9 @@ public record ValueParser(
         throw notAMoment(count, timestamp);
       }
       TextFormat.parse(type, text, from, length, into);
+      if (count != null && timestamp) {
+        readNumberAsDate.set(true);
+      }
     } catch (SqlException e) {
       if (count != null) {
         throw notAMoment(count, timestamp);

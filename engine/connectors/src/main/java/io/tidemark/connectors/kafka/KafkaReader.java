@@ -4,6 +4,7 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
@@ -30,12 +31,15 @@ final class KafkaReader implements SourceReader {
   private static final int BYTES_PER_POLL = 1 << 20;
 
   /**
-   * What comes of the widths that columns have, or have had.
+   * What comes of the widths that columns have, or have had, and what else the decoders note.
    *
    * @param cutSpaces see {@link io.tidemark.plan.FormerLengths}
    * @param droppedLargeValues see {@link LogHoles#droppedLargeValues}
    */
-  record Widths(UnaryOperator<Batch> cutSpaces, BooleanSupplier droppedLargeValues) {}
+  record Widths(
+      UnaryOperator<Batch> cutSpaces,
+      BooleanSupplier droppedLargeValues,
+      Supplier<DecodingNotes> notes) {}
 
   private final Widths widths;
   private final String topic;
@@ -97,7 +101,7 @@ final class KafkaReader implements SourceReader {
 
   @Override
   public LogHoles holes() {
-    LogHoles found = fetcher.holes().all();
+    LogHoles found = fetcher.holes().all().noting(widths.notes.get());
     return widths.droppedLargeValues.getAsBoolean() ? found.plus(LogHoles.OF_LARGE_VALUES) : found;
   }
 

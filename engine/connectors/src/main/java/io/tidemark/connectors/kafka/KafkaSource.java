@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
@@ -8,6 +9,7 @@ import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.WantedColumns;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
@@ -91,6 +93,10 @@ public record KafkaSource(
     // within the epoch of the first event. Any failure is left for the lanes to meet.
     var _ = CompletableFuture.supplyAsync(decoders, surroundings.starterLoop());
     return reader;
+  }
+
+  public SchemaSurvey survey(Clock clock) {
+    return format.survey(topic, clock);
   }
 
   /** See {@link RenamedFields#noteIn}. */

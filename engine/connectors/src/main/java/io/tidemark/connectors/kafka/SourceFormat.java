@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroLanguage;
@@ -15,13 +18,18 @@ import io.tidemark.connectors.protobuf.ProtobufLanguage;
 import io.tidemark.connectors.protobuf.ProtobufToJson;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.LateRenames;
+import io.tidemark.connectors.registry.OldReadings;
 import io.tidemark.connectors.registry.RegistryMonitor;
+import io.tidemark.connectors.registry.RegistrySurvey;
 import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.SchemaLanguage;
+import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.DecodingNotes;
+import io.tidemark.plan.Defect;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.FormerLengths;
 import io.tidemark.plan.Relation;
@@ -30,6 +38,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -175,19 +184,62 @@ final class SourceFormat {
 
   /** See {@link RenamedFields#noteIn}. */
   Relation.Source withRenamedFields(Relation.Source source, int firstNew) {
-    SchemaLanguage<?> language =
-        isProtobuf
-            ? new ProtobufLanguage()
-            : new AvroLanguage(aliases, renames, debezium, knowsAllRenames);
-    return registry == null ? source : RenamedFields.noteIn(source, firstNew, language, renames);
+    return registry == null ? source : RenamedFields.noteIn(source, firstNew, language(), renames);
+  }
+
+  private SchemaLanguage<?> language() {
+    return isProtobuf
+        ? new ProtobufLanguage()
+        : new AvroLanguage(aliases, renames, debezium, knowsAllRenames);
+  }
+
+  SchemaSurvey survey(String topic, Clock clock) {
+    return new RegistrySurvey(
+        requireNonNull(registry),
+        topic,
+        language().name(),
+        framedKeyColumn && !knowsAllRenames,
+        clock,
+        this::findingsIn);
+  }
+
+  SchemaSurvey.Findings findingsIn(Versions values, Versions keys) {
+    List<Column> read = fields.stream().map(columns::get).toList();
+    SchemaLanguage.Subject<?> subject = language().subject(values, false);
+    Set<String> addedEarlier = new HashSet<>(parser.added());
+    addedEarlier.removeAll(parser.rules().apartFromKeys());
+    List<Defect> misread =
+        new ArrayList<>(
+            new OldReadings(read, addedEarlier, parser.rules(), aliases, renames)
+                .in(subject, language().subject(keys, true))
+                .toList());
+    MessageJudge judge = new MessageJudge(read, primaryKey, parser, aliases, renames);
+    if (isProtobuf
+        && primaryKey.isEmpty()
+        && !framedKeyColumn
+        && values.texts().stream()
+            .anyMatch(texts -> judge.beginsWithEnvelope(texts, messageName))) {
+      misread.add(new Defect("release 0.4.0 counted Protobuf envelopes as rows of NULLs", 0, null));
+    }
+    return new SchemaSurvey.Findings(renames.countFormerNames(subject), misread);
   }
 
   /** An upsert source stores all columns, whichever are wanted. */
   KafkaReader.Widths widths(WantedColumns wanted) {
     BitSet filled = (BitSet) wanted.columns().clone();
     filled.set(0, primaryKey.isEmpty() ? 0 : columns.size());
+    // An upsert source stops at a rename instead.
+    Set<String> counted =
+        IntStream.concat(
+                wanted.columns().stream(),
+                wanted.paths().stream().mapToInt(WantedColumns.Path::column))
+            .filter(column -> primaryKey.isEmpty() && column < columns.size())
+            .mapToObj(column -> columns.get(column).name())
+            .collect(Collectors.toSet());
     return new KafkaReader.Widths(
-        events -> lengths.cut(events, filled), parser.droppedLargeValue()::get);
+        events -> lengths.cut(events, filled),
+        parser.droppedLargeValue()::get,
+        () -> new DecodingNotes(parser.readNumberAsDate().get(), renames.unfilledAmong(counted)));
   }
 
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */

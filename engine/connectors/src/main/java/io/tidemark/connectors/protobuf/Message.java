@@ -42,7 +42,7 @@ public final class Message {
     } catch (IllegalArgumentException e) {
       throw new UnreadableRecord("its message indexes cannot be read: " + e.getMessage());
     }
-    if (expected != null && !type.name.equals(expected) && !type.name.endsWith("." + expected)) {
+    if (!type.isCalled(expected)) {
       throw new UnreadableRecord(
           "it is a message of the type %s, and the source reads %s".formatted(type.name, expected));
     }

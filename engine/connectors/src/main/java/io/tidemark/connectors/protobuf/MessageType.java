@@ -113,4 +113,9 @@ final class MessageType {
     return new UnreadableRecord(
         "it does not fit its schema %s: %s".formatted(name, cause.getMessage()));
   }
+
+  /** Takes a name in full or without its scope, or null for any. */
+  boolean isCalled(@Nullable String expected) {
+    return expected == null || name.equals(expected) || name.endsWith("." + expected);
+  }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.protobuf;
 
 import io.tidemark.connectors.registry.FieldHistory;
+import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,6 +40,11 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
       @Override
       public Stream<FieldHistory> fields(boolean ofParts) {
         return messages.allFields(ofParts);
+      }
+
+      @Override
+      public Stream<List<OldField>> oldRows() {
+        return messages.oldRows();
       }
     };
   }

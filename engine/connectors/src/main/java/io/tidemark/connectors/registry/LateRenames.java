@@ -5,8 +5,12 @@ import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.types.Column;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -22,6 +26,7 @@ public final class LateRenames {
   private final FieldMatcher matcher;
   private final ColumnAliases known;
   private final Predicate<String> isGuarded;
+  private final Map<String, Integer> unfilled = new ConcurrentHashMap<>();
 
   /**
    * Takes the columns that fields fill.
@@ -38,21 +43,41 @@ public final class LateRenames {
   }
 
   /**
-   * Returns a column of the key, or of the value, that only a rename could fill, or null. That is
-   * one which no type of row has. Among several types, it is also one that a type with a spare
-   * field lacks.
+   * Returns each column of the key, or of the value, that only a rename could fill. That is one
+   * which no type of row has. Among several types, it is also one that a type with a spare field
+   * lacks.
    *
    * @param types the names of each one's fields
    */
-  @Nullable String openColumn(Stream<List<String>> types, boolean ofKey) {
+  List<String> openColumns(Stream<List<String>> types, boolean ofKey) {
     List<List<String>> all = types.toList();
     return Stream.concat(
             Stream.of(all.stream().flatMap(List::stream).toList()),
             all.stream()
                 .filter(names -> names.stream().anyMatch(name -> matcher.find(name) == null)))
         .flatMap(names -> columnsWithout(names, ofKey))
-        .findFirst()
-        .orElse(null);
+        .distinct()
+        .toList();
+  }
+
+  void noteUnfilled(Map<String, Integer> formerNames) {
+    formerNames.forEach((column, count) -> unfilled.merge(column, count, Math::min));
+  }
+
+  /** Returns a reader's {@link io.tidemark.plan.DecodingNotes#unfilled}, among some columns. */
+  public SortedMap<String, Integer> unfilledAmong(Set<String> wanted) {
+    SortedMap<String, Integer> found = new TreeMap<>(unfilled);
+    found.keySet().retainAll(wanted);
+    return found;
+  }
+
+  /** Returns how many former names the field of each column has, if it has any. */
+  public Map<String, Integer> countFormerNames(SchemaLanguage.Subject<?> subject) {
+    return subject
+        .fields(false)
+        .flatMap(this::aliasesNeededFor)
+        .distinct()
+        .collect(Collectors.toMap(Alias::column, _ -> 1, Integer::sum));
   }
 
   private Stream<String> columnsWithout(List<String> names, boolean ofKey) {
@@ -127,7 +152,7 @@ public final class LateRenames {
                         .map(name -> new Alias(column, name))));
   }
 
-  private Stream<String> columnOf(String name) {
+  Stream<String> columnOf(String name) {
     FieldMatcher.Found found = matcher.find(name);
     return found == null ? Stream.empty() : Stream.of(columns.get(found.column()).name());
   }

@@ -10,11 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
 
 /** Asks a registry which fields have been renamed, as only a later schema tells. Calls block. */
 public final class RenamedFields {
@@ -84,10 +82,7 @@ public final class RenamedFields {
     try {
       // A wrong login or URL must not pass for a registry without such a subject.
       var _ = registry.probe().join();
-      Set<String> prefixes = new TreeSet<>(Set.of(""));
-      for (JsonNode context : registry.bodyUnlessRefused("/contexts")) {
-        prefixes.add(SchemaSearch.prefixOf(context.stringValue(".")));
-      }
+      Set<String> prefixes = registry.contextPrefixes();
       if (!inAnyContext && prefixes.size() > 1) {
         return fields;
       }

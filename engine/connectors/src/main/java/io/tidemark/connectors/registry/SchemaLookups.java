@@ -4,8 +4,10 @@ import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
@@ -58,6 +60,7 @@ public final class SchemaLookups<S> {
     }
     boolean settled = entry.isSettled();
     if (settled && entry.lease != null) {
+      renames.noteUnfilled(entry.lease.openColumns);
       found.accept(entry.lease);
     } else if (entry.problem != null) {
       refused.accept(entry.problem);
@@ -76,7 +79,7 @@ public final class SchemaLookups<S> {
     // The next answer has half of the time to come, so that steady reading never waits.
     return lease.isCurrent()
         && clock.nanos() - lease.heard.nanos()
-            < (lease.openColumn == null && lease.heard.trouble() == null
+            < (lease.openColumns.isEmpty() && lease.heard.trouble() == null
                 ? DENIAL_LIFE_NANOS
                 : RETRY_NANOS / 2);
   }
@@ -84,15 +87,16 @@ public final class SchemaLookups<S> {
   /**
    * A schema, with the names that its fields had when its subject was last heard of.
    *
-   * @param openColumn one that only a rename which is not known could fill, or null. The schema's
-   *     records then need a recent answer. Others go on while the registry is down.
+   * @param openColumns those that only a rename which is not known could fill, each with the number
+   *     of former names that are known. The schema's records then need a recent answer. Others go
+   *     on while the registry is down.
    */
   record Lease<S>(
       S schema,
       SchemaSearch.Texts texts,
       SubjectWatch<S> watch,
       SubjectWatch.Heard<S> heard,
-      @Nullable String openColumn) {
+      SequencedMap<String, Integer> openColumns) {
     boolean isCurrent() {
       return watch.edition() == heard.edition();
     }
@@ -115,12 +119,16 @@ public final class SchemaLookups<S> {
             _ -> new SubjectWatch<>(registry, clock, language, texts.subject(), id.ofKey()));
     SubjectWatch.Heard<S> heard = watch.since(clock.nanos() - (old == null ? 0 : RETRY_NANOS / 2));
     if (old != null && old.heard.edition() == heard.edition()) {
-      return new Answer<>(new Lease<>(old.schema, texts, watch, heard, old.openColumn), null);
+      return new Answer<>(new Lease<>(old.schema, texts, watch, heard, old.openColumns), null);
     }
     try {
       S schema = heard.subject().parse(texts.inOrder());
-      String open = renames.openColumn(heard.subject().namesBeside(schema), id.ofKey());
-      return new Answer<>(new Lease<>(schema, texts, watch, heard, open), null);
+      List<String> open = renames.openColumns(heard.subject().namesBeside(schema), id.ofKey());
+      Map<String, Integer> formerNames =
+          open.isEmpty() ? Map.of() : renames.countFormerNames(heard.subject());
+      SequencedMap<String, Integer> counts = new LinkedHashMap<>();
+      open.forEach(column -> counts.put(column, formerNames.getOrDefault(column, 0)));
+      return new Answer<>(new Lease<>(schema, texts, watch, heard, counts), null);
     } catch (RuntimeException e) {
       return new Answer<>(null, isNot + ": " + e.getMessage());
     } catch (StackOverflowError _) {
@@ -171,7 +179,8 @@ public final class SchemaLookups<S> {
       }
       return lease == null
           ? problem != null
-          : lease.isCurrent() && (lease.openColumn == null || clock.nanos() - recentUntilNanos < 0);
+          : lease.isCurrent()
+              && (lease.openColumns.isEmpty() || clock.nanos() - recentUntilNanos < 0);
     }
 
     private void take(Future<Answer<S>> done) {
@@ -182,11 +191,11 @@ public final class SchemaLookups<S> {
       } else {
         fail(done.exceptionNow());
       }
-      if (lease != null && lease.openColumn != null && lease.heard.trouble() != null) {
+      if (lease != null && !lease.openColumns.isEmpty() && lease.heard.trouble() != null) {
         trouble =
             ("it waits to hear whether a field of schema %s was renamed to column \"%s\", and %s; "
                     + "aliases = '%2$s = FIELD' says that one was, and aliases = '%2$s = %2$s' that none was")
-                .formatted(id, lease.openColumn, lease.heard.trouble());
+                .formatted(id, lease.openColumns.firstEntry().getKey(), lease.heard.trouble());
       }
       recentUntilNanos =
           (lease == null || isAwaited ? clock.nanos() : lease.heard.nanos()) + RETRY_NANOS;

@@ -14,6 +14,8 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.avro.Schema;
@@ -174,5 +176,16 @@ public final class SchemaRegistry {
       throw new IllegalStateException(
           "its answer with status " + response.statusCode() + " is not JSON");
     }
+  }
+
+  /**
+   * Returns what subjects start with in each context, beginning with the default one. It blocks.
+   */
+  Set<String> contextPrefixes() {
+    Set<String> prefixes = new TreeSet<>(Set.of(""));
+    for (JsonNode context : bodyUnlessRefused("/contexts")) {
+      prefixes.add(SchemaSearch.prefixOf(context.stringValue(".")));
+    }
+    return prefixes;
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.standard;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
@@ -85,6 +86,14 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     return SecretOptions.missingFrom(source.options())
         .<SourceMonitor>map(reason -> new Waiting(new SourceMonitor.Unreachable(reason)))
         .orElseGet(() -> noted(typeOf(source).monitor(surroundings)));
+  }
+
+  @Override
+  public SchemaSurvey survey(Relation.Source source) {
+    return SecretOptions.missingFrom(source.options()).isEmpty()
+            && typeOf(source) instanceof KafkaSource kafka
+        ? kafka.survey(surroundings.clock())
+        : Connectors.super.survey(source);
   }
 
   @Override

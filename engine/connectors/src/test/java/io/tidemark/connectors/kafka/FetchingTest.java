@@ -9,6 +9,7 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
@@ -116,7 +117,7 @@ class FetchingTest implements SourceReader.Sink {
               return source.format().decoders(wanted, surroundings.clock()).get();
             },
             source.format().errors,
-            new KafkaReader.Widths(rows -> rows, () -> false),
+            new KafkaReader.Widths(rows -> rows, () -> false, () -> DecodingNotes.NONE),
             budget,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {

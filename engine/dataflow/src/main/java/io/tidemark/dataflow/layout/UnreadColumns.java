@@ -55,7 +55,8 @@ final class UnreadColumns {
         requireNonNull(each.earlier()).text() == null,
         columns.stream()
             .limit(each.column())
-            .anyMatch(column -> OtherFields.hashOf(column.name()) == hash));
+            .anyMatch(
+                column -> OtherFields.folded(column.name()).equals(OtherFields.folded(name))));
   }
 
   boolean canOccur() {

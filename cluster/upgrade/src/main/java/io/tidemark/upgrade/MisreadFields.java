@@ -1,0 +1,55 @@
+package io.tidemark.upgrade;
+
+import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.graph.Edge;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds the state that holds a source's misread events: its own rows, or operators of its views.
+ */
+record MisreadFields(Relation.Source source, List<Defect> misread) {
+  Catalog markIn(Catalog catalog) {
+    ViewGraphs graphs = new ViewGraphs(catalog);
+    return misread.isEmpty() ? catalog : Defect.addAll(id -> in(catalog.get(id), graphs), catalog);
+  }
+
+  private Stream<Defect> in(Relation relation, ViewGraphs graphs) {
+    if (Upserts.feed(source)) {
+      return misread.stream()
+          .filter(_ -> relation.id().equals(source.id()))
+          .map(each -> defect(each, 0));
+    }
+    if (!(relation instanceof Relation.View view) || view.graph() == null) {
+      return Stream.empty();
+    }
+    List<OperatorNode> nodes = graphs.physical(view).nodes();
+    return IntStream.rangeClosed(1, nodes.size())
+        .boxed()
+        .flatMap(operator ->
+            misread.stream()
+                .filter(each -> reads(nodes.get(operator - 1), each))
+                .map(each -> defect(each, operator)));
+  }
+
+  private boolean reads(OperatorNode node, Defect misreading) {
+    return node.edges().stream()
+        .filter(edge -> edge.origin().equals(new Edge.Events(source.id())))
+        .anyMatch(edge ->
+            misreading.column() == null
+                || IntStream.range(0, source.columns().size())
+                    .filter(edge.pipeline().columnsRead()::get)
+                    .anyMatch(
+                        column -> source.columns().get(column).name().equals(misreading.column())));
+  }
+
+  private static Defect defect(Defect misreading, int operator) {
+    return new Defect(misreading.cause(), operator, misreading.column(), true);
+  }
+}
