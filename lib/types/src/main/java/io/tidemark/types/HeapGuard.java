@@ -25,7 +25,7 @@ public final class HeapGuard {
   /** All workers may send their rows to the same one, whatever room their own heaps have. */
   private static final long MAX_SENT_BYTES = HEAP_BYTES / 5;
 
-  /** A checkpoint copies a stored value several times, on every replica and without a guard. */
+  /** A checkpoint copies a stored value several times, on every replica. */
   private static final long MAX_STORED_BYTES = HEAP_BYTES / 10;
 
   /** The rest is for other threads, and for the copies that the store makes of the rows. */
@@ -125,8 +125,8 @@ public final class HeapGuard {
   public static <T> T allocate(long bytes, Supplier<T> array) {
     Tally tally = bytes < COUNTED_BYTES ? null : TALLIES.get();
     if (tally == null) {
-      return array.get();
-    }
+ return LongCopies.allocate(bytes, array);
+ }
     tally.grownBytes += bytes;
     long total = tally.account == null ? bytes : tally.account.allocatedBytes.addAndGet(bytes);
     return total > SUSPECT_BYTES ? ifThereIsRoom(bytes, total, array) : array.get();
@@ -179,8 +179,18 @@ public final class HeapGuard {
 
   /** Judges the heap without what clients have reserved, which their own pools keep in bounds. */
   static boolean fits(long bytes, long clientBytes) {
-    Runtime heap = Runtime.getRuntime();
-    return heap.totalMemory() - heap.freeMemory() - clientBytes + bytes
+    return usedBytes() - clientBytes + bytes
         <= USABLE_SHARE * (HEAP_BYTES - clientBytes);
+  }
+
+  /** Includes garbage. */
+  static long usedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
+  /** Returns whether this thread is at work for a view. */
+  static boolean isCharging() {
+    Tally tally = TALLIES.get();
+    return tally != null && tally.account != null;
   }
 }

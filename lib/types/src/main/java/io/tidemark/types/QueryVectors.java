@@ -52,6 +52,10 @@ public final class QueryVectors {
     return before;
   }
 
+  static boolean isCounting() {
+ return CURRENT.get() != null;
+ }
+
   /** Takes how much all queries may hold together. */
   public void setShare(long bytes) {
     shareBytes = bytes;

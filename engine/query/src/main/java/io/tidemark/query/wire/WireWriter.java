@@ -1,5 +1,6 @@
 package io.tidemark.query.wire;
 
+import io.tidemark.types.LongCopies;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
@@ -61,7 +62,7 @@ public final class WireWriter {
   }
 
   public byte[] toBytes() {
-    return Arrays.copyOf(data, size);
+    return LongCopies.allocate(size, () -> Arrays.copyOf(data, size));
   }
 
   private WireWriter writeSlice(byte[] bytes, int start, int length) {

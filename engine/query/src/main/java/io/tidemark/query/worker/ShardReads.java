@@ -1,5 +1,7 @@
 package io.tidemark.query.worker;
 
+import io.tidemark.types.QueryVectors;
+import io.tidemark.types.LongCopies;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -55,6 +57,14 @@ public final class ShardReads {
 
   /** Works as {@link ShardRequests#read} does. */
   public byte[] read(
+      byte[] request,
+      ShardReader shard,
+      IntFunction<@Nullable ShardReader> others,
+      Function<Duration, WorkLimit> timer) {
+    return LongCopies.refusing(QueryVectors::othersHoldTheMemory, () -> serve(request, shard, others, timer));
+  }
+
+  private byte[] serve(
       byte[] request,
       ShardReader shard,
       IntFunction<@Nullable ShardReader> others,

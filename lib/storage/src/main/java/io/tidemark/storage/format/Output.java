@@ -1,5 +1,6 @@
 package io.tidemark.storage.format;
 
+import io.tidemark.types.LongCopies;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Stamp;
@@ -117,9 +118,13 @@ public final class Output {
 
   public void reserve(int bytes) {
     if (bytes > data.length - size) {
-      // With no room to spare, the few bytes after a long value would double the buffer.
-      int needed = Math.addExact(size, Math.addExact(bytes, bytes / 64));
-      data = Arrays.copyOf(data, Math.max(needed, data.length * 2));
+      grow(bytes);
     }
+  }
+
+  private void grow(int bytes) {
+    // With no room to spare, the few bytes after a long value would double the buffer.
+    int length = Math.max(Math.addExact(size, Math.addExact(bytes, bytes / 64)), data.length * 2);
+    data = LongCopies.allocate(length, () -> Arrays.copyOf(data, length));
   }
 }

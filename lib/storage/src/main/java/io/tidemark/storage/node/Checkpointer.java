@@ -1,5 +1,10 @@
 package io.tidemark.storage.node;
 
+import java.util.function.Supplier;
+import io.tidemark.types.LongCopies;
+import io.tidemark.runtime.Clock;
+import java.util.OptionalLong;
+import java.time.Duration;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.StorageFailure;
@@ -22,14 +27,19 @@ import java.util.function.Consumer;
  * later with others, so that freeing memory never waits for an fsync. Safe from any thread.
  */
 final class Checkpointer {
+  /** Each try on a full heap costs all threads a collection. */
+  private static final long REST_NANOS = Duration.ofSeconds(2).toNanos();
+
   private record Unsaved(Base base, SegmentStack stack) {}
 
   private final NodeFiles files;
-  private final DiskRoom room;
+  private final Clock clock;
+ private final DiskRoom room;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final List<Unsaved> unsaved = new ArrayList<>();
 
-  Checkpointer(NodeFiles files) {
+  Checkpointer(NodeFiles files, Clock clock) {
+ this.clock = clock;
     this.files = files;
     this.room = files::hasRoomFor;
   }
@@ -38,8 +48,11 @@ final class Checkpointer {
     return writtenBytes.get();
   }
 
-  /** Tells whether the disk has room for some checkpoint of the replica. */
+  /** Tells whether the disk has room for some checkpoint of the replica, and the heap may have. */
   boolean fits(StoredReplica replica) {
+    if (replica.heapFullNanos.stream().anyMatch(nanos -> clock.nanos() - nanos < REST_NANOS)) {
+      return false;
+    }
     return fitsWhole(replica)
         || (replica.state.isSpilled() && room.fitsRows(replica.state.unsavedBytes(), 0));
   }
@@ -58,14 +71,17 @@ final class Checkpointer {
   void write(StoredReplica replica, Checkpoint.Reason reason, Runnable whileFrozen) {
     files.attempt(() -> {
       List<NewSegment> created = new ArrayList<>();
-      try (Checkpoint checkpoint = replica.state.freeze(reason, room)) {
+      // Without room, a checkpoint merges no older segments, and so copies none of their values.
+      DiskRoom allowed = replica.heapFullNanos.isEmpty() ? room : (_, _) -> false;
+      replica.heapFullNanos = OptionalLong.empty();
+      try (Checkpoint checkpoint = replica.state.freeze(reason, allowed)) {
         if (checkpoint.isWhole()) {
           replica.needsRewrite = false;
           replica.rewrittenAtCollections = replica.state.size().collections();
         }
         whileFrozen.run();
         StoredReplica.Logged tail = replica.tail();
-        SegmentStack stack = install(replica, checkpoint, created);
+        SegmentStack stack = LongCopies.refusing(() -> heapIsFull(replica), () -> install(replica, checkpoint, created));
         replica.neededFrom = tail.position();
         replica.state.noteOverrun(false);
         saveLater(replica, stack);
@@ -79,6 +95,11 @@ final class Checkpointer {
         replica.state.thaw();
       }
     });
+  }
+
+  private NoRoom heapIsFull(StoredReplica replica) {
+    replica.heapFullNanos = OptionalLong.of(clock.nanos());
+    return new NoRoom("the heap has no room for a long value of shard " + replica.shard);
   }
 
   /** Rewrites some files of a replica that the caller has claimed, and tells whether it could. */

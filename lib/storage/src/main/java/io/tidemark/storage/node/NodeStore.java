@@ -73,7 +73,7 @@ final class NodeStore implements Store {
     files = new NodeFiles(platform.disk().folder(opener.folder()), logLoop, budget);
     lostFiles = new LostFiles(files.folder);
     firstLogPosition = files.log.end();
-    checkpointer = new Checkpointer(files);
+    checkpointer = new Checkpointer(files, platform.clock());
     // Writers wait for eviction, so it does not yield to them.
     evictor =
         new Evictor(budget, files, checkpointer, () -> replicas, opener.loop("store-evictor"));

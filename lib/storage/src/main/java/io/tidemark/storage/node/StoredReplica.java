@@ -1,5 +1,6 @@
 package io.tidemark.storage.node;
 
+import java.util.OptionalLong;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
@@ -33,6 +34,9 @@ final class StoredReplica {
 
   /** Set when its files are damaged or bloated, so that a checkpoint replaces them all. */
   volatile boolean needsRewrite;
+
+  /** When its last checkpoint found the heap full, if it did. */
+  volatile OptionalLong heapFullNanos = OptionalLong.empty();
 
   /** The position from which a restart needs the log. */
   volatile long neededFrom;

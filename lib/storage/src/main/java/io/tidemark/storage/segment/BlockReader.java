@@ -1,5 +1,6 @@
 package io.tidemark.storage.segment;
 
+import io.tidemark.types.LongCopies;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.NotInMemory;
@@ -87,7 +88,9 @@ final class BlockReader implements RecordReader.Blocks {
     if (position < windowStart || position + length > windowEnd) {
       Frame.checkIfLong(segment.file, position, length);
       int bytes = (int) Math.min(Math.max(length, readBytes), end - position);
-      window = bytes <= window.length ? window : new byte[bytes + bytes / 16];
+      if (bytes > window.length) {
+        window = LongCopies.forReading(bytes + bytes / 16);
+      }
       segment.file.read(position, ByteBuffer.wrap(window, 0, bytes));
       windowStart = position;
       windowEnd = position + bytes;

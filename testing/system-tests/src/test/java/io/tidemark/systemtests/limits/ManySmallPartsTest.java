@@ -20,27 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A small node survives work whose parts are each small, and large only together. */
 @Timeout(600)
-class ManySmallPartsTest {
-  private LocalCluster cluster;
-  private Connection connection;
-  private Statement sql;
-
-  @BeforeEach
-  void start(@TempDir Path dir) throws SQLException {
-    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL.withNodes(1));
-    connection = cluster.connect(0);
-    sql = connection.createStatement();
-    sql.execute("CREATE TABLE t (id int PRIMARY KEY, v int, s text)");
-  }
-
-  @AfterEach
-  void stop() throws SQLException {
-    try (LocalCluster stopping = cluster) {
-      connection.close();
-      assertThat(stopping.deaths()).isEmpty();
-    }
-  }
-
+class ManySmallPartsTest extends OneSmallNodeTest {
   @Test
   void aWriteUnderManyViews() throws SQLException {
     insert(1000);
