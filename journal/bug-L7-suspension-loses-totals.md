@@ -33,7 +33,15 @@ filters could put work off, so an aggregate or an upsert source that made much o
   rows back from the bottom up, adds others from the top down, and pauses after a megabyte.
 - [V37](bug-V37-resume-needs-the-heap-that-was-full.md), [V38](bug-V38-one-event-drops-totals.md) and [M16](bug-M16-merge-holds-every-version.md) have what was found after that.
 
+- `several-wide-lists-kill-a-node.py` no longer killed a node in six tries, but two variants did at once. With twelve lists of 12 MB, three scans each read theirs from the disk, where nothing
+  counted the blocks. With one list under six pins, a checkpoint after a restart put all its versions into one buffer. Such arrays now need room (`LongCopies`): a read gets `53000`, a view fails as for any
+  other array, and a checkpoint rests and is tried without merging. In `CopiesOfListsTest` the pins killed the node without this. Its reads were run only with it, and their script only without.
+  The price is that a list under many pins may not leave memory, or have its files merged, until they are released.
+
 Not fixed:
+
+- Replicas that apply a delta, a start that loads several shards, and rewrites on a short disk cannot be refused, and still copy such values unguarded. No run died of those.
+  Cutting a list into several values would end all this. But look-ups, subscriptions, backfills and sweeps each rely on one key for a partition, so it was not built.
 
 - A short top N of very wide rows is still suspended, though it now keeps its state (`views/wide-top-n-is-suspended.py`). It would need
   another layout for wide rows, and to change to that while it runs. That was not tried.

@@ -161,8 +161,8 @@ public record EpochPlan(
   /**
    * A new view reads a source for itself, from these offsets, until it meets the live reader.
    *
-   * @param budget how many events each lane may read for it, beyond two for each live one; with 0
-   *     it stands still
+   * @param budget how many events each lane may read for it; with 0 it stands still
+   * @param outpacesLive whether it may also read two for each live one
    * @param wholeBefore the view fails if the log has lost an event before these offsets
    * @param others the further views of which all this holds, so that it is sent once
    */
@@ -170,11 +170,20 @@ public record EpochPlan(
       RelationId view,
       long[] starts,
       int budget,
+      boolean outpacesLive,
       long[] wholeBefore,
       Judging judging,
       List<RelationId> others) {
     public Replay(RelationId view, long[] starts, int budget, long[] wholeBefore, Judging judging) {
-      this(view, starts, budget, wholeBefore, judging, List.of());
+      this(view, starts, budget, true, wholeBefore, judging, List.of());
+    }
+
+    /**
+     * Returns the same with at most so many events for each lane, whatever the live reader takes.
+     */
+    public Replay limitedTo(int events) {
+      return new Replay(
+          view, starts, Math.min(budget, events), false, wholeBefore, judging, others);
     }
 
     /** Merges the neighbours among replays of single views that differ only in the view. */
@@ -192,6 +201,7 @@ public record EpochPlan(
 
     private boolean isLike(Replay other) {
       return budget == other.budget
+          && outpacesLive == other.outpacesLive
           && Arrays.equals(starts, other.starts)
           && Arrays.equals(wholeBefore, other.wholeBefore)
           && judging.rejected.equals(other.judging.rejected)
@@ -204,7 +214,7 @@ public record EpochPlan(
     }
 
     private Replay of(RelationId first, List<RelationId> rest) {
-      return new Replay(first, starts, budget, wholeBefore, judging, rest);
+      return new Replay(first, starts, budget, outpacesLive, wholeBefore, judging, rest);
     }
   }
 

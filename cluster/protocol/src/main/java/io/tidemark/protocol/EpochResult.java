@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param changedBytes the size of the deltas of the shards that it leads, without empty ones
  * @param written the builds whose transactions' writes have succeeded in it
  * @param storedRejections by source, what its shards hold, if the plan has asked for that
- * @param costs those of the paced views, and of all views and sources that took much time
+ * @param costs those of the paced and the new views, and of all views and sources that took much
+ *     time
  */
 public record EpochResult(
     long epoch,

@@ -3,6 +3,7 @@ package io.tidemark.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewWork;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
@@ -153,6 +154,11 @@ public sealed interface ToCoordinator {
     }
   }
 
+  /**
+   * What the views and sources have cost so far, in an epoch that should have been sealed by now.
+   */
+  record Overdue(long epoch, SortedMap<RelationId, ViewCost> costs) {}
+
   /** Replicas that are on disk up to the same head. */
   record Holding(Stamp head, BitSet shards) {}
 
@@ -189,7 +195,8 @@ public sealed interface ToCoordinator {
       boolean writesWaiting,
       boolean resting,
       SortedMap<Integer, Integer> hotShards,
-      Activity activity) {
+      Activity activity,
+      @Nullable Overdue overdue) {
     public static Work idle(long generation, List<NodeId> awaitedLeaders) {
       return new Work(
           generation,
@@ -200,7 +207,8 @@ public sealed interface ToCoordinator {
           false,
           false,
           Collections.emptySortedMap(),
-          new Activity(generation == 0 ? "recovering" : "following"));
+          new Activity(generation == 0 ? "recovering" : "following"),
+          null);
     }
   }
 

@@ -75,6 +75,12 @@ public interface Dataflow {
   /** Returns the view that has taken the most time since the last call, if any took much. */
   @Nullable Busiest takeBusiest();
 
+  /**
+   * Has work that takes long tell now and then what the next {@link #flush} would report of its
+   * costs. The listener says whether to go on. If not, a {@link ViewFailure} ends the work.
+   */
+  void reportCostsTo(Predicate<Map<RelationId, ViewWork>> listener);
+
   /** A view, and how long it has been at work. */
   record Busiest(ViewFailure.Culprit culprit, long nanos) {}
 

@@ -33,6 +33,9 @@ public final class HeapGuard {
 
   private static final ThreadLocal<@Nullable Tally> TALLIES = new ThreadLocal<>();
 
+  /** One thread at a time looks for room and takes it, or all would see the same. */
+  static final Object ROOM = new Object();
+
   private HeapGuard() {}
 
   /** What one view has asked for in one stage, on all threads. */
@@ -125,8 +128,8 @@ public final class HeapGuard {
   public static <T> T allocate(long bytes, Supplier<T> array) {
     Tally tally = bytes < COUNTED_BYTES ? null : TALLIES.get();
     if (tally == null) {
- return LongCopies.allocate(bytes, array);
- }
+      return LongCopies.allocate(bytes, array);
+    }
     tally.grownBytes += bytes;
     long total = tally.account == null ? bytes : tally.account.allocatedBytes.addAndGet(bytes);
     return total > SUSPECT_BYTES ? ifThereIsRoom(bytes, total, array) : array.get();
@@ -162,25 +165,25 @@ public final class HeapGuard {
     }
   }
 
-  /** One thread at a time, or all would see the same room. */
-  private static synchronized <T> T ifThereIsRoom(long bytes, long total, Supplier<T> work) {
+  private static <T> T ifThereIsRoom(long bytes, long total, Supplier<T> work) {
     NodeMemory memory = requireNonNull(TALLIES.get()).memory;
-    if (!fits(bytes, memory.clientBytes())) {
-      // Only a collection tells how much of the heap is garbage.
-      System.gc();
-      // Queries reserve the rows that they collect, but not those that pass through them.
-      long unreserved = Math.max(0, QueryVectors.heldByAll() - memory.queries().usedBytes());
-      if (!fits(bytes, memory.clientBytes() + unreserved)) {
-        throw new Exhausted(total);
+    synchronized (ROOM) {
+      if (!fits(bytes, memory.clientBytes())) {
+        // Only a collection tells how much of the heap is garbage.
+        System.gc();
+        // Queries reserve the rows that they collect, but not those that pass through them.
+        long unreserved = Math.max(0, QueryVectors.heldByAll() - memory.queries().usedBytes());
+        if (!fits(bytes, memory.clientBytes() + unreserved)) {
+          throw new Exhausted(total);
+        }
       }
+      return work.get();
     }
-    return work.get();
   }
 
   /** Judges the heap without what clients have reserved, which their own pools keep in bounds. */
   static boolean fits(long bytes, long clientBytes) {
-    return usedBytes() - clientBytes + bytes
-        <= USABLE_SHARE * (HEAP_BYTES - clientBytes);
+    return usedBytes() - clientBytes + bytes <= USABLE_SHARE * (HEAP_BYTES - clientBytes);
   }
 
   /** Includes garbage. */

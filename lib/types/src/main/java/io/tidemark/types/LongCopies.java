@@ -28,8 +28,8 @@ public final class LongCopies {
     if (bytes < LONG_BYTES || !REFUSAL.isBound()) {
       return array.get();
     }
-    // One thread at a time, or all would see the same room.
-    synchronized (HeapGuard.class) {
+
+    synchronized (HeapGuard.ROOM) {
       if (!fits(bytes)) {
         System.gc();
         if (!fits(bytes)) {
@@ -40,7 +40,9 @@ public final class LongCopies {
     }
   }
 
-  /** Does the same for a read, which changes nothing, so that any query or view can be refused it. */
+  /**
+   * Does the same for a read, which changes nothing, so that any query or view can be refused it.
+   */
   public static byte[] forReading(int length) {
     Supplier<byte[]> array = () -> new byte[length];
     if (length < LONG_BYTES) {

@@ -53,8 +53,8 @@ public final class QueryVectors {
   }
 
   static boolean isCounting() {
- return CURRENT.get() != null;
- }
+    return CURRENT.get() != null;
+  }
 
   /** Takes how much all queries may hold together. */
   public void setShare(long bytes) {

@@ -34,7 +34,7 @@ final class CostlyViews {
   private static final long STORING_NANOS_PER_ROW = 1000;
 
   /** An ordinary aggregate or join costs less, even while its code is being compiled. */
-  private static final long DEAR_NANOS_PER_ROW = 30_000;
+  static final long DEAR_NANOS_PER_ROW = 30_000;
 
   private final SourceBacklogs backlogs;
 
@@ -64,16 +64,11 @@ final class CostlyViews {
     if (!catalog.builds().isEmpty()) {
       backlogs.noteBackfill();
     }
-    SortedSet<RelationId> sources = new TreeSet<>();
-    costs.forEach((id, cost) -> {
-      if (matters(cost) && !paced.contains(id)) {
-        sources.addAll(catalog.inputs().rootsOf(id));
-      }
-    });
+
     Set<RelationId> earlier = suspects;
     suspects = new HashSet<>();
     Set<RelationId> found = new TreeSet<>();
-    for (RelationId source : sources) {
+    for (RelationId source : rootsOfCostly(catalog, costs, paced)) {
       List<RelationId> culprits = culprits(catalog, source, costs, paced, isSlow);
       suspects.addAll(culprits);
       if (!Collections.disjoint(culprits, earlier) || leaveNoDoubt(culprits, costs, paced)) {
@@ -83,6 +78,30 @@ final class CostlyViews {
       }
     }
     return found;
+  }
+
+  /** Returns the views to pace for what they have cost so far, in an epoch that is overdue. */
+  Set<RelationId> judgeOverdue(
+      Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
+    Set<RelationId> found = new TreeSet<>();
+    for (RelationId source : rootsOfCostly(catalog, costs, paced)) {
+      List<RelationId> culprits = culprits(catalog, source, costs, paced, true);
+      if (leaveNoDoubt(culprits, costs, paced)) {
+        found.addAll(culprits);
+      }
+    }
+    return found;
+  }
+
+  private static SortedSet<RelationId> rootsOfCostly(
+      Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced) {
+    SortedSet<RelationId> roots = new TreeSet<>();
+    costs.forEach((id, cost) -> {
+      if (matters(cost) && !paced.contains(id)) {
+        roots.addAll(catalog.inputs().rootsOf(id));
+      }
+    });
+    return roots;
   }
 
   private List<RelationId> culprits(

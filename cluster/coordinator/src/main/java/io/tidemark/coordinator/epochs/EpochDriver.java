@@ -157,7 +157,7 @@ public final class EpochDriver {
 
   /** Returns the view or source that took the most time in the last epoch. */
   public Optional<RelationId> costliest() {
-    return planner.costliest();
+    return planner.costs().costliest();
   }
 
   public boolean hasBegun() {
@@ -261,6 +261,9 @@ public final class EpochDriver {
     }
     while (epochs.size() > 1 && whyRollBack.isEmpty() && tryCommit(epochs.getFirst())) {
       epochs.removeFirst();
+    }
+    if (epochs.size() > 1 && whyRollBack.isEmpty()) {
+      whyRollBack = planner.costs().judgeOverdue(epochs.getFirst());
     }
     if (!epochs.isEmpty() && cadence.isQuiet() && isStirring(epochs.getLast())) {
       cadence.stir();
@@ -452,7 +455,7 @@ public final class EpochDriver {
     commits.commit(proposed.stamp(), next, written);
     proposed = next;
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
-    whyRollBack = planner.committed(epoch, next, timings());
+    whyRollBack = planner.costs().committed(epoch, next, timings());
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings(), pacing);
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())

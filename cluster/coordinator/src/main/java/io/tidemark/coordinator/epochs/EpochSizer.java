@@ -110,6 +110,7 @@ public final class EpochSizer {
       replayEvents = withinLimits(replayEvents / 2);
     }
     ingest.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
+    paced.noteRoom(ingest.isLevel() && !lanesAreBusy);
   }
 
   /**

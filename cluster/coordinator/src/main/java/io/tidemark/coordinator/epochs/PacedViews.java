@@ -52,6 +52,8 @@ final class PacedViews {
   /** By build, while it waits for nothing else: whether the operators that it keeps are level. */
   private final Map<RelationId, Boolean> switching = new HashMap<>();
 
+  private boolean hasRoom;
+
   private static final class Pace {
     /** A window rewrites a partition once for all of a step, so small steps only add bursts. */
     final boolean sharesBursts;
@@ -86,6 +88,11 @@ final class PacedViews {
     }
   }
 
+  /** Takes note of whether the sources keep up and the lanes have time to spare. */
+  void noteRoom(boolean exists) {
+    hasRoom = exists;
+  }
+
   Set<RelationId> views() {
     return paces.keySet();
   }
@@ -101,6 +108,11 @@ final class PacedViews {
   /** Paces a view that takes too much time or memory. */
   void addCostly(Relation view, long nowNanos) {
     add(view, MOST_ROWS, nowNanos);
+  }
+
+  /** Does the same, and begins with small steps. */
+  void addOfUnknownCost(Relation view, long nowNanos) {
+    add(view, LEAST_ROWS, nowNanos);
   }
 
   private void add(Relation view, int firstRows, long nowNanos) {
@@ -222,7 +234,8 @@ final class PacedViews {
       pace.takenRows = cost.rows();
       double share = (double) Math.max(mostNanos, cost.nanos()) * aimNanos / Math.max(1, tookNanos);
       // An epoch that is slow for other reasons must not keep the view from ever catching up.
-      long shareNanos = Math.max((long) share, tookNanos / 4 / paces.size());
+      double lanes = hasRoom ? (double) cost.nanos() / cost.serialNanos() : 1;
+      long shareNanos = (long) Math.max(share, lanes * tookNanos / 4 / paces.size());
       if (bursting.contains(view)) {
         shareNanos = pace.sharesBursts ? Long.MAX_VALUE : Math.min(shareNanos, cost.nanos());
       }
@@ -237,7 +250,8 @@ final class PacedViews {
     int weight = catalog.hasPriority(view, ViewPriority.BACKGROUND) ? 2 : 1;
     return new ViewCost(
         weight * costs.stream().mapToLong(ViewCost::nanos).reduce(1, Math::max),
-        costs.stream().mapToLong(ViewCost::rows).max().orElse(0));
+        costs.stream().mapToLong(ViewCost::rows).max().orElse(0),
+        weight * costs.stream().mapToLong(ViewCost::serialNanos).reduce(1, Math::max));
   }
 
   /** Returns whether a view's stored input has grown in the last lap in which it took any. */

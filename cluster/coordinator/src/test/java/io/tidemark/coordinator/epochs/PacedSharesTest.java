@@ -75,6 +75,18 @@ class PacedSharesTest {
   }
 
   @Test
+  void besideSlowWorkAViewGetsAQuarterOfTheEpochOnlyOnIdleLanes() {
+    pace("normal", 5, ENDLESS);
+    sizer.bystanders(false, 0.2, 0);
+    sizer.trailing(0, Timings.DIRECT, 0);
+    assertThat(millisBeside(330)).containsExactly(new double[] {110}, within(2.0));
+
+    sizer.bystanders(false, 1, 0);
+    sizer.trailing(0, Timings.DIRECT, 0);
+    assertThat(millisBeside(330)[0]).isLessThan(15);
+  }
+
+  @Test
   void epochsStayOpenLongerOnlyWhileAViewIsPaced() {
     assertThat(sizer.longestNanos(Timings.DIRECT))
         .isEqualTo(Timings.DIRECT.longestEpoch().toNanos());
@@ -101,7 +113,8 @@ class PacedSharesTest {
           sizer.paced().plan(Stamp.ORIGIN, catalog, EPOCH, ThrottledViews.NONE, 0)) {
         Demand demand = demands.get(turn.view());
         long rows = Math.min(turn.rows(), demand.rows);
-        costs.put(turn.view(), new ViewCost(rows * demand.microsPerRow * 1000, rows));
+        long nanos = rows * demand.microsPerRow * 1000;
+        costs.put(turn.view(), new ViewCost(nanos, rows, nanos / LANES));
       }
       long tookNanos =
           otherMillis * 1_000_000

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ViewWork;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -181,7 +180,8 @@ public final class EpochPipeline {
         writes.hasWaiting(),
         open != null && open.resting,
         open == null ? Collections.emptySortedMap() : open.duties.heat().hotShards(),
-        activity(waitingFor.nodes(), owedStep));
+        activity(waitingFor.nodes(), owedStep),
+        oldest == null || oldest.equals(open) ? null : oldest.overdue(context.clock().nanos()));
   }
 
   private static ToCoordinator.Wait awaited(WorkerEpoch epoch, List<NodeId> awaitedLeaders) {
@@ -234,6 +234,7 @@ public final class EpochPipeline {
     WorkerEpoch closing = open;
     if (closing != null) {
       closing.timeMicros = barrier.timeMicros();
+      closing.closedNanos = context.clock().nanos();
     }
     opened = plan.stamp().epoch();
     earlyBarriers.keySet().removeIf(number -> number <= opened);
@@ -345,6 +346,7 @@ public final class EpochPipeline {
                   epoch.changedBytes += made.deltas().stream().mapToLong(Delta::changedBytes).sum();
                   made.storedRejections().forEach(epoch::addStoredRejections);
                   replicas.sealed(made.deltas());
+                  epoch.workUnderWay.remove(lane);
                   finishLane(epoch, Math.max(1, made.shards()), made.output());
                 }));
           }));
@@ -362,7 +364,7 @@ public final class EpochPipeline {
       epoch.exchange.add(epoch.stage, output.parcels());
     }
     epoch.errors.addAll(output.errors());
-    output.costs().forEach((id, work) -> epoch.work.merge(id, work, ViewWork::plus));
+    epoch.addWork(output.costs());
   }
 
   /** Takes the last of a lane's output for a stage, and ends the stage with its last part. */

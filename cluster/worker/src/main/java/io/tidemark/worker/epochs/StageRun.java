@@ -1,10 +1,13 @@
 package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;
+import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.worker.context.Overruns;
 import io.tidemark.worker.context.WorkerContext;
@@ -89,12 +92,31 @@ final class StageRun {
 
   /** Works on a lane until no shard is left. Returns null if other lanes have taken them all. */
   @Nullable LaneResult work(int lane, EpochPipeline.Replicas replicas) {
+    try {
+      return takeShards(lane, replicas);
+    } catch (ViewFailure e) {
+      if (!context.scope().hasEnded()) {
+        throw e;
+      }
+      HeapGuard.chargeTo(null);
+      return null;
+    }
+  }
+
+  /** A rollback waits for all lanes, so none may finish a costly shard first. */
+  private boolean report(int lane, Map<RelationId, ViewWork> costs) {
+    epoch.workUnderWay.put(lane, costs);
+    return !context.scope().hasEnded();
+  }
+
+  private @Nullable LaneResult takeShards(int lane, EpochPipeline.Replicas replicas) {
     int first = next.getAndIncrement();
     if (first > 0 && first >= shards.length) {
       return null;
     }
     int done = 0;
     Dataflow dataflow = epoch.program.forStages(lane);
+    dataflow.reportCostsTo(costs -> report(lane, costs));
     Overruns.Watch watch = context.lanes().get(lane).overruns().watch();
     List<Delta> deltas = new ArrayList<>();
     List<Map<RelationId, RejectedOffsets>> storedRejections = new ArrayList<>();

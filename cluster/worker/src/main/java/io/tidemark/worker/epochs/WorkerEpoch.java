@@ -1,12 +1,14 @@
 package io.tidemark.worker.epochs;
 
 import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewWork;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.exchange.Exchange;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,14 @@ final class WorkerEpoch {
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<ViewError> errors = new ArrayList<>();
   final Map<RelationId, ViewWork> work = new HashMap<>();
+
+  /** By lane, the work of a stage that takes long and is not in {@link #work} yet. Lanes set it. */
+  final Map<Integer, Map<RelationId, ViewWork>> workUnderWay = new ConcurrentHashMap<>();
+
+  /** By paced view and stage, the most time that one lane has spent on it. */
+  private final Map<RelationId, Map<Integer, Long>> longestNanos = new HashMap<>();
+
+  long closedNanos;
   int mostEvents;
   long changedBytes;
   WriteSequencer.@Nullable Turn writes;
@@ -72,6 +83,7 @@ final class WorkerEpoch {
     this.duties = duties;
     this.exchange = exchange;
     this.partsLeft = lanes;
+    plan.caution().paced().forEach(paced -> longestNanos.put(paced.view(), new HashMap<>()));
     listsStoredRejections = plan.feeds().stream().anyMatch(EpochPlan.Feed::listsStoredRejections);
   }
 
@@ -83,15 +95,48 @@ final class WorkerEpoch {
     return plan.stamp();
   }
 
-  EpochResult result() {
+  /** Adds what one lane has done in the present stage. */
+  void addWork(Map<RelationId, ViewWork> ofLane) {
+    ofLane.forEach((id, done) -> work.merge(id, done, ViewWork::plus));
+    longestNanos.forEach((view, byStage) ->
+        byStage.merge(stage, ofLane.getOrDefault(view, ViewWork.NONE).nanos(), Math::max));
+  }
+
+  /** Returns null unless the epoch, which has been closed, is past its deadline. */
+  ToCoordinator.@Nullable Overdue overdue(long nowNanos) {
+    return nowNanos - closedNanos > plan.deadlineNanos()
+        ? new ToCoordinator.Overdue(stamp().epoch(), costs())
+        : null;
+  }
+
+  private SortedMap<RelationId, ViewCost> costs() {
     Set<RelationId> paced = plan.caution().storing().keySet();
     SortedMap<RelationId, ViewCost> costs = new TreeMap<>();
-    work.forEach((id, done) -> costs.put(id, done.cost()));
+    Stream.concat(Stream.of(work), workUnderWay.values().stream())
+        .forEach(part -> part.forEach((id, done) -> costs.merge(id, done.cost(), ViewCost::plus)));
+    longestNanos.forEach((view, byStage) ->
+        costs.computeIfPresent(
+            view,
+            (_, cost) ->
+                new ViewCost(
+                    cost.nanos(),
+                    cost.rows(),
+                    byStage.values().stream().mapToLong(Long::longValue).sum())));
     costs
         .entrySet()
         .removeIf(cost ->
             cost.getValue().nanos() < EpochResult.LEAST_REPORTED_NANOS
-                && !paced.contains(cost.getKey()));
+                && !paced.contains(cost.getKey())
+                && !(cost.getValue().rows() > 0
+                    && program
+                        .catalog()
+                        .find(cost.getKey())
+                        .filter(Relation::building)
+                        .isPresent()));
+    return costs;
+  }
+
+  EpochResult result() {
     return new EpochResult(
         stamp().epoch(),
         readings,
@@ -101,6 +146,6 @@ final class WorkerEpoch {
         changedBytes,
         storedRejections,
         writes == null ? List.of() : writes.written(),
-        costs);
+        costs());
   }
 }

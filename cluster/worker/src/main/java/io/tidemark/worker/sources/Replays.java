@@ -36,15 +36,15 @@ final class Replays implements AutoCloseable {
   static final class Group {
     final SourcePosition cursor;
     final SequencedSet<RelationId> views = new LinkedHashSet<>();
-    private final boolean runs;
+    private final boolean outpacesLive;
 
     /** How many more events it may read. */
     long allowance;
 
-    private Group(SourcePosition cursor, long allowance) {
+    private Group(SourcePosition cursor, long allowance, boolean outpacesLive) {
       this.cursor = cursor;
       this.allowance = allowance;
-      runs = allowance > 0;
+      this.outpacesLive = outpacesLive && allowance > 0;
     }
   }
 
@@ -104,7 +104,7 @@ final class Replays implements AutoCloseable {
         SourcePosition cursor =
             at.cursor != null && unused.remove(at.cursor) ? at.cursor : newCursor.get();
         prepare.apply(cursor, replay, starts);
-        group = new Group(cursor, (long) lanes * replay.budget());
+        group = new Group(cursor, (long) lanes * replay.budget(), replay.outpacesLive());
         groups.put(course, group);
       }
       group.views.add(replay.view());
@@ -128,9 +128,9 @@ final class Replays implements AutoCloseable {
     return joined;
   }
 
-  /** Lets the groups that run read so many more events. */
+  /** Lets the groups that outpace the live cursor read so many more events. */
   void allow(long events) {
-    behind.forEach(group -> group.allowance += group.runs ? events : 0);
+    behind.forEach(group -> group.allowance += group.outpacesLive ? events : 0);
   }
 
   /** Notes that the live cursor feeds a group from now on. */

@@ -54,6 +54,7 @@ class WorkerSourcesTest {
   private RowCost costOfAllViews = RowCost.NONE;
   private IntSupplier duringDecoding;
   private int decoded;
+  private boolean isCostly;
 
   @SuppressWarnings("unchecked")
   private final Dataflow dataflow =
@@ -84,6 +85,19 @@ class WorkerSourcesTest {
 
     assertThat(delivered.values()).hasSize(4).containsOnly(HISTORY);
     assertThat(decoded).isEqualTo(2 * HISTORY);
+  }
+
+  @Test
+  void aCostlyReplayGetsNothingForLiveEvents() {
+    build(1);
+    end += 20;
+    runEpoch(1, _ -> 5);
+    assertThat(delivered.values()).containsExactly(45);
+
+    isCostly = true;
+    end += 20;
+    runEpoch(1, _ -> 5);
+    assertThat(delivered.values()).containsExactly(50);
   }
 
   @Test
@@ -209,6 +223,7 @@ class WorkerSourcesTest {
                     budgets.applyAsInt(view),
                     new long[0],
                     EpochPlan.Judging.NONE))
+            .map(replay -> isCostly ? replay.limitedTo(replay.budget()) : replay)
             .toList();
     List<EpochPlan.Feed> feeds =
         catalog.sources().stream()

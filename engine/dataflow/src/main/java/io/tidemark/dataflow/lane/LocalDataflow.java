@@ -18,6 +18,7 @@ import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SystemRelations;
 import io.tidemark.plan.ViewError;
+import io.tidemark.plan.ViewWork;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.format.Output;
 import io.tidemark.types.Batch;
@@ -183,7 +184,7 @@ public final class LocalDataflow implements Dataflow {
       running = task;
       wiring.meter.charge(task);
       try {
-        unfinished.set(number, visit(task, shard, state, epoch));
+        unfinished.set(number, wiring.meter.over(() -> visit(task, shard, state, epoch)));
       } catch (RuntimeException | StackOverflowError e) {
         throw ViewFailure.blaming(schedule.culpritFor(task), e);
       } finally {
@@ -403,6 +404,11 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public @Nullable Busiest takeBusiest() {
     return wiring.meter.takeBusiest();
+  }
+
+  @Override
+  public void reportCostsTo(Predicate<Map<RelationId, ViewWork>> listener) {
+    wiring.meter.reportTo(listener);
   }
 
   @Override

@@ -2,12 +2,14 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
+import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.ViewWork;
 import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.WorkLimit;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -16,14 +18,16 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Charges one lane's time and memory to the task that is at work. */
-final class ViewMeter {
+final class ViewMeter implements WorkLimit {
   /** A view whose every step is shorter holds up no epoch that is sized by time. */
   private static final long NOTICED_NANOS = 200_000;
 
   private static final long SAMPLE_NANOS = 1_000_000;
+  private static final int QUESTIONS_PER_LOOK = 256;
 
   private final LongSupplier clockNanos;
   private final Function<RelationId, HeapGuard.Account> accounts;
@@ -36,7 +40,10 @@ final class ViewMeter {
   private final long[] rowsByTask;
   private final long[] writtenByTask;
   private final BitSet charged = new BitSet();
-  private Map<RelationId, ViewWork> costs = new HashMap<>();
+  private final Map<RelationId, ViewWork> costs = new HashMap<>();
+  private Predicate<Map<RelationId, ViewWork>> listener = _ -> true;
+  private int questions;
+  private long unreportedNanos;
   private long unchargedNanos;
   private long sampledNanos;
   private long sampledCpuNanos;
@@ -60,20 +67,49 @@ final class ViewMeter {
   /** Charges a task, or with null none, from now on. Returns the one that was charged. */
   StageSchedule.@Nullable Task charge(StageSchedule.@Nullable Task task) {
     StageSchedule.Task before = current;
-    long now = clockNanos.getAsLong();
-    long nanos = now - sinceNanos;
-    long worked = withoutWaits(nanos, now);
-    unchargedNanos += before == null ? worked : 0;
-    if (before != null) {
-      add(before, worked);
-      if (nanos > NOTICED_NANOS) {
-        nanosByOperator.merge(culprits.get(before.number()), nanos, Long::sum);
-      }
-    }
+    countUpTo(clockNanos.getAsLong());
     current = task;
-    sinceNanos = now;
     HeapGuard.chargeTo(task == null ? null : accounts.apply(task.view()));
     return before;
+  }
+
+  /** Never says so. Formulas ask between their rows, which lets a step of seconds be reported. */
+  @Override
+  public boolean isReached() {
+    if (++questions % QUESTIONS_PER_LOOK == 0) {
+      long now = clockNanos.getAsLong();
+      if (now - sinceNanos > EpochScheduler.SLICE_NANOS) {
+        countUpTo(now);
+      }
+    }
+    return false;
+  }
+
+  private void countUpTo(long now) {
+    StageSchedule.Task task = current;
+    long nanos = now - sinceNanos;
+    long worked = withoutWaits(nanos, now);
+    sinceNanos = now;
+    if (task == null) {
+      unchargedNanos += worked;
+      return;
+    }
+    add(task, worked);
+    if (nanos > NOTICED_NANOS) {
+      nanosByOperator.merge(culprits.get(task.number()), nanos, Long::sum);
+    }
+    unreportedNanos += worked;
+    if (unreportedNanos > EpochScheduler.SLICE_NANOS) {
+      unreportedNanos = 0;
+      if (!listener.test(costsSoFar())) {
+        throw ViewFailure.because(task.culprit(), "its epoch has been given up");
+      }
+    }
+  }
+
+  /** Works as {@link Dataflow#reportCostsTo} does. */
+  void reportTo(Predicate<Map<RelationId, ViewWork>> next) {
+    listener = next;
   }
 
   /**
@@ -128,19 +164,27 @@ final class ViewMeter {
 
   /** Returns what each view and source has cost since the last call. */
   Map<RelationId, ViewWork> takeCosts() {
-    Map<RelationId, ViewWork> taken = costs;
-    costs = new HashMap<>();
+    Map<RelationId, ViewWork> taken = costsSoFar();
+    for (int task = charged.nextSetBit(0); task >= 0; task = charged.nextSetBit(task + 1)) {
+      nanosByTask[task] = 0;
+      rowsByTask[task] = 0;
+      writtenByTask[task] = 0;
+    }
+    charged.clear();
+    costs.clear();
+    unreportedNanos = 0;
+    return taken;
+  }
+
+  private Map<RelationId, ViewWork> costsSoFar() {
+    Map<RelationId, ViewWork> taken = new HashMap<>(costs);
     for (int task = charged.nextSetBit(0); task >= 0; task = charged.nextSetBit(task + 1)) {
       RelationId view = schedule.tasks().get(task).view();
       taken.merge(
           SkippedRows.viewOf(view).orElse(view),
           new ViewWork(nanosByTask[task], rowsByTask[task], writtenByTask[task]),
           ViewWork::plus);
-      nanosByTask[task] = 0;
-      rowsByTask[task] = 0;
-      writtenByTask[task] = 0;
     }
-    charged.clear();
     return taken;
   }
 

@@ -1,10 +1,10 @@
 package io.tidemark.query.wire;
 
-import io.tidemark.types.LongCopies;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.LongCopies;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.tidemark.query.worker;
 
-import io.tidemark.types.QueryVectors;
-import io.tidemark.types.LongCopies;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidemark.query.BackupPages;
@@ -21,6 +19,8 @@ import io.tidemark.query.wire.WireReader;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.types.LongCopies;
+import io.tidemark.types.QueryVectors;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.WorkLimit;
@@ -61,7 +61,8 @@ public final class ShardReads {
       ShardReader shard,
       IntFunction<@Nullable ShardReader> others,
       Function<Duration, WorkLimit> timer) {
-    return LongCopies.refusing(QueryVectors::othersHoldTheMemory, () -> serve(request, shard, others, timer));
+    return LongCopies.refusing(
+        QueryVectors::othersHoldTheMemory, () -> serve(request, shard, others, timer));
   }
 
   private byte[] serve(

@@ -1,8 +1,8 @@
 package io.tidemark.storage.format;
 
-import io.tidemark.types.LongCopies;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.TableId;
+import io.tidemark.types.LongCopies;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;

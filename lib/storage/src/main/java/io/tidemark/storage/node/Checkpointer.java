@@ -1,10 +1,6 @@
 package io.tidemark.storage.node;
 
-import java.util.function.Supplier;
-import io.tidemark.types.LongCopies;
 import io.tidemark.runtime.Clock;
-import java.util.OptionalLong;
-import java.time.Duration;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.NoRoom;
 import io.tidemark.storage.StorageFailure;
@@ -15,9 +11,12 @@ import io.tidemark.storage.segment.SegmentStack;
 import io.tidemark.storage.segment.SegmentWriter;
 import io.tidemark.storage.shard.Checkpoint;
 import io.tidemark.storage.shard.DiskRoom;
+import io.tidemark.types.LongCopies;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -34,12 +33,12 @@ final class Checkpointer {
 
   private final NodeFiles files;
   private final Clock clock;
- private final DiskRoom room;
+  private final DiskRoom room;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final List<Unsaved> unsaved = new ArrayList<>();
 
   Checkpointer(NodeFiles files, Clock clock) {
- this.clock = clock;
+    this.clock = clock;
     this.files = files;
     this.room = files::hasRoomFor;
   }
@@ -81,7 +80,9 @@ final class Checkpointer {
         }
         whileFrozen.run();
         StoredReplica.Logged tail = replica.tail();
-        SegmentStack stack = LongCopies.refusing(() -> heapIsFull(replica), () -> install(replica, checkpoint, created));
+        SegmentStack stack =
+            LongCopies.refusing(
+                () -> heapIsFull(replica), () -> install(replica, checkpoint, created));
         replica.neededFrom = tail.position();
         replica.state.noteOverrun(false);
         saveLater(replica, stack);

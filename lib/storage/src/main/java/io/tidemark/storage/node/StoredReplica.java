@@ -1,6 +1,5 @@
 package io.tidemark.storage.node;
 
-import java.util.OptionalLong;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.EpochGone;
 import io.tidemark.storage.Retention;
@@ -17,6 +16,7 @@ import io.tidemark.storage.shard.Size;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.Stamp;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;

@@ -1,12 +1,12 @@
 package io.tidemark.storage.segment;
 
-import io.tidemark.types.LongCopies;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.NotInMemory;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.storage.format.Frame;
 import io.tidemark.storage.format.Input;
+import io.tidemark.types.LongCopies;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;

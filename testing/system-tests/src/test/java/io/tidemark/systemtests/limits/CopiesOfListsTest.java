@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Set;
@@ -34,15 +35,16 @@ class CopiesOfListsTest extends OneSmallNodeTest {
   @Test
   void manyReadsOfListsAreAnsweredOrRefused() throws Exception {
     rank(12);
-    for (int id = 0; id < 240; id += 12) {
-      insert(id, 12);
-    }
-    runAfterBursts("SELECT count(*) FROM latest WHERE k = 0");
-
-    try (ExecutorService clients = Executors.newFixedThreadPool(12)) {
-      for (Future<String> answer :
-          clients.invokeAll(IntStream.range(0, 96).<Callable<String>>mapToObj(n -> () -> read(n)).toList())) {
-        assertThat(answer.get()).isIn("20", "53000", "54000");
+    try (ExecutorService clients = Executors.newFixedThreadPool(8)) {
+      for (int rows = 1; rows <= 26; rows++) {
+        insert(12 * rows, 12);
+        for (Future<String> answer :
+            clients.invokeAll(
+                IntStream.range(0, 8).<Callable<String>>mapToObj(n -> () -> read(n)).toList())) {
+          // Lists of this size may still get their view suspended.
+          assertThat(answer.get())
+              .isIn("" + Math.min(rows, 20), "53000", "54000", "55000", "57P03");
+        }
       }
     }
   }
@@ -50,7 +52,10 @@ class CopiesOfListsTest extends OneSmallNodeTest {
   private String read(int n) {
     try (Connection own = cluster.connect(0)) {
       return Bystander.run(
-          own, n % 2 == 0 ? "SELECT count(w) / 12 FROM latest" : "SELECT count(w) FROM latest WHERE k = " + n / 8);
+          own,
+          n % 2 == 0
+              ? "SELECT count(w) / 12 FROM latest"
+              : "SELECT count(w) FROM latest WHERE k = " + n);
     } catch (SQLException e) {
       return e.getSQLState();
     }

@@ -1,20 +1,14 @@
 package io.tidemark.systemtests.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test a node of 1 GiB with an empty table, and checks that the node lives. */
@@ -38,5 +32,4 @@ abstract class OneSmallNodeTest {
       assertThat(stopping.deaths()).isEmpty();
     }
   }
-
 }
