@@ -23,3 +23,19 @@ every 5 s, so a sole coordinator may take that long to follow a true correction.
 **What is left.** With one clock, or two that differ, no fix is possible. A wrong jump looks just like a correction or the end of a suspension, and `now()` may
 not fall, since views have dropped rows by it. Following a jump only after a while would cover only jumps that are shorter than that, and
 would store wrong times after every true one.
+
+## Once the clocks are back
+
+The jump cannot be told from a correction, but its end can: the epoch's time is then ahead of the clocks. Until now that gave wrong answers with no error.
+
+| Option | Why, or why not |
+| --- | --- |
+| Let the epoch's time fall | Views have dropped rows by it, and writes' deadlines rest on it. |
+| Let only the queries' `now()` fall | Breaks the promise that it never falls, in silence, for a program that keeps it as a cursor. |
+| **Refuse what depends on it** | Chosen. |
+
+**Fix.** A commit says whether its time is over 10 s ahead of the agreed clock. Queries, writes and defaults that use `now()` then get `57P03`, and so do the views that use it and those over them. Their sinks wait.
+
+**Test.** `ClockTest.whatDependsOnATimeThatIsAheadOfTheClocksIsRefusedUntilTheyReachIt` was written first, and got a time that was three minutes ahead. Writes and a backup were tried on a real node under libfaketime.
+
+**Cost, and what is left.** The refusals last as long as the jump was large, and no command ends them. So the row stays, as a long wait. Answers during the jump itself go by the wrong clock.

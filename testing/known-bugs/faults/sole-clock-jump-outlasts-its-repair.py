@@ -1,4 +1,4 @@
-"""The only coordinator's clock is an hour ahead for 3 s, and now() stays there. It needs libfaketime (Debian's `faketime`).
+"""The only coordinator's clock is an hour ahead for 3 s, and now() is then refused for that hour. It needs libfaketime (Debian's `faketime`).
 
 Right: now() is right again once the clock is. CONTROL=1 leaves the clock alone.
 """
@@ -20,6 +20,8 @@ def check(rig):
     for seconds in (0 if os.environ.get("CONTROL") else 3600, 0):
         shift(seconds)
         time.sleep(3)
+        if refusal := sql.refusal("SELECT now()"):
+            raise Short(f"the clock is right, and yet: {refusal}")
         ahead = float(sql.read("SELECT extract(epoch FROM now())")[0]) - time.time()
     if ahead > 60:
         raise Short(f"now() is {ahead:.0f} s ahead of the clock")

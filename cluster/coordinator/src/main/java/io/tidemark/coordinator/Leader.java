@@ -338,7 +338,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     append(
         new CommitLogRecord.Commit(
             predecessor,
-            sinks.addTo(epoch, !written.isEmpty(), proposer.history()),
+            sinks.addTo(epoch.comparedWith(agreedWallMillis()), !written.isEmpty(), proposer.history()),
             floor,
             gateways.holds(history, epoch.epoch()),
             written));

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.Rels;
+import java.time.Instant;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Relation;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     leader's clock alone. {@link Timings#isBehind} judges it.
  * @param precedesRest whether the next epoch may take seconds to come, unless a query asks for it
  * @param stoppedSources those that had stopped when the epoch was planned, and why
+ * @param isTimeAhead whether its time is so far ahead of the clocks that nothing may go by it
  */
 public record CommittedEpoch(
     Stamp stamp,
@@ -37,7 +40,11 @@ public record CommittedEpoch(
     List<ViewError> errors,
     boolean precedesRest,
     SortedMap<RelationId, String> stoppedSources,
-    List<SinkProgress> sinks) {
+    List<SinkProgress> sinks,
+    boolean isTimeAhead) {
+  /** After a smaller correction of the clocks, the time only stands still for a moment. */
+  private static final long TOLERATED_LEAD_MILLIS = 10_000;
+
   public CommittedEpoch(
       Stamp stamp,
       long timeMicros,
@@ -58,7 +65,8 @@ public record CommittedEpoch(
         errors,
         false,
         Collections.emptySortedMap(),
-        List.of());
+        List.of(),
+        false);
   }
 
   public static final CommittedEpoch ORIGIN =
@@ -83,7 +91,16 @@ public record CommittedEpoch(
   /** Returns all that fails reads at this epoch. Whatever asks what can be read goes by this. */
   public List<ViewError> readErrors(Catalog catalog) {
     return ViewError.withSuspensions(
-        Stream.concat(errors.stream(), unclosedRows(catalog)).toList(), catalog);
+        Stream.of(errors.stream(), unclosedRows(catalog), viewsAheadOfTime(catalog)).flatMap(some -> some).toList(), catalog);
+  }
+
+  private Stream<ViewError> viewsAheadOfTime(Catalog catalog) {
+    return isTimeAhead
+        ? catalog
+            .views()
+            .filter(view -> Rels.usesNow(view.plan()))
+            .map(view -> ViewError.aheadOfTime(view.id(), describeLead()))
+        : Stream.empty();
   }
 
   /**
@@ -153,7 +170,8 @@ public record CommittedEpoch(
         errors,
         true,
         stoppedSources,
-        sinks);
+        sinks,
+        isTimeAhead);
   }
 
   public CommittedEpoch withStopped(SortedMap<RelationId, String> stopped) {
@@ -168,7 +186,8 @@ public record CommittedEpoch(
         errors,
         precedesRest,
         stopped,
-        sinks);
+        sinks,
+        isTimeAhead);
   }
 
   public CommittedEpoch withErrors(List<ViewError> others) {
@@ -183,7 +202,8 @@ public record CommittedEpoch(
         others,
         precedesRest,
         stoppedSources,
-        sinks);
+        sinks,
+        isTimeAhead);
   }
 
   public CommittedEpoch withSinks(List<SinkProgress> others) {
@@ -198,7 +218,20 @@ public record CommittedEpoch(
         errors,
         precedesRest,
         stoppedSources,
-        others);
+        others,
+        isTimeAhead);
+  }
+
+  /** Compares its time with the one that the cluster's clocks agree on. */
+  public CommittedEpoch comparedWith(long agreedMillis) {
+    return new CommittedEpoch(stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, precedesRest, stoppedSources, sinks,
+        timeMicros / 1000 - agreedMillis > TOLERATED_LEAD_MILLIS);
+  }
+
+  /** Returns why what depends on {@code now()} is refused, if its time is ahead. */
+  public String describeLead() {
+    return "a clock has gone back, and now() is ahead of the clock until "
+        + Instant.ofEpochSecond(timeMicros / 1_000_000);
   }
 
   public long epoch() {

@@ -44,6 +44,7 @@ final class EpochSnapshot implements Snapshot {
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
   private final List<ViewError> errors;
+  private final boolean isTimeAhead;
   private final int shardCount;
   private final long heardNanos;
   private final @Nullable ShardReader[] readers;
@@ -53,11 +54,12 @@ final class EpochSnapshot implements Snapshot {
   private volatile long heardMillis;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
-    this(client, heard, shardCount, heard.epoch().readErrors(heard.catalog()));
+    this(client, heard, shardCount, heard.epoch().readErrors(heard.catalog()), heard.epoch().isTimeAhead());
   }
 
   private EpochSnapshot(
-      ClusterClient client, EpochFeed.Heard heard, int shardCount, List<ViewError> errors) {
+      ClusterClient client, EpochFeed.Heard heard, int shardCount, List<ViewError> errors, boolean isTimeAhead) {
+    this.isTimeAhead = isTimeAhead;
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
@@ -109,11 +111,35 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean isTimeAhead() {
+    return isTimeAhead;
+  }
+
+  @Override
+  public void checkTime() {
+    if (isTimeAhead) {
+      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, heard.epoch().describeLead());
+    }
+  }
+
+  @Override
+  public Snapshot atItsOwnTime() {
+    if (!isTimeAhead) {
+      return this;
+    }
+    CommittedEpoch timely = heard.epoch().comparedWith(timeMicros() / 1000);
+    return new EpochSnapshot(client, heard, shardCount, timely.readErrors(catalog()), false);
+  }
+
+  @Override
   public Snapshot underPin() {
+    if (isTimeAhead) {
+      return atItsOwnTime().underPin();
+    }
     return errors.stream().noneMatch(ViewError::passes)
         ? this
         : new EpochSnapshot(
-            client, heard, shardCount, errors.stream().map(ViewError::underPin).toList());
+            client, heard, shardCount, errors.stream().map(ViewError::underPin).toList(), false);
   }
 
   @Override

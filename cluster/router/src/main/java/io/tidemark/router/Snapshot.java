@@ -20,6 +20,21 @@ public interface Snapshot extends ShardAccess {
   /** Returns the epoch's timestamp, which is what {@code now()} gives. */
   long timeMicros();
 
+  /** Returns the same for a statement that goes by it, or fails as {@link #checkTime} does. */
+  default long checkedTimeMicros() {
+    checkTime();
+    return timeMicros();
+  }
+
+  default boolean isTimeAhead() {
+    return false;
+  }
+
+  /** Returns the same epoch for those who want it as it was, whatever the clocks say. */
+  default Snapshot atItsOwnTime() {
+    return this;
+  }
+
   Catalog catalog();
 
   /** Returns the failures of views that exist at this epoch. Usually there are none. */

@@ -75,6 +75,14 @@ public sealed interface Expr extends Shareable {
     return left;
   }
 
+  default boolean usesNow() {
+    boolean uses = this instanceof Call call && call.function().equals("now");
+    for (Expr child : children()) {
+      uses = uses || child.usesNow();
+    }
+    return uses;
+  }
+
   /** Returns the operands of nested calls of {@code and} or of {@code or}, from left to right. */
   default Stream<Expr> operands(String connective) {
     return this instanceof Call call && call.function().equals(connective)

@@ -25,6 +25,10 @@ public final class Rels {
         || plan.inputs().stream().anyMatch(Rels::collects);
   }
 
+  public static boolean usesNow(Rel plan) {
+    return expressions(plan).stream().anyMatch(Expr::usesNow);
+  }
+
   /** Returns the relations that a plan scans. */
   public static SortedSet<RelationId> scanned(Rel plan) {
     SortedSet<RelationId> found = new TreeSet<>();

@@ -170,6 +170,11 @@ public record ViewError(
         1);
   }
 
+  /** Says that a view has the rows of a time that the clocks have yet to reach. */
+  public static ViewError aheadOfTime(RelationId view, String message) {
+    return of(view, RelationState.UNALIGNED, message, 1);
+  }
+
   /** Says that a view of release 0.1.0 has forgotten rows that it may need. */
   public static ViewError lostRanks(RelationId view) {
     return of(

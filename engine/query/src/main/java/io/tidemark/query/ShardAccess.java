@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface ShardAccess {
   int shardCount();
 
+  /** Fails if nothing may go by the epoch's time. */
+  default void checkTime() {}
+
   /** Returns the memory of the node on which the query runs. */
   default QueryMemory memory() {
     return QueryMemory.DETACHED;

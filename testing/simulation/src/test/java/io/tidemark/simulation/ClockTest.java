@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import io.tidemark.types.SqlState;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
@@ -83,6 +85,51 @@ class ClockTest {
     simulation.nodes().get(1).jumpWallClock(Duration.ofHours(1));
     simulation.runFor(Duration.ofSeconds(3));
     assertThat(aheadOfSimulation()).isCloseTo(before.plusHours(1), Duration.ofSeconds(10));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void whatDependsOnATimeThatIsAheadOfTheClocksIsRefusedUntilTheyReachIt(int nodes) {
+    Payments payments = new Payments(SimulatedCluster.Shape.small(nodes).withCoordinators(nodes));
+    payments.runAndWait("CREATE TABLE visits (id BIGINT, at timestamptz DEFAULT now())");
+    payments.runAndWait(
+        "CREATE MATERIALIZED VIEW recent AS SELECT id FROM visits WHERE at > now() - interval '1 minute'");
+    payments.runAndWait("CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM recent");
+    payments.runAndWait("INSERT INTO visits VALUES ($1)");
+
+    // A small correction only makes the time stand still for a moment.
+    jumpAndReturn(payments, Duration.ofSeconds(8));
+    assertThat(payments.query("TABLE above")).containsExactly("1");
+
+    jumpAndReturn(payments, Duration.ofMinutes(3));
+    for (int round = 0; round < 2; round++) {
+      Session session = payments.session(0);
+      for (String sql : List.of("SELECT now()", "TABLE recent", "TABLE above")) {
+        assertRefused(payments, session.latest().thenCompose(at -> session.query(sql, at)));
+      }
+      assertThat(payments.pay(0, 1)).isTrue();
+      assertThat(payments.query("SELECT count(*) FROM visits")).containsExactly("1");
+      payments.kill(0);
+      payments.start(0);
+      payments.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    payments.simulation.runFor(Duration.ofMinutes(3));
+    assertThat(payments.query("SELECT count, now() > '2026-01-01' FROM above")).containsExactly("0 t");
+  }
+
+  private static void jumpAndReturn(Payments payments, Duration jump) {
+    for (Duration step : List.of(jump, jump.negated())) {
+      payments.simulation.nodes().forEach(node -> node.jumpWallClock(step));
+      payments.simulation.runFor(Duration.ofSeconds(6));
+    }
+  }
+
+  private static void assertRefused(Payments payments, CompletableFuture<?> read) {
+    assertThat(payments.outcome(read)).isEmpty();
+    assertThat(read.exceptionNow())
+        .hasMessageContaining("ahead of the clock")
+        .hasFieldOrPropertyWithValue("state", SqlState.CANNOT_CONNECT_NOW);
   }
 
   private void start(int coordinators) {

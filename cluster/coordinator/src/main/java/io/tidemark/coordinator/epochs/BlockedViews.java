@@ -144,7 +144,7 @@ final class BlockedViews {
     BlockedInputs inputs = new BlockedInputs(catalog, errors);
     for (Relation.View view : catalog.views().toList()) {
       String why = inputs.why(view.id());
-      if (why != null && Rels.expressions(view.plan()).stream().anyMatch(BlockedViews::usesNow)) {
+      if (why != null && Rels.usesNow(view.plan())) {
         errors.add(ViewError.blocked(view.id(), why));
       }
     }
@@ -163,10 +163,5 @@ final class BlockedViews {
       RelationId view, Catalog catalog, List<ViewError> errors) {
     return errors.stream()
         .anyMatch(error -> error.isLargeWrite() && catalog.inputs().needs(view, error.view()));
-  }
-
-  private static boolean usesNow(Expr expr) {
-    return (expr instanceof Expr.Call call && call.function().equals("now"))
-        || expr.children().stream().anyMatch(BlockedViews::usesNow);
   }
 }

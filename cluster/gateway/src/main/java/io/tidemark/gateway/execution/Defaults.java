@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.Evaluator;
@@ -25,7 +26,7 @@ final class Defaults {
   private Defaults() {}
 
   /** Returns a vector for each column, with the default's value at an epoch's time. */
-  static List<Vector> of(Relation table, long timeMicros, Zone zone) {
+  static List<Vector> of(Relation table, LongSupplier timeMicros, Zone zone) {
     UnaryOperator<Vector> row = rowLimit();
     return IntStream.range(0, table.columns().size())
         .mapToObj(column -> row.apply(valueOf(ColumnDefault.of(table, column, zone), timeMicros)))
@@ -42,7 +43,7 @@ final class Defaults {
   }
 
   /** Returns the statement with what a table's existing rows get in its new columns. */
-  static Statement.Ddl filledIn(Statement.Ddl ddl, long timeMicros, Zone zone) {
+  static Statement.Ddl filledIn(Statement.Ddl ddl, LongSupplier timeMicros, Zone zone) {
     if (!(ddl instanceof Statement.AddColumns(Relation.Table table, int earlierWidth))) {
       return ddl;
     }
@@ -77,9 +78,9 @@ final class Defaults {
         earlierWidth);
   }
 
-  private static Vector valueOf(Expr value, long timeMicros) {
+  private static Vector valueOf(Expr value, LongSupplier timeMicros) {
     LongVector now = new LongVector();
-    now.add(timeMicros);
+    now.add(value.usesNow() ? timeMicros.getAsLong() : 0);
     return Evaluator.valueOf(at(value, literal(SqlType.TIMESTAMPTZ, now)));
   }
 

@@ -12,7 +12,7 @@ final class Definitions {
     Writes.checkWritable(session);
     Statement.Ddl ddl =
         Defaults.filledIn(
-            bound, planning.snapshot().timeMicros(), session.variables().current().zone());
+            bound, planning.snapshot()::checkedTimeMicros, session.variables().current().zone());
     if (alone) {
       planning.close();
       return Pending.after(

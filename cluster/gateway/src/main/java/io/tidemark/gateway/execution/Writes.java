@@ -1,5 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rels;
+import java.util.stream.Stream;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.session.OpenTransaction;
@@ -31,6 +34,9 @@ final class Writes {
       Vector[] parameters,
       boolean alone) {
     checkWritable(session);
+    if (planning.snapshot().isTimeAhead() && expressionsOf(write).anyMatch(Expr::usesNow)) {
+      planning.snapshot().checkTime();
+    }
     OpenTransaction transaction = session.transaction();
     if (alone) {
       return new LoneWrite(session, planning, parameters);
@@ -45,6 +51,17 @@ final class Writes {
     return Pending.afterCancellable(
         startOn(background, () -> writes.execute(write, catalog, context, background)),
         count -> done(write, count));
+  }
+
+  /** The rows of an INSERT also carry the time for its ON CONFLICT. */
+  private static Stream<Expr> expressionsOf(Statement.Write write) {
+    return switch (write) {
+      case Statement.Insert insert -> Rels.expressions(insert.rows()).stream();
+      case Statement.Update update ->
+          Stream.concat(Stream.of(update.condition()), update.newRow().stream());
+      case Statement.Delete delete -> Stream.of(delete.condition());
+      case Statement.Truncate _ -> Stream.empty();
+    };
   }
 
   static Execution copyIn(Session session, Planning planning, Statement.CopyIn copy) {
@@ -63,7 +80,7 @@ final class Writes {
                 rows -> writes.insert(table, rows))
             .withDefaults(
                 Defaults.of(
-                    table, planning.snapshot().timeMicros(), session.variables().current().zone())),
+                    table, planning.snapshot()::checkedTimeMicros, session.variables().current().zone())),
         writes::room);
   }
 

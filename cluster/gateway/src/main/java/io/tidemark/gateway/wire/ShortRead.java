@@ -65,7 +65,7 @@ final class ShortRead implements JointRun.Member, AutoCloseable {
   }
 
   void start() {
-    if (prepared().isJoinable(epoch.errors())) {
+    if (prepared().isJoinable(epoch.errors()) && !epoch.isTimeAhead()) {
       shared.joint.add(this, epoch);
     } else {
       runAloneIfLeft();

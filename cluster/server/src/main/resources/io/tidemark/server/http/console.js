@@ -33,7 +33,7 @@ const OUTPUTS = `
   SELECT name, state, sent_epoch, backlog_bytes, error FROM tidemark.sinks;
   SELECT name, state, age, oldest_time, newest_time, error FROM tidemark.backups`;
 const LAST_DAY = `
-  SELECT extract(epoch FROM now());
+  SELECT extract(epoch FROM now()), count(*) FROM tidemark.freshness;
   SELECT floor(extract(epoch FROM started_at) / ${PERIOD_SECONDS}) * ${PERIOD_SECONDS} AS time,
          max(extract(epoch FROM staleness)) AS staleness
     FROM tidemark.freshness GROUP BY 1;

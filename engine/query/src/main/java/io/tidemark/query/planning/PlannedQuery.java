@@ -63,6 +63,7 @@ public final class PlannedQuery implements PreparedQuery {
   private final Supplier<PlannedQuery> replanner;
   private @Nullable PlannedQuery withoutIndexes;
   private final boolean mayScan;
+  private final boolean needsRightTime;
   private final boolean needsFixedOrder;
   private final @Nullable Sharing sharing;
   private volatile Extent lastRun;
@@ -110,6 +111,10 @@ public final class PlannedQuery implements PreparedQuery {
             ? new Sharing(plan, trace.layouts(), mayScan)
             : null;
     reads = List.copyOf(Rels.scanned(plan));
+    // Monitoring must go on while the clocks are wrong.
+    needsRightTime =
+        Rels.usesNow(plan)
+            && (reads.isEmpty() || reads.getLast().value() >= Catalog.FIRST_USER_ID);
     RelationsRead.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
     RelationsRead.behindSkippedRows(plan, catalog)
         .forEach(id -> skippedLineage.put(id, catalog.get(id).name()));
@@ -238,6 +243,9 @@ public final class PlannedQuery implements PreparedQuery {
 
   @Override
   public Cursor open(QueryContext context) {
+    if (needsRightTime) {
+      context.shards().checkTime();
+    }
     if (!context.errors().isEmpty()) {
       context.errors().stream()
           .sorted(Comparator.comparing(ViewError::passes))
