@@ -338,7 +338,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     append(
         new CommitLogRecord.Commit(
             predecessor,
-            sinks.addTo(epoch.comparedWith(agreedWallMillis()), !written.isEmpty(), proposer.history()),
+            sinks.addTo(
+                epoch.comparedWith(agreedWallMillis()), !written.isEmpty(), proposer.history()),
             floor,
             gateways.holds(history, epoch.epoch()),
             written));

@@ -1,17 +1,17 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.Rels;
-import java.time.Instant;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.RelationStates;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
@@ -91,7 +91,10 @@ public record CommittedEpoch(
   /** Returns all that fails reads at this epoch. Whatever asks what can be read goes by this. */
   public List<ViewError> readErrors(Catalog catalog) {
     return ViewError.withSuspensions(
-        Stream.of(errors.stream(), unclosedRows(catalog), viewsAheadOfTime(catalog)).flatMap(some -> some).toList(), catalog);
+        Stream.of(errors.stream(), unclosedRows(catalog), viewsAheadOfTime(catalog))
+            .flatMap(some -> some)
+            .toList(),
+        catalog);
   }
 
   private Stream<ViewError> viewsAheadOfTime(Catalog catalog) {
@@ -224,7 +227,18 @@ public record CommittedEpoch(
 
   /** Compares its time with the one that the cluster's clocks agree on. */
   public CommittedEpoch comparedWith(long agreedMillis) {
-    return new CommittedEpoch(stamp, timeMicros, wallMillis, lagMillis, catalogVersion, sources, builds, errors, precedesRest, stoppedSources, sinks,
+    return new CommittedEpoch(
+        stamp,
+        timeMicros,
+        wallMillis,
+        lagMillis,
+        catalogVersion,
+        sources,
+        builds,
+        errors,
+        precedesRest,
+        stoppedSources,
+        sinks,
         timeMicros / 1000 - agreedMillis > TOLERATED_LEAD_MILLIS);
   }
 

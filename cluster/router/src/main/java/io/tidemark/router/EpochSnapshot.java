@@ -54,11 +54,20 @@ final class EpochSnapshot implements Snapshot {
   private volatile long heardMillis;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
-    this(client, heard, shardCount, heard.epoch().readErrors(heard.catalog()), heard.epoch().isTimeAhead());
+    this(
+        client,
+        heard,
+        shardCount,
+        heard.epoch().readErrors(heard.catalog()),
+        heard.epoch().isTimeAhead());
   }
 
   private EpochSnapshot(
-      ClusterClient client, EpochFeed.Heard heard, int shardCount, List<ViewError> errors, boolean isTimeAhead) {
+      ClusterClient client,
+      EpochFeed.Heard heard,
+      int shardCount,
+      List<ViewError> errors,
+      boolean isTimeAhead) {
     this.isTimeAhead = isTimeAhead;
     this.client = client;
     this.heard = heard;

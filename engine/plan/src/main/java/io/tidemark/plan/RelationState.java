@@ -14,7 +14,10 @@ public enum RelationState {
   /** A burst has lasted so long that the view gets no more input. */
   OVERLOADED,
 
-  /** Some of its sources have gone on for their other readers, while one has a backlog. Or it goes by a time that is ahead of the clocks. */
+  /**
+   * Some of its sources have gone on for their other readers, while one has a backlog. Or it goes
+   * by a time that is ahead of the clocks.
+   */
   UNALIGNED,
 
   /** Input that it had no time for is stored. */

@@ -162,6 +162,35 @@ class LargeReplicaTest extends StoreStory {
     assertThat(node.machine.disk().paths()).hasSizeLessThan(100);
   }
 
+  @Test
+  void rowsThatWereDeletedUnderAPinStartNoMergeThatCannotFit() {
+    node.machine.disk().setCapacity(DISK_BYTES);
+    List<List<String>> batches =
+        Lists.partition(Rows.keys(2200).stream().map(key -> key + "k".repeat(1000)).toList(), 32);
+    for (List<String> some : batches) {
+      Rows.putAll(shard(), PRICES, some, _ -> "x");
+      step();
+    }
+    Stamp pin = shard().head();
+    for (List<String> some : batches) {
+      Rows.putAll(shard(), PRICES, some, _ -> null);
+      step(pin.epoch());
+    }
+
+    long before = node.store.usage().writtenBytes();
+    for (int turn = 0; turn < 700; turn++) {
+      Rows.put(shard(), STOCK, "a", "b" + turn);
+      step(pin.epoch());
+    }
+
+    assertThat(node.store.usage().writtenBytes() - before).isLessThan(DISK_BYTES);
+    assertThat(Rows.scan(shard().snapshot(pin), PRICES)).hasSize(2200);
+    for (int turn = 0; turn < 40; turn++) {
+      step();
+    }
+    assertThat(node.store.freeDiskShare()).isGreaterThan(0.9);
+  }
+
   /** Each power cut comes a little later in the store's work on its files. */
   @Test
   void pinsAndPowerCutsLoseNothingWhileOldVersionsGo() {

@@ -1,13 +1,13 @@
 package io.tidemark.simulation;
 
-import io.tidemark.types.SqlState;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.router.Snapshot;
+import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -115,7 +115,8 @@ class ClockTest {
     }
 
     payments.simulation.runFor(Duration.ofMinutes(3));
-    assertThat(payments.query("SELECT count, now() > '2026-01-01' FROM above")).containsExactly("0 t");
+    assertThat(payments.query("SELECT count, now() > '2026-01-01' FROM above"))
+        .containsExactly("0 t");
   }
 
   private static void jumpAndReturn(Payments payments, Duration jump) {

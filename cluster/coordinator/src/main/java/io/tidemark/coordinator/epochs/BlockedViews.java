@@ -2,7 +2,6 @@ package io.tidemark.coordinator.epochs;
 
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Expr;
 import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;

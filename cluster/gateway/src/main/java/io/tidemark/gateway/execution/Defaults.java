@@ -1,6 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.Evaluator;
@@ -18,6 +17,7 @@ import io.tidemark.types.text.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 

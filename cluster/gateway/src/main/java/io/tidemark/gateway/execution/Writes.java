@@ -1,15 +1,14 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.Rels;
-import java.util.stream.Stream;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.write.Transaction;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs INSERT, UPDATE, DELETE and COPY FROM. */
 final class Writes {
@@ -80,7 +80,9 @@ final class Writes {
                 rows -> writes.insert(table, rows))
             .withDefaults(
                 Defaults.of(
-                    table, planning.snapshot()::checkedTimeMicros, session.variables().current().zone())),
+                    table,
+                    planning.snapshot()::checkedTimeMicros,
+                    session.variables().current().zone())),
         writes::room);
   }
 

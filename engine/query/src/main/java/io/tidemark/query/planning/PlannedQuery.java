@@ -113,8 +113,7 @@ public final class PlannedQuery implements PreparedQuery {
     reads = List.copyOf(Rels.scanned(plan));
     // Monitoring must go on while the clocks are wrong.
     needsRightTime =
-        Rels.usesNow(plan)
-            && (reads.isEmpty() || reads.getLast().value() >= Catalog.FIRST_USER_ID);
+        Rels.usesNow(plan) && (reads.isEmpty() || reads.getLast().value() >= Catalog.FIRST_USER_ID);
     RelationsRead.all(plan, catalog).forEach(id -> lineage.put(id, catalog.get(id).name()));
     RelationsRead.behindSkippedRows(plan, catalog)
         .forEach(id -> skippedLineage.put(id, catalog.get(id).name()));

@@ -201,8 +201,11 @@ final class Checkpointer {
       Consumer<SegmentWriter.Target> contents, long replacedBytes, List<NewSegment> created) {
     try (NewSegment segment = files.newSegment(replacedBytes)) {
       created.add(segment);
-      contents.accept(segment);
-      writtenBytes.addAndGet(segment.writtenBytes());
+      try {
+        contents.accept(segment);
+      } finally {
+        writtenBytes.addAndGet(segment.writtenBytes());
+      }
       return files.openSegment(segment.ids());
     }
   }

@@ -17,11 +17,14 @@ record UsageCounter(Tables tables, EpochChain chain) {
     long rowMemory = 0;
     long pinnedMemory = 0;
     boolean partial = false;
+    boolean pinsNeedNewestSegment =
+        tables.isSpilled() && !chain.unarchivedPins().isEmpty() && !pinsNeedOlderSegments();
     for (Table table : tables.all()) {
       live += table.liveBytes;
       rows += table.rows.size();
       rowMemory += table.rows.bytes();
       partial |= table.isPartial;
+      pinned += pinsNeedNewestSegment ? deletedSinceCheckpoint(table) : 0;
       if (table.history != null) {
         pinned += table.history.dataBytes();
         pinnedMemory += table.history.rows.bytes();
@@ -97,6 +100,15 @@ record UsageCounter(Tables tables, EpochChain chain) {
     return tables.isSpilled()
         && chain.unarchivedPins().stream()
             .anyMatch(pin -> pin.number() < tables.stack.newest().horizon().epoch());
+  }
+
+  /**
+   * A row that is only on disk is deleted without a copy for pins. If it were not counted, a merge
+   * would seem to need no room, and be begun and given up for as long as the pin lasts.
+   */
+  private long deletedSinceCheckpoint(Table table) {
+    Directory.Part saved = tables.stack.newest().parts().get(table.id);
+    return saved == null ? 0 : Math.max(0, saved.liveBytes() - table.liveBytes);
   }
 
   /** Only a merge finds out which old versions pins see. Until then, all count that might. */
