@@ -9,4 +9,4 @@
 **Fix.** The record just before the source's offset, and any after it, must not be of an earlier leader either. A backfill over a paused source also fails once
 [the monitor finds a truncation](bug-R70-wait-passes-after-truncation.md), since a log that stays shorter would leave it waiting.
 
-**Test.** `UnreportedTruncationTest.aReplayNoticesThatTheSourcesLastEventWasOfALaterLeader` and `KafkaLogTest.aViewDoesNotMoveToASourceThatHasReadOtherEventsAtTheSameOffsets`.
+**Test.** `UnreportedTruncationTest.aReplayNoticesThatTheSourcesLastEventWasOfALaterLeader` and `KafkaTruncationTest.aViewDoesNotMoveToASourceThatHasReadOtherEventsAtTheSameOffsets`.

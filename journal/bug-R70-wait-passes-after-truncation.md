@@ -10,6 +10,6 @@
 The wait goes on in the first case, and gets `55000` in the second, in which the log's end proves no freshness either. Withholding the whole source's sighting would have needed no
 stored field, but one partition without a leader would then fail the waits for all others.
 
-**Test.** `UnreportedTruncationTest.aMonitorNoticesWithoutAReader` and `KafkaLogTest.aViewDoesNotMoveToASourceThatHasReadOtherEventsAtTheSameOffsets`.
+**Test.** `UnreportedTruncationTest.aMonitorNoticesWithoutAReader` and `KafkaTruncationTest.aViewDoesNotMoveToASourceThatHasReadOtherEventsAtTheSameOffsets`.
 
 **Cost.** The stored field `SourceProgress.tailDoubts`. A new copy that has no record left of the last leader read from counts as truncated for waits and backfills, until the source is resumed and reads on.
