@@ -155,16 +155,23 @@ public final class CostlyCursor implements Cursor {
   }
 
   private CompletableFuture<Step> startStep() {
+    return aside(() -> {
+      Step[] last = {OperatorContext.YIELD};
+      epoch.readTogether(() -> last[0] = takeTurn());
+      return last[0];
+    });
+  }
+
+  /** Does some of a statement's work on a thread of its own. */
+  public static <T> CompletableFuture<T> aside(Supplier<T> work) {
     return CompletableFuture.supplyAsync(
         () -> {
           long cpuNanos = CLOCK.threadCpuNanos();
-          Step[] last = {OperatorContext.YIELD};
           try {
-            epoch.readTogether(() -> last[0] = takeTurn());
+            return work.get();
           } finally {
             CPU_NANOS.addAndGet(CLOCK.threadCpuNanos() - cpuNanos);
           }
-          return last[0];
         },
         THREADS);
   }

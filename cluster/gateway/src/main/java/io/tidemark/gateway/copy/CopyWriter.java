@@ -61,8 +61,8 @@ public final class CopyWriter {
     return text;
   }
 
-  public int columnCount() {
-    return columns.size();
+  public List<Column> columns() {
+    return columns;
   }
 
   public boolean hasHeader() {
@@ -73,6 +73,12 @@ public final class CopyWriter {
     fields.clear();
     columns.forEach(column -> fields.add(column.name()));
     writeLine(out);
+  }
+
+  /** Makes room for the text of the next row. */
+  public void expect(int bytes) {
+    fields.clear();
+    fields.reserveBytes(bytes);
   }
 
   public void writeRow(Batch batch, int row, ByteBuf out) {

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.session.Session;
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -15,6 +17,10 @@ final class ClientOutput extends MessageWriter {
   static final int CHUNK_BYTES = 32 << 10;
   private static final int STREAM_SOCKET_BYTES = 128 << 10;
 
+  /** What may wait for a client that does not read. A row that is longer counts as wide. */
+  static final int BACKED_UP_BYTES = 160 << 10;
+
+  final WideRows wideRows;
   private final Channel channel;
   private final QueryBatcher rounds;
 
@@ -26,6 +32,22 @@ final class ClientOutput extends MessageWriter {
   ClientOutput(Channel channel, QueryBatcher rounds) {
     this.channel = channel;
     this.rounds = rounds;
+    wideRows = new WideRows(channel.alloc());
+  }
+
+  /** Returns whether a wide row is written. If not, the session waits, and must then try again. */
+  boolean wideRow(Session session, int expectedBytes, Consumer<MessageWriter> row) {
+    ByteBuf message = wideRows.encode(session, expectedBytes, row);
+    if (message == null) {
+      return false;
+    }
+
+    write();
+    out.release();
+    out = message;
+    complete = message.writerIndex();
+    flush();
+    return true;
   }
 
   /**
@@ -86,6 +108,7 @@ final class ClientOutput extends MessageWriter {
   }
 
   void release() {
+    wideRows.release();
     out.release();
     out = Unpooled.EMPTY_BUFFER;
     complete = 0;

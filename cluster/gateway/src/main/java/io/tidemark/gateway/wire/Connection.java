@@ -45,8 +45,6 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
 
   private static final int TLS_BYTES = 8 << 10;
 
-  /** What may wait for a client that does not read, unless its rows are huge. */
-  private static final int BACKED_UP_BYTES = 160 << 10;
 
   private final Channel channel;
 
@@ -300,10 +298,12 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
       return;
     }
     if (!channel.isWritable()) {
-      outputBytes = Math.max(outputBytes, Math.max(BACKED_UP_BYTES, channel.bytesBeforeWritable()));
+      long unpaidBytes = channel.bytesBeforeWritable() - out.wideRows.paidBytes();
+      outputBytes = Math.max(outputBytes, Math.max(ClientOutput.BACKED_UP_BYTES, unpaidBytes));
     } else if (conversation == null || !conversation.isBusy()) {
       // Not before, so that a slow stream that has got its room is never cut off for lack of it.
       outputBytes = 0;
+      out.wideRows.release();
     }
     long bytes = fixedBytes + in.extraBytes() + outputBytes;
     if (memory == null) {

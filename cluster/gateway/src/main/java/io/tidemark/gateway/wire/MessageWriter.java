@@ -36,6 +36,11 @@ abstract class MessageWriter {
   /** Is called after a message that the client waits for. */
   abstract void flushSoon();
 
+  /** Returns the room to make for a row's text at once. An array that grows is there twice. */
+  int expectedRowBytes() {
+    return 0;
+  }
+
   /** Answers a request for encryption, with a lone byte and no message around it. */
   void answerEncryption(boolean accepted) {
     buffer().writeByte(accepted ? 'S' : 'N');
@@ -150,6 +155,8 @@ abstract class MessageWriter {
   void dataRow(List<Column> columns, FormatCodes formats, Zone zone, Batch batch, int row) {
     BytesVector text = SCRATCH.get();
     begin('D').writeShort(columns.size());
+    try {
+    text.reserveBytes(expectedRowBytes());
     for (int i = 0; i < columns.size(); i++) {
       SqlType type = columns.get(i).type();
       Vector vector = batch.column(i);
@@ -157,14 +164,14 @@ abstract class MessageWriter {
         BinaryFormat.write(type, vector, row, out);
       } else {
 
-        try {
           TextFormat.format(type, vector, row, zone, text);
           out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);
-        } finally {
-          text.clearAndShrink();
-        }
+text.clear();
       }
       RowSize.check(out.writerIndex() - complete);
+    }
+    } finally {
+      text.clearAndShrink();
     }
     end();
   }
@@ -175,7 +182,7 @@ abstract class MessageWriter {
   }
 
   void startCopyOut(CopyWriter writer) {
-    startCopy('H', writer.columnCount());
+    startCopy('H', writer.columns().size());
     if (writer.hasHeader()) {
       writer.writeHeader(begin('d'));
       end();
@@ -183,6 +190,7 @@ abstract class MessageWriter {
   }
 
   void copyRow(CopyWriter writer, Batch batch, int row) {
+    writer.expect(expectedRowBytes());
     writer.writeRow(batch, row, begin('d'));
     end();
   }

@@ -1,5 +1,9 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.types.text.Zone;
+import io.tidemark.gateway.format.RowSize;
+import io.tidemark.types.Batch;
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -70,6 +74,13 @@ class ReplyWriter extends MessageWriter {
       describedColumns = columns;
       describedFormats = formats;
     }
+  }
+
+  /** Overflows as the buffer would, but before the work of encoding. */
+  @Override
+  void dataRow(List<Column> columns, FormatCodes formats, Zone zone, Batch batch, int row) {
+    var _ = Objects.checkIndex(RowSize.estimate(columns, batch, row), BUFFER_BYTES);
+    super.dataRow(columns, formats, zone, batch, row);
   }
 
   /** Returns the length of the reply that is being written. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.format.RowSize;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Moves a started statement's rows and COPY data between it and the client. */
 final class ResultSender implements AutoCloseable {
   private static final int ROWS_PER_TURN = 2048;
+  private static final int BYTES_PER_TURN = 512 << 10;
 
   /** A statement that has had more turns than this lets all shorter ones go first. */
   private static final int PROMPT_TURNS = 16;
@@ -60,7 +62,6 @@ final class ResultSender implements AutoCloseable {
     this.client = client;
     this.planning = planning;
     this.formats = formats;
-    columns = Objects.requireNonNullElse(planning.plan().columns(), List.of());
     Vector[] values = Objects.requireNonNullElse(planning.constants(), parameters);
     if (planning.plan().statement() instanceof Statement.Subscribe) {
       // Subscribers to one text share what is made of it.
@@ -75,6 +76,7 @@ final class ResultSender implements AutoCloseable {
       refund.run();
       throw e;
     }
+    columns = execution instanceof CopyingOut copy ? copy.writer().columns() : Objects.requireNonNullElse(planning.plan().columns(), List.of());
     if (execution instanceof CopyingIn copy) {
       client.out().startCopyIn(copy.reader().columnCount());
       receiving = true;
@@ -120,6 +122,7 @@ final class ResultSender implements AutoCloseable {
     if (!execution.isReady()) {
       return Progress.BLOCKED;
     }
+    long bytesThisTurn = 0;
     for (int sentThisTurn = 0; ; sentThisTurn++) {
       if (rowsSent == limit && !(execution instanceof CopyingOut)) {
         planning.holdEpoch();
@@ -155,11 +158,23 @@ final class ResultSender implements AutoCloseable {
         planning.holdEpoch();
         return Progress.BLOCKED;
       }
-      if (sentThisTurn == ROWS_PER_TURN) {
+      if (sentThisTurn == ROWS_PER_TURN || bytesThisTurn > BYTES_PER_TURN) {
         await(ClientFutures.NOW);
         return Progress.BLOCKED;
       }
-      send(requireNonNull(batch));
+      Batch rows = requireNonNull(batch);
+      int next = row;
+      int bytes = RowSize.estimate(columns, rows, next);
+      Zone zone = client.session().variables().current().zone();
+      if (bytes <= ClientOutput.BACKED_UP_BYTES) {
+        write(client.out(), zone, rows, next);
+      } else if (!client.out().wideRow(client.session(), bytes, out -> write(out, zone, rows, next))) {
+        planning.holdEpoch();
+        return Progress.BLOCKED;
+      }
+      bytesThisTurn += bytes;
+      row++;
+      rowsSent++;
     }
   }
 
@@ -171,6 +186,7 @@ final class ResultSender implements AutoCloseable {
   public void close() {
     refund.run();
     refund = () -> {};
+    client.out().wideRows.abandon();
     execution.close();
   }
 
@@ -186,15 +202,12 @@ final class ResultSender implements AutoCloseable {
     }
   }
 
-  private void send(Batch rows) {
+  private void write(MessageWriter out, Zone zone, Batch rows, int index) {
     if (execution instanceof CopyingOut copy) {
-      client.out().copyRow(copy.writer(), rows, row);
+      out.copyRow(copy.writer(), rows, index);
     } else {
-      Zone zone = client.session().variables().current().zone();
-      client.out().dataRow(columns, formats, zone, rows, row);
+      out.dataRow(columns, formats, zone, rows, index);
     }
-    row++;
-    rowsSent++;
   }
 
   /** Returns true once the client has sent all of its data. */

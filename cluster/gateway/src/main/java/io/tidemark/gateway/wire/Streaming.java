@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.gateway.format.RowSize;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.execution.Subscribing;
@@ -78,7 +79,9 @@ final class Streaming {
         row = 0;
       }
       if (chunk != null) {
-        send(chunk, most - rowsSent);
+        if (!send(chunk, most - rowsSent)) {
+ break;
+ }
       } else if (rowsSent > 0 && most != Long.MAX_VALUE) {
         return suspend();
       } else {
@@ -109,7 +112,8 @@ final class Streaming {
     return ResultSender.Progress.SUSPENDED;
   }
 
-  private void send(Chunk from, long wanted) {
+  /** Returns false if the session must wait for a wide row. */
+  private boolean send(Chunk from, long wanted) {
     Batch rows = from.rows();
     int count = (int) Math.min(wanted, rows.size() - row);
     byte[] shared = count == rows.size() ? from.encodedAs(encoding) : null;
@@ -117,6 +121,12 @@ final class Streaming {
     if (shared != null) {
       client.out().repeat(shared);
       row += count;
+    } else if (isWide(rows)) {
+      int bytes = RowSize.estimate(columns, rows, first);
+      if (!client.out().wideRow(client.session(), bytes, out -> write(out, rows, first))) {
+        return false;
+      }
+      row++;
     } else if (count == rows.size() && from.roomBytes() > 0) {
       int start = client.out().complete;
       encode(rows, count, from.roomBytes());
@@ -128,17 +138,26 @@ final class Streaming {
     }
     subscription.rowsTaken();
     rowsSent += row - first;
+    return true;
   }
 
   /** Stops after so many bytes, since padding can make rows a thousand times their stored size. */
   private void encode(Batch rows, int count, long bytes) {
     long enough = client.out().complete + Math.max(0, bytes);
-    for (int end = row + count; row < end && client.out().complete <= enough; row++) {
-      if (writer != null) {
-        client.out().copyRow(writer, rows, row);
-      } else {
-        client.out().dataRow(columns, formats, zone, rows, row);
-      }
+    for (int end = row + count; row < end && client.out().complete <= enough && !isWide(rows); row++) {
+      write(client.out(), rows, row);
+    }
+  }
+
+  private boolean isWide(Batch rows) {
+    return RowSize.estimate(columns, rows, row) > ClientOutput.BACKED_UP_BYTES;
+  }
+
+  private void write(MessageWriter out, Batch rows, int index) {
+    if (writer != null) {
+      out.copyRow(writer, rows, index);
+    } else {
+      out.dataRow(columns, formats, zone, rows, index);
     }
   }
 }
