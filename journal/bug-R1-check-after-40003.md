@@ -26,4 +26,4 @@ Both go by epoch times alone, so a dead gateway or a lost message cannot break t
 **Test.** `WritesInDoubtTest`, with a serving node, a silent gateway and a transaction with DDL.
 
 **What the fix broke.** A tester found that a load with DDL which stood still kept its table locked for as long as other tables got large writes, since each restarted the leader's timer.
-The timer now runs while any write is in doubt. So a healthy load with DDL can get `57P03` if another's abandoned write goes on for over 40 s.
+Its timer now runs while its own write is in doubt. [The first version of that](bug-R86-abandoned-commit-fails-another-load.md) went by anybody's.

@@ -13,3 +13,16 @@ It is encoded in parts, between which the client's socket must have room. A shar
 **Test.** `PaddedRowsTest`.
 
 **Cost.** Each subscriber encodes heavily padded rows for itself.
+
+## With several clients
+
+**Found by** a tester of that fix. 40 sessions each asked for one row of 38 MB. A point query waited 14 s, 15 of them got `XX000` for lack of direct memory, and 15 connections ended without an error.
+
+**Cause.** A row was encoded on the event loop, and charged only afterwards. The short path had encoded it once before, only to find that it overflowed its buffer.
+
+**Fix.** `RowSize` estimates each row first. One of over 160 kB is charged to its session, or refused with `53000`, and then encoded on a thread for costly queries. That holds for results, `COPY` and subscriptions.
+A turn on the loop also ends after half a megabyte of narrower rows.
+
+**Test.** The gateway's `WideRowsTest`. Before the fix, its connection ended in the middle of a row.
+
+**Cost.** Each row's values are looked at twice, and a wide row changes threads twice. Neither was measured.

@@ -57,18 +57,12 @@ final class WriteTimers {
         state.history().newestCatalog().builds().stream().filter(Build::awaitsWrites).toList();
     sinceNanos.keySet().retainAll(waiting.stream().map(Build::id).toList());
 
-    // It may be the transaction's own write, or one that this has to wait for.
-    CommittedEpoch latest = state.history().latest();
-    // One that is in doubt may stand still until its transaction is given up.
-    boolean writing =
-        latest.errors().stream().anyMatch(ViewError::isLargeWrite)
-            && latest.errors().stream().noneMatch(error -> error.isInDoubtAt(latest.timeMicros()));
     List<CommitLogRecord> records = orphaned(state, gateways);
     for (Build build : waiting) {
       // A gateway that has restarted is heard again, but has lost the writes.
       long owner = state.requestOf(build).id().client();
       boolean isHeard = gateways.heard().stream().anyMatch(status -> status.incarnation() == owner);
-      if (writing && isHeard) {
+      if (isHeard && mayBeWriting(build, state.history().latest())) {
         sinceNanos.remove(build.id());
       }
       long waitedNanos = clock.nanos() - sinceNanos.computeIfAbsent(build.id(), _ -> clock.nanos());
@@ -78,6 +72,17 @@ final class WriteTimers {
       }
     }
     return records;
+  }
+
+  /**
+   * A large write may be the transaction's own, or one that it has to wait for. But its own stands
+   * still while it is in doubt, and only giving it up then frees its tables.
+   */
+  private static boolean mayBeWriting(Build build, CommittedEpoch latest) {
+    return latest.errors().stream().anyMatch(ViewError::isLargeWrite)
+        && latest.errors().stream()
+            .noneMatch(lock ->
+                build.id().equals(lock.stalledBuild()) && lock.isInDoubtAt(latest.timeMicros()));
   }
 
   /** Ends the backfills of transactions whose writes have died with their gateway. */

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param prior of a locked table, unless it has been given up
  * @param awaitedMicros the last epoch time at which the client of a large write is known to have
  *     waited for it. It is 0 in what releases up to 0.4.0 stored.
+ * @param stalledBuild the transaction with DDL that a large write is part of, once that write has
+ *     stood still for being in doubt
  */
 public record ViewError(
     RelationId view,
@@ -37,7 +39,8 @@ public record ViewError(
     boolean confined,
     @Nullable RelationState kind,
     @Nullable PriorVersion prior,
-    long awaitedMicros) {
+    long awaitedMicros,
+    @Nullable RelationId stalledBuild) {
 
   public ViewError {
     kind = kind == null ? UntypedErrors.stateOf(message) : kind;
@@ -52,7 +55,7 @@ public record ViewError(
       int operator,
       boolean confined,
       @Nullable RelationState kind) {
-    this(view, state, message, example, rows, operator, confined, kind, null, 0);
+    this(view, state, message, example, rows, operator, confined, kind, null, 0, null);
   }
 
   /** Counts rows that fail. */
@@ -85,17 +88,52 @@ public record ViewError(
 
   public ViewError withRows(long count) {
     return new ViewError(
-        view, state, message, example, count, operator, confined, kind, prior, awaitedMicros);
+        view,
+        state,
+        message,
+        example,
+        count,
+        operator,
+        confined,
+        kind,
+        prior,
+        awaitedMicros,
+        stalledBuild);
   }
 
   public ViewError withPrior(@Nullable PriorVersion version) {
     return new ViewError(
-        view, state, message, example, rows, operator, confined, kind, version, awaitedMicros);
+        view,
+        state,
+        message,
+        example,
+        rows,
+        operator,
+        confined,
+        kind,
+        version,
+        awaitedMicros,
+        stalledBuild);
   }
 
   public ViewError awaitedAt(long timeMicros) {
     return new ViewError(
-        view, state, message, example, rows, operator, confined, kind, prior, timeMicros);
+        view,
+        state,
+        message,
+        example,
+        rows,
+        operator,
+        confined,
+        kind,
+        prior,
+        timeMicros,
+        stalledBuild);
+  }
+
+  public ViewError stalling(RelationId build) {
+    return new ViewError(
+        view, state, message, example, rows, operator, confined, kind, prior, awaitedMicros, build);
   }
 
   /** Returns whether it is a large write that is {@linkplain WriteDoubt in doubt} at a time. */
@@ -115,7 +153,8 @@ public record ViewError(
         confined,
         kind,
         prior,
-        Math.max(awaitedMicros, change.awaitedMicros));
+        Math.max(awaitedMicros, change.awaitedMicros),
+        change.stalledBuild == null ? stalledBuild : change.stalledBuild);
   }
 
   /** Returns whether it counts rows, and not a state of the view. */
@@ -303,7 +342,8 @@ public record ViewError(
             confined,
             kind,
             prior,
-            awaitedMicros)
+            awaitedMicros,
+            stalledBuild)
         : this;
   }
 

@@ -77,6 +77,37 @@ class WritesInDoubtTest {
     assertThat(isLocked()).isFalse();
   }
 
+  @Test
+  void aLoadWithDdlOutlastsAnotherWriteThatIsInDoubt() {
+    await(writer.define(CREATE));
+    byte[] abandoned = await(writer.upload(LOAD, 0));
+    Session other = readers().getFirst();
+    CompletableFuture<?> commit =
+        other.commit(
+            await(other.latest()),
+            1,
+            List.of(CREATE.replace("loads", "others")),
+            List.of(LOAD.replace("loads", "others")),
+            new CompletableFuture<>());
+    awaitLock();
+    var _ = writer.cluster().write(abandoned, giveUp, Duration.ZERO);
+    simulation.await(
+        "both locks",
+        Duration.ofSeconds(30),
+        () ->
+            writer.cluster().newest().errors().stream().filter(ViewError::isLargeWrite).count()
+                == 2);
+    giveUp.complete(true);
+    letEpochTimePass();
+    simulation.network().setDelay(Duration.ofMillis(150), Duration.ofMillis(160));
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(commit).isNotDone();
+    assertReadsMustWait();
+
+    simulation.await("the commit", Duration.ofMinutes(10), commit::isDone);
+    assertThat(commit).isCompleted();
+  }
+
   private void assertReadsMustWait() {
     for (Session reader : readers()) {
       assertThatThrownBy(() -> count(reader)).hasMessageContaining("a large write");

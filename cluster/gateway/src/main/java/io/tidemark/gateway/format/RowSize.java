@@ -1,18 +1,19 @@
 package io.tidemark.gateway.format;
 
-import io.tidemark.types.ObjectVector;
-import io.tidemark.types.DecimalVector;
-import io.tidemark.types.SqlType;
-import io.tidemark.types.Vector;
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
-import java.util.stream.IntStream;
-import java.math.BigDecimal;
-import java.util.List;
-import static java.util.Objects.requireNonNull;
-import io.tidemark.query.QueryMemory;
+import io.tidemark.types.DecimalVector;
+import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Bounds a row as it is sent. Padding and digits can make that far more than a query has held. */
 public final class RowSize {
@@ -47,7 +48,9 @@ public final class RowSize {
           case BYTEA -> 2 * values.variableBytes(row);
           case TEXT, UNKNOWN, JSON, JSONB -> values.variableBytes(row);
           case VARCHAR -> values.variableBytes(row) + (type.isPadded() ? type.scale() : 0);
-          case ARRAY -> estimate(requireNonNull(type.element()), (Vector) ((ObjectVector) values).values[row]);
+          case ARRAY ->
+              estimate(
+                  requireNonNull(type.element()), (Vector) ((ObjectVector) values).values[row]);
         };
   }
 

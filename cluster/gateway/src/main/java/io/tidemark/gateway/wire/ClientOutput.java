@@ -1,12 +1,12 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.session.Session;
-import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.tidemark.gateway.session.QueryBatcher;
+import io.tidemark.gateway.session.Session;
+import java.util.function.Consumer;
 
 /**
  * One connection's messages to its client. They gather in one buffer until the client needs them,

@@ -45,7 +45,6 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
 
   private static final int TLS_BYTES = 8 << 10;
 
-
   private final Channel channel;
 
   private final LoopState shared;

@@ -156,20 +156,20 @@ abstract class MessageWriter {
     BytesVector text = SCRATCH.get();
     begin('D').writeShort(columns.size());
     try {
-    text.reserveBytes(expectedRowBytes());
-    for (int i = 0; i < columns.size(); i++) {
-      SqlType type = columns.get(i).type();
-      Vector vector = batch.column(i);
-      if (formats.isBinary(i) || vector.isNull(row)) {
-        BinaryFormat.write(type, vector, row, out);
-      } else {
+      text.reserveBytes(expectedRowBytes());
+      for (int i = 0; i < columns.size(); i++) {
+        SqlType type = columns.get(i).type();
+        Vector vector = batch.column(i);
+        if (formats.isBinary(i) || vector.isNull(row)) {
+          BinaryFormat.write(type, vector, row, out);
+        } else {
 
           TextFormat.format(type, vector, row, zone, text);
           out.writeInt(text.lengths[0]).writeBytes(text.data, text.starts[0], text.lengths[0]);
-text.clear();
+          text.clear();
+        }
+        RowSize.check(out.writerIndex() - complete);
       }
-      RowSize.check(out.writerIndex() - complete);
-    }
     } finally {
       text.clearAndShrink();
     }

@@ -1,16 +1,16 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.types.text.Zone;
-import io.tidemark.gateway.format.RowSize;
-import io.tidemark.types.Batch;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.gateway.format.RowSize;
+import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.text.Zone;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the replies to short queries into one buffer. It belongs to one thread. */

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.format.RowSize;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -9,6 +8,7 @@ import io.tidemark.gateway.execution.CopyingOut;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.execution.Subscribing;
+import io.tidemark.gateway.format.RowSize;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
@@ -76,7 +76,10 @@ final class ResultSender implements AutoCloseable {
       refund.run();
       throw e;
     }
-    columns = execution instanceof CopyingOut copy ? copy.writer().columns() : Objects.requireNonNullElse(planning.plan().columns(), List.of());
+    columns =
+        execution instanceof CopyingOut copy
+            ? copy.writer().columns()
+            : Objects.requireNonNullElse(planning.plan().columns(), List.of());
     if (execution instanceof CopyingIn copy) {
       client.out().startCopyIn(copy.reader().columnCount());
       receiving = true;
@@ -168,7 +171,9 @@ final class ResultSender implements AutoCloseable {
       Zone zone = client.session().variables().current().zone();
       if (bytes <= ClientOutput.BACKED_UP_BYTES) {
         write(client.out(), zone, rows, next);
-      } else if (!client.out().wideRow(client.session(), bytes, out -> write(out, zone, rows, next))) {
+      } else if (!client
+          .out()
+          .wideRow(client.session(), bytes, out -> write(out, zone, rows, next))) {
         planning.holdEpoch();
         return Progress.BLOCKED;
       }

@@ -1,9 +1,9 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.gateway.format.RowSize;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.gateway.execution.Subscribing;
+import io.tidemark.gateway.format.RowSize;
 import io.tidemark.gateway.session.Waiter;
 import io.tidemark.gateway.subscribe.Chunk;
 import io.tidemark.gateway.subscribe.Subscription;
@@ -80,8 +80,8 @@ final class Streaming {
       }
       if (chunk != null) {
         if (!send(chunk, most - rowsSent)) {
- break;
- }
+          break;
+        }
       } else if (rowsSent > 0 && most != Long.MAX_VALUE) {
         return suspend();
       } else {
@@ -144,7 +144,9 @@ final class Streaming {
   /** Stops after so many bytes, since padding can make rows a thousand times their stored size. */
   private void encode(Batch rows, int count, long bytes) {
     long enough = client.out().complete + Math.max(0, bytes);
-    for (int end = row + count; row < end && client.out().complete <= enough && !isWide(rows); row++) {
+    for (int end = row + count;
+        row < end && client.out().complete <= enough && !isWide(rows);
+        row++) {
       write(client.out(), rows, row);
     }
   }

@@ -6,6 +6,7 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
 import io.tidemark.plan.WriteDoubt;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
@@ -84,6 +85,10 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
     if (build != null
         && write.phase == Phase.APPLYING
         && WriteDoubt.hasBegun(write.touchedMicros, target.timeMicros())) {
+      write
+          .tableIds()
+          .forEach(
+              table -> target.listener().note(ViewError.largeWrites(table, 0).stalling(build)));
       return false;
     }
 
