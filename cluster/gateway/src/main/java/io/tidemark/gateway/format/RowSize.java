@@ -61,7 +61,7 @@ public final class RowSize {
 
   private static long digitsOf(DecimalVector numbers, int row) {
     if (numbers.scales[row] != DecimalVector.WIDE) {
-      return 21 + Math.abs(numbers.scales[row]);
+      return 21L + Math.abs(numbers.scales[row]);
     }
     BigDecimal number = numbers.getOrStandIn(row);
     return number.unscaledValue().bitLength() / 3 + Math.abs((long) number.scale());
