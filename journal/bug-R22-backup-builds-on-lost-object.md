@@ -20,4 +20,16 @@ A tester of the fix found that a turn of reading never ended with three workers,
 
 **Cost.** Up to about 18 GB and 550,000 reads a day, and two or more listings every 20 s. Manifests gain a field.
 
-**Limits.** In a large backup, damage within an object is found only when its turn comes, or ends with the shard's next base. What only older points need is not looked at.
+## Older points, and what `running` says
+
+`oldest_time` went on offering points that had lost an object. And a backup showed `running` with no point for any length of time, if bases were being uploaded, or if its store refused to give objects back.
+
+**Fix.** Each pass also searches the next 128 manifests' older objects, and reads another 4 MiB of them back. It goes from the newest down, so that one find settles what a lifecycle
+rule has deleted. Such a loss needs no new bases. The manifests note the first point after it, and the range that is shown begins there. A backup without a whole point of the last 10 s is `behind`.
+
+**Test.** `BackupReportsTest`. Five of its cases failed without the fix, and the sixth guards against `behind` on a resting cluster.
+
+**Cost.** Up to twice the reads, and a new state for programs that look at it.
+
+**What is left.** Only reading an object shows damage within it, so in a large backup that is found late, or not before the object has passed `keep`. Reading all of the newest point each hour
+would still leave an hour, and cost up to 72 times the state in downloads each day. The loss of an old object can take a nineteenth of `keep` to show.

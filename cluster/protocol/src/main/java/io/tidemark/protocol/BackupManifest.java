@@ -61,8 +61,12 @@ public record BackupManifest(
     }
   }
 
-  /** Says that the store has lost an object, which the points up to this one may need. */
-  public record Loss(Point upTo, String cause) {}
+  /**
+   * Says that the store has lost an object, which the points up to one may need.
+   *
+   * @param next the point after that, once there is one
+   */
+  public record Loss(Point upTo, String cause, @Nullable Point next) {}
 
   /**
    * An epoch that can be restored.
@@ -86,6 +90,14 @@ public record BackupManifest(
    * What the coordinators need of an epoch. Its catalog is stored apart, since it seldom changes.
    */
   public record Contents(CommittedEpoch epoch, BackupExtent catalog) {}
+
+  /** Returns the point from which on none is known to lack an object, if there is one. */
+  public @Nullable Point oldestWhole() {
+    if (loss == null || oldest == null) {
+      return oldest;
+    }
+    return loss.next == null || loss.next.number > oldest.number ? loss.next : oldest;
+  }
 
   /** Returns the last commit of which the backup holds anything. */
   public HistoryPoint reach() {

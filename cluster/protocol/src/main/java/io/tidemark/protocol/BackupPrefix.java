@@ -165,7 +165,8 @@ public record BackupPrefix(ObjectStore store) {
     return best;
   }
 
-  private Optional<BackupManifest> intactWithin(long first, long last) {
+  /** Returns the last manifest of a range that is neither missing nor damaged. */
+  public Optional<BackupManifest> intactWithin(long first, long last) {
     for (long number = last; number >= first; number--) {
       try {
         return Optional.of(manifest(number));
@@ -195,12 +196,14 @@ public record BackupPrefix(ObjectStore store) {
         .toList();
   }
 
-  /** Returns the names of all manifests and data objects from a number on, page by page. */
-  public Stream<String> namesFrom(long number) {
+  /** Returns the names of the manifests and data objects with numbers in a range, page by page. */
+  public Stream<String> namesWithin(long first, long last) {
+    String end = dataName(last + 1, 0, 0);
     return Stream.concat(
-        pages(MANIFESTS, "", PAGE_NAMES)
-            .takeWhile(name -> name.compareTo(manifestName(number)) <= 0),
-        pages(DATA, fileName(number, 0, 0).substring(0, DIGITS), LONG_PAGE_NAMES));
+        pages(MANIFESTS, manifestFile(last + 1), PAGE_NAMES)
+            .takeWhile(name -> name.compareTo(manifestName(first)) <= 0),
+        pages(DATA, fileName(first, 0, 0).substring(0, DIGITS), LONG_PAGE_NAMES)
+            .takeWhile(name -> name.compareTo(end) < 0));
   }
 
   private Stream<String> pages(String folder, String after, int size) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** An object store in memory, whose calls can fail before or after they have taken effect. */
 public final class SimulatedObjectStore implements ObjectStore {
@@ -18,6 +19,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final Set<String> refused = new HashSet<>();
   private final Simulation simulation;
   private double failingShare;
+  private Consumer<String> meddler = _ -> {};
 
   SimulatedObjectStore(Simulation simulation) {
     this.simulation = simulation;
@@ -33,6 +35,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     refused.add(name);
   }
 
+  /** Lets a test act as another client does, just before each call on an object or a folder. */
+  public void beforeEachCall(Consumer<String> action) {
+    meddler = action;
+  }
+
   /** Returns the objects themselves, for a test to look at or damage. */
   public NavigableMap<String, byte[]> objects() {
     return objects;
@@ -40,13 +47,13 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   @Override
   public boolean create(String name, byte[] contents) {
-    mayFail(() -> objects.putIfAbsent(name, contents));
+    begin(name, () -> objects.putIfAbsent(name, contents));
     return objects.putIfAbsent(name, contents) == null;
   }
 
   @Override
   public byte[] read(String name) {
-    mayFail(() -> {});
+    begin(name, () -> {});
     if (refused.contains(name)) {
       throw new ObjectStoreFailure(name + " may not be read", false);
     }
@@ -66,7 +73,7 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   @Override
   public List<String> list(String folder, String after, int limit) {
-    mayFail(() -> {});
+    begin(folder, () -> {});
     return objects.tailMap(folder + "/" + after, false).keySet().stream()
         .takeWhile(name -> name.startsWith(folder + "/"))
         .limit(limit)
@@ -76,11 +83,12 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   @Override
   public void delete(String name) {
-    mayFail(() -> objects.remove(name));
+    begin(name, () -> objects.remove(name));
     objects.remove(name);
   }
 
-  private void mayFail(Runnable effect) {
+  private void begin(String name, Runnable effect) {
+    meddler.accept(name);
     if (failingShare > 0 && simulation.random().nextDouble() < failingShare) {
       if (failingShare < 1 && simulation.random().nextBoolean()) {
         simulation.schedule(

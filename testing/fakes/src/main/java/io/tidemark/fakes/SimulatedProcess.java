@@ -76,9 +76,11 @@ final class SimulatedProcess implements Platform, Clock {
 
   @Override
   public ObjectStore objectStore(Map<String, String> options) {
+    // All hosts are one, with a server on each port.
+    String port = options.getOrDefault("endpoint", "").replaceFirst("^https?://[^:]*", "");
     return node.ownStore != null
         ? node.ownStore
-        : simulation.objectStore(requireNonNull(options.get("url")));
+        : simulation.objectStore(requireNonNull(options.get("url")) + port);
   }
 
   @Override

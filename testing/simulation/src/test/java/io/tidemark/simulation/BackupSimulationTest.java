@@ -8,13 +8,11 @@ import io.tidemark.fakes.SimulatedObjectStore;
 import io.tidemark.protocol.BackupPrefix;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.server.backup.RestoreSource;
-import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,13 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class BackupSimulationTest {
-  private static final long NEWEST = Long.MAX_VALUE;
-  private static final String STATE = "SELECT state, age < '10 s' FROM tidemark.backups";
-
-  private final Payments payments = new Payments(SimulatedCluster.Shape.small(3));
-  private final Backups backups = new Backups(payments.simulation, payments.cluster);
-
+class BackupSimulationTest extends BackupStory {
   @Test
   @Tag("slow")
   void everyPointHasTheBytesOfItsEpochWhileNodesAndTheStoreFail() {
@@ -372,57 +364,5 @@ class BackupSimulationTest {
     pay(1, 10);
     backups.restore(NEWEST);
     assertThat(payments.count(0)).contains(2);
-  }
-
-  private SimulatedNode nodeWhere(String condition) {
-    String name = payments.query("SELECT name FROM tidemark.nodes WHERE " + condition).getFirst();
-    return payments.simulation.nodes().stream()
-        .filter(node -> node.id().name().equals(name))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private void outgrowAllBases() {
-    define("CREATE TABLE noise (n bigint PRIMARY KEY, salt bigint)");
-    define(
-        "CREATE MATERIALIZED VIEW spread AS SELECT md5(n || '/' || salt) || md5(salt || '/' || n) AS hash, count(*) FROM noise GROUP BY 1");
-    assertThat(
-            payments.outcome(
-                payments
-                    .session(0)
-                    .write("INSERT INTO noise SELECT n, $1 FROM generate_series(1, 4000) n", 0)))
-        .contains(4000L);
-    for (int salt = 1; salt < 40; salt++) {
-      assertThat(payments.outcome(payments.session(0).write("UPDATE noise SET salt = $1", salt)))
-          .contains(4000L);
-    }
-    pay(0, 90);
-  }
-
-  private static List<String> textOf(RestoreSource source) {
-    return Backups.pagesOf(source).values().stream()
-        .flatMap(List::stream)
-        .map(HexFormat.of()::formatHex)
-        .toList();
-  }
-
-  private long now() {
-    return payments.node(0).platform().clock().wallMillis();
-  }
-
-  private void pay(int times, int thenWaitSeconds) {
-    assertThat(payments.pay(0, times)).isTrue();
-    payments.simulation.runFor(Duration.ofSeconds(thenWaitSeconds));
-  }
-
-  private void define(String sql) {
-    var _ = payments.cluster.eventually(session -> session.define(sql));
-  }
-
-  private void assertRefused(String sql, String reason) {
-    assertThatThrownBy(() -> define(sql))
-        .rootCause()
-        .hasMessageContaining(reason)
-        .hasFieldOrPropertyWithValue("state", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
   }
 }

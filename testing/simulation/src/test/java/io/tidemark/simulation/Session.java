@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
 import io.tidemark.protocol.Command;
@@ -87,6 +88,22 @@ final class Session {
   CompletableFuture<Void> define(String sql, CompletableFuture<?> cancel) {
     return latest()
         .thenCompose(snapshot -> cluster.execute((Statement.Ddl) bind(sql, snapshot), cancel));
+  }
+
+  /** Commits statements together that add no relation. */
+  CompletableFuture<Void> alterTogether(String... statements) {
+    return latest()
+        .thenCompose(snapshot -> {
+          Catalog catalog = snapshot.catalog();
+          List<Statement.Step> steps = new ArrayList<>();
+          for (String sql : statements) {
+            Statement.Ddl ddl = (Statement.Ddl) bind(sql, catalog);
+            steps.addAll(Statement.Steps.around(ddl).steps());
+            catalog = CatalogChanges.apply(catalog, ddl, List.of());
+          }
+          return cluster.execute(
+              new Statement.Steps(snapshot.epoch(), steps, false), new CompletableFuture<>());
+        });
   }
 
   /** Commits DDL and then inserts of constants as one transaction. */

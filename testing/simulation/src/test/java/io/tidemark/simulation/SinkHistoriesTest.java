@@ -160,6 +160,20 @@ class SinkHistoriesTest {
   }
 
   @Test
+  void aResumeIsJudgedWithTheRestOfItsTransaction() {
+    RestorePoint backup =
+        RestoreTest.originOf(nodes.outcome(nodes.session(0).latest()).orElseThrow());
+    run("INSERT INTO stock VALUES (2)");
+    RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
+
+    assertThatThrownBy(() ->
+            nodes.cluster.eventually(session ->
+                session.alterTogether("ALTER SINK out RENAME TO other", "ALTER SINK other RESUME")))
+        .rootCause()
+        .hasMessageContaining("topic is ahead");
+  }
+
+  @Test
   void aBackupStopsIfItHasCommitsThatTheClusterHasLost() {
     run(Backups.create("1 day"));
     List<SimulatedDisk.Image> old = nodes.copyDisks();

@@ -1,53 +1,37 @@
 package io.tidemark.coordinator.backup;
 
-import io.tidemark.protocol.BackupExtent;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.protocol.BackupManifest;
+import io.tidemark.protocol.BackupManifest.Loss;
 import io.tidemark.protocol.BackupManifest.Point;
 import io.tidemark.protocol.BackupPrefix;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that the store still has what the newest point needs, since each later point builds on it.
- * A pass looks for all of those objects in a listing, and reads the next few of them back.
+ * Checks now and then that the store still has a backup's objects, and which points a loss hits.
  */
 final class BackupAudit {
   private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
-  /** What a pass reads back, and what each request counts as. Stores charge for both. */
-  private static final int BYTES_PER_PASS = 4 << 20;
-
-  private static final int REQUEST_COST_BYTES = 32 << 10;
-
   private final BackupContext context;
   private final BackupPrefix prefix;
-
-  // Only the pass that is running uses these four.
-  private final NavigableMap<Long, int[]> nameHashesByManifest = new TreeMap<>();
-  private final NavigableMap<String, List<BackupExtent>> unread = new TreeMap<>();
-  private long readBackNumber;
-  private long readBackEnd;
+  private final ObjectChecks checks;
 
   private @Nullable Pass pass;
   private long passedNanos;
   private @Nullable String error;
 
-  private record Pass(Point point, CompletableFuture<Void> done) {}
+  private record Pass(Point oldest, Point newest, CompletableFuture<Optional<Loss>> found) {}
 
   BackupAudit(BackupContext context, BackupPrefix prefix) {
     this.context = context;
     this.prefix = prefix;
+    checks = new ObjectChecks(prefix);
     passedNanos = context.nanos() - PAUSE_NANOS;
   }
 
@@ -56,88 +40,65 @@ final class BackupAudit {
     return error;
   }
 
-  /** Does what is due, and returns the loss that it has found, if any. */
-  Optional<BackupManifest.Loss> step(Point newest) {
+  /** Does what is due for a range of points, and returns the loss that it has found, if any. */
+  Optional<Loss> step(Point oldest, Point newest) {
     if (pass == null && context.nanos() - passedNanos >= PAUSE_NANOS) {
-      Runnable check =
-          () -> {
-            lookFor(newest);
-            readBack(newest);
-          };
-      pass = new Pass(newest, CompletableFuture.runAsync(check, context.pool()));
+      pass =
+          new Pass(
+              oldest,
+              newest,
+              CompletableFuture.supplyAsync(() -> check(oldest, newest), context.pool()));
     }
-    if (pass == null || !pass.done.isDone()) {
+    if (pass == null || !pass.found.isDone()) {
       return Optional.empty();
     }
     Pass ended = pass;
     pass = null;
     passedNanos = context.nanos();
     error = null;
-    if (ended.done.isCompletedExceptionally()) {
-      ObjectStoreFailure failure = ObjectStoreFailure.of(ended.done.exceptionNow());
-      if (!failure.isLoss()) {
-        error = failure.isPassing() ? null : "it cannot be read back: " + failure.getMessage();
-      } else if (ended.point.firstNeeded() == newest.firstNeeded()) {
-        return Optional.of(new BackupManifest.Loss(newest, failure.getMessage()));
-      } else {
-        // The object may have been collected, so the newest point is checked at once.
-        passedNanos -= PAUSE_NANOS;
+    try {
+      Optional<Loss> loss = ObjectStoreFailure.resultOf(ended.found);
+      if (loss.isEmpty()
+          || (loss.get().next() == null
+              ? ended.newest.firstNeeded() == newest.firstNeeded()
+              : ended.oldest.firstNeeded() == oldest.firstNeeded())) {
+        return loss;
       }
+      // The object may have been collected, so the present points are checked at once.
+      passedNanos -= PAUSE_NANOS;
+    } catch (ObjectStoreFailure e) {
+      error = e.isPassing() ? null : "it cannot be read back: " + e.getMessage();
     }
     return Optional.empty();
   }
 
-  /** Only a read that fails proves a loss, since a listing may be out of date. */
-  private void lookFor(Point point) {
-    int[] listed =
-        prefix.namesFrom(point.firstNeeded()).mapToInt(String::hashCode).sorted().toArray();
-    IntPredicate isListed = hash -> Arrays.binarySearch(listed, hash) >= 0;
-    nameHashesByManifest.headMap(point.firstNeeded()).clear();
-    for (long number = point.firstNeeded(); number <= point.number(); number++) {
-      int[] needed = nameHashesByManifest.get(number);
-      if (needed == null || !Arrays.stream(needed).allMatch(isListed)) {
-        List<String> names =
-            Stream.concat(
-                    Stream.of(BackupPrefix.manifestName(number)),
-                    objectsOf(number, point).keySet().stream())
-                .toList();
-        names.stream().filter(name -> !isListed.test(name.hashCode())).forEach(prefix::require);
-        nameHashesByManifest.put(number, names.stream().mapToInt(String::hashCode).toArray());
+  private Optional<Loss> check(Point oldest, Point newest) {
+    try {
+      checks.pass(oldest, newest);
+      return Optional.empty();
+    } catch (ObjectStoreFailure e) {
+      if (!e.isLoss()) {
+        throw e;
       }
+      return Optional.of(lossOf(checks.suspect(), oldest, newest, e.getMessage()));
     }
   }
 
-  private void readBack(Point point) {
-    unread.keySet().removeIf(name -> BackupPrefix.numberOf(name) < point.firstNeeded());
-    if (readBackNumber == 0) {
-      // Many workers write faster than this reads, so a turn must not follow the newest point.
-      readBackEnd = point.number();
+  private Loss lossOf(long number, Point oldest, Point newest, String cause) {
+    if (number >= newest.firstNeeded()) {
+      return new Loss(newest, cause, null);
     }
-    for (long left = BYTES_PER_PASS; left > 0; left -= REQUEST_COST_BYTES) {
-      Map.Entry<String, List<BackupExtent>> object = unread.firstEntry();
-      if (object != null) {
-        byte[] bytes = prefix.store().read(object.getKey());
-        object.getValue().forEach(extent -> extent.check(bytes));
-        unread.remove(object.getKey());
-        left -= bytes.length;
-      } else if (readBackNumber < readBackEnd) {
-        long next = Math.max(readBackNumber + 1, point.firstNeeded());
-        unread.putAll(objectsOf(next, point));
-        readBackNumber = next;
-      } else {
-        readBackNumber = 0;
-        return;
-      }
-    }
-  }
-
-  /** Returns the extents that a manifest names by their objects, but for those that may be gone. */
-  private Map<String, List<BackupExtent>> objectsOf(long number, Point point) {
-    BackupManifest manifest = prefix.manifest(number);
-    return Stream.concat(
-            manifest.pieces().stream().flatMap(piece -> piece.extents().stream()),
-            Stream.ofNullable(manifest.contents()).map(BackupManifest.Contents::catalog))
-        .filter(extent -> BackupPrefix.numberOf(extent.object()) >= point.firstNeeded())
-        .collect(Collectors.groupingBy(BackupExtent::object));
+    Optional<BackupManifest> lastHit =
+        prefix.lastThat(
+            each -> requireNonNull(each.newest()).firstNeeded() <= number,
+            Math.max(number, oldest.number()),
+            newest.number());
+    return new Loss(
+        lastHit.map(BackupManifest::newest).orElse(oldest),
+        cause,
+        lastHit
+            .flatMap(hit -> prefix.intactWithin(hit.number() + 1, hit.number() + 1))
+            .map(BackupManifest::newest)
+            .orElse(newest));
   }
 }

@@ -4,11 +4,13 @@ import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.SecretOptions;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupPrefix;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.runtime.Platform;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,24 +34,60 @@ record BackupContext(
     return new BackupPrefix(platform.objectStore(backup.options()));
   }
 
-  CompletableFuture<Optional<BackupPrefix.Tip>> tipOf(BackupDefinition backup) {
+  /**
+   * Where a backup's prefix stands.
+   *
+   * @param rivals the cluster's other backups that may lead to it too
+   */
+  record Standing(BackupPrefix.Tip tip, List<BackupDefinition> rivals) {}
+
+  /** Asks the store of one of a catalog's backups, which comes to nothing if it has no manifest. */
+  CompletableFuture<Optional<Standing>> standingOf(BackupDefinition backup, Catalog catalog) {
     return CompletableFuture.supplyAsync(
         () -> {
           SecretOptions.missingFrom(backup.options())
               .ifPresent(reason -> {
                 throw new ObjectStoreFailure(reason, false);
               });
-          return prefixOf(backup).tip();
+          return prefixOf(backup)
+              .tip()
+              .map(tip ->
+                  new Standing(
+                      tip,
+                      catalog.backups().stream()
+                          .filter(other -> !other.name().equals(backup.name()))
+                          .filter(other -> mayBeAuthor(other, tip.manifest()))
+                          .toList()));
         },
         pool);
+  }
+
+  /**
+   * A manifest of release 0.4.0 has only an address, which may have changed since. So any backup
+   * with that URL may have written it, unless its own server does not have it.
+   */
+  private boolean mayBeAuthor(BackupDefinition backup, BackupManifest manifest) {
+    BackupManifest.Author author = manifest.author();
+    if (!backup.mayHaveHad(author.address())) {
+      return false;
+    } else if (author.backup() != null) {
+      return author.backup().equals(backup.name());
+    }
+    try {
+      return SecretOptions.missingFrom(backup.options()).isPresent()
+          || prefixOf(backup).manifest(manifest.number()).author().equals(author);
+    } catch (ObjectStoreFailure e) {
+      return !e.isLoss();
+    }
   }
 
   boolean hasWritten(BackupManifest manifest) {
     return manifest.author().isOf(state.placement().lineage());
   }
 
-  /** Says why a backup may not write the manifest after this one, unless it may. */
-  Optional<String> refusal(BackupDefinition backup, BackupManifest newest) {
+  /** Says why a backup may not write the manifest after the newest, unless it may. */
+  Optional<String> refusal(BackupDefinition backup, Standing standing) {
+    BackupManifest newest = standing.tip.manifest();
     if (hasWritten(newest)) {
       if (!newest.reach().leadsTo(state.placement(), state.history().latest().epoch())) {
         // They may be the only copy, so they are neither built on nor collected.
@@ -58,9 +96,8 @@ record BackupContext(
                 .formatted(backup.url()));
       }
       // The backup with the shorter keep would delete the other's points.
-      return state.history().newestCatalog().backups().stream()
-          .filter(other -> !other.name().equals(backup.name()))
-          .filter(other -> mayBeAuthor(other, newest.author(), backup))
+      return standing.rivals.stream()
+          .filter(_ -> !hasKeptAddress(backup, newest.author()))
           .findFirst()
           .map(other -> "%s writes to %s already".formatted(other, backup.url()));
     }
@@ -76,17 +113,11 @@ record BackupContext(
                     : ", which has gone on since this cluster was restored, or is not the one that it came from"));
   }
 
-  /**
-   * A manifest of release 0.4.0 has only an address, which may have changed since. So any backup
-   * with that URL may have written it, unless the asking one exists and has that very address.
-   */
-  private boolean mayBeAuthor(
-      BackupDefinition other, BackupManifest.Author author, BackupDefinition asking) {
-    return other.mayHaveHad(author.address())
-        && (author.backup() != null
-            ? author.backup().equals(other.name())
-            : !asking.address().equals(author.address())
-                || state.history().newestCatalog().backup(asking.name()).isEmpty());
+  /** Returns whether a backup exists already, at the very address that release 0.4.0 has noted. */
+  private boolean hasKeptAddress(BackupDefinition backup, BackupManifest.Author author) {
+    return author.backup() == null
+        && backup.address().equals(author.address())
+        && state.history().newestCatalog().backup(backup.name()).isPresent();
   }
 
   BackupManifest.Author author(BackupDefinition backup, int takeovers) {

@@ -47,6 +47,7 @@ final class BackupRounds {
   private final long originNanos;
 
   private BackupManifest last;
+  private BackupManifest.@Nullable Loss lastLoss;
   private @Nullable Round round;
   private @Nullable CompletableFuture<BackupManifest> writing;
   private @Nullable StoredCatalog storedCatalog;
@@ -62,6 +63,7 @@ final class BackupRounds {
     this.context = context;
     this.backup = backup;
     this.last = last;
+    lastLoss = last.loss();
     prefix = context.prefixOf(backup);
     chains = new BackupChains(last.chains());
     audit = new BackupAudit(context, prefix);
@@ -79,6 +81,11 @@ final class BackupRounds {
 
   BackupAudit audit() {
     return audit;
+  }
+
+  /** Has the next manifests tell of a loss on which no later point builds. */
+  void record(BackupManifest.Loss loss) {
+    lastLoss = loss;
   }
 
   /** Returns for how long the present round has run, or 0 between two. */
@@ -155,10 +162,13 @@ final class BackupRounds {
     }
     long number = next();
     BackupManifest.Author author = context.author(backup, last.author().takeovers());
-    BackupManifest.Loss loss = last.loss();
     long runMillis = (begunNanos - originNanos) / 1_000_000;
     List<BackupManifest.Chain> reached = chains.chains();
     Point newest = isPoint ? pointOf(ended.epoch) : last.newest();
+    if (isPoint && lastLoss != null && lastLoss.next() == null) {
+      lastLoss = new BackupManifest.Loss(lastLoss.upTo(), lastLoss.cause(), newest);
+    }
+    BackupManifest.Loss loss = lastLoss;
     CompletableFuture<Optional<Contents>> contents =
         isPoint
             ? store(ended.catalog)

@@ -5,8 +5,6 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Lineage;
@@ -15,7 +13,6 @@ import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
-import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,48 +60,26 @@ public final class BackupSupervisor {
   }
 
   /**
-   * Asks the store whether a statement must be refused. One that is away refuses nothing, since no
-   * manifest is written without the same check.
+   * Asks the store why a backup may not start, as a transaction's catalog has it. One that is away
+   * refuses nothing, since no manifest is written without the same check.
    */
-  public CompletableFuture<Optional<String>> refusalOf(Statement.ChangeBackup change) {
-    return startedBy(change)
-        .map(backup ->
-            context
-                .tipOf(backup)
-                .thenApplyAsync(
-                    tip -> tip.flatMap(found -> context.refusal(backup, found.manifest())), loop)
-                .thenApplyAsync(
-                    refusal -> {
-                      if (refusal.isEmpty()) {
-                        context
-                            .prefixOf(backup)
-                            .requireFencing(context.platform().newRandom().nextLong());
-                      }
-                      return refusal;
-                    },
-                    context.pool())
-                .exceptionally(thrown ->
-                    Optional.of(ObjectStoreFailure.of(thrown))
-                        .filter(failure -> !failure.isPassing())
-                        .map(ObjectStoreFailure::getMessage))
-                .thenApply(reason -> reason.map((backup + " cannot run: ")::concat)))
-        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
-  }
-
-  private Optional<BackupDefinition> startedBy(Statement.ChangeBackup change) {
-    Catalog catalog = context.state().history().newestCatalog();
-    if (change.action() == Statement.ChangeBackup.Operation.CREATE
-        && catalog.backup(change.name()).isEmpty()) {
-      try {
-        return CatalogChanges.apply(catalog, change, List.of()).backup(change.name());
-      } catch (SqlException _) {
-        // The statement will get this error when it runs.
-        return Optional.empty();
-      }
-    }
-    return catalog
-        .backup(change.name())
-        .filter(_ -> change.action() == Statement.ChangeBackup.Operation.RESUME);
+  public CompletableFuture<Optional<String>> refusalOf(BackupDefinition backup, Catalog catalog) {
+    return context
+        .standingOf(backup, catalog)
+        .thenApplyAsync(standing -> standing.flatMap(found -> context.refusal(backup, found)), loop)
+        .thenApplyAsync(
+            refusal -> {
+              if (refusal.isEmpty()) {
+                context.prefixOf(backup).requireFencing(context.platform().newRandom().nextLong());
+              }
+              return refusal;
+            },
+            context.pool())
+        .exceptionally(thrown ->
+            Optional.of(ObjectStoreFailure.of(thrown))
+                .filter(failure -> !failure.isPassing())
+                .map(ObjectStoreFailure::getMessage))
+        .thenApply(reason -> reason.map((backup + " cannot run: ")::concat));
   }
 
   private void followCatalog() {

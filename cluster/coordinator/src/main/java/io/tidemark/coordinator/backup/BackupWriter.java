@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class BackupWriter {
   private final BackupDefinition backup;
   private final long startedMillis;
 
-  private @Nullable CompletableFuture<Optional<BackupPrefix.Tip>> reading;
+  private @Nullable CompletableFuture<Optional<BackupContext.Standing>> reading;
   private @Nullable CompletableFuture<BackupManifest> claiming;
   private @Nullable BackupRounds rounds;
   private BackupCollector collector;
@@ -86,27 +87,35 @@ final class BackupWriter {
         }
       } else if (reading != null) {
         if (reading.isDone()) {
-          open(ObjectStoreFailure.resultOf(reading).orElse(null));
+          open(ObjectStoreFailure.resultOf(reading));
           reading = null;
         }
       } else if (!(backup.paused() && isRead) && context.nanos() - nextTryNanos >= 0) {
-        reading = context.tipOf(backup);
+        reading = context.standingOf(backup, context.state().history().newestCatalog());
       }
     } catch (ObjectStoreFailure e) {
       fail(e);
     }
   }
 
-  /** After a loss the prefix is claimed again, which gives every shard a new base. */
+  /**
+   * After a loss of the newest point the prefix is claimed again, which gives every shard a new
+   * base.
+   */
   private void audit(BackupRounds running) {
     BackupManifest last = running.last();
+    BackupManifest.Point oldest = last.oldestWhole();
     // A claim names the point before it, on which nothing builds.
-    if (last.contents() == null || last.newest() == null) {
+    if (last.contents() == null || last.newest() == null || oldest == null) {
       return;
     }
-    unrecorded = running.audit().step(last.newest()).orElse(null);
-    if (unrecorded != null) {
-      throw ObjectStoreFailure.loss(unrecorded.cause());
+    BackupManifest.Loss loss = running.audit().step(oldest, last.newest()).orElse(null);
+    if (loss != null && loss.next() != null) {
+      LOG.warn("Backup {} has lost older points: {}", backup.name(), loss.cause());
+      running.record(loss);
+    } else if (loss != null) {
+      unrecorded = loss;
+      throw ObjectStoreFailure.loss(loss.cause());
     }
   }
 
@@ -115,9 +124,9 @@ final class BackupWriter {
     collector.close();
   }
 
-  private void open(BackupPrefix.@Nullable Tip tip) {
-    Optional<String> refusal =
-        tip == null ? Optional.empty() : context.refusal(backup, tip.manifest());
+  private void open(Optional<BackupContext.Standing> standing) {
+    BackupPrefix.Tip tip = standing.map(BackupContext.Standing::tip).orElse(null);
+    Optional<String> refusal = standing.flatMap(found -> context.refusal(backup, found));
     isRead = true;
     isRefused = refusal.isPresent();
     known = tip == null || isRefused ? null : tip.manifest();
@@ -171,7 +180,7 @@ final class BackupWriter {
               null,
               unrecorded == null || old.newest() == null
                   ? old.loss()
-                  : new BackupManifest.Loss(old.newest(), unrecorded.cause()));
+                  : new BackupManifest.Loss(old.newest(), unrecorded.cause(), null));
     }
     BackupPrefix prefix = context.prefixOf(backup);
     long random = context.platform().newRandom().nextLong();
@@ -199,40 +208,47 @@ final class BackupWriter {
   }
 
   ClusterReport.BackupReport report() {
-    long busyNanos = rounds == null ? context.nanos() - nextTryNanos : rounds.busyNanos();
-    String trouble =
-        error == null && !backup.paused() && busyNanos > PATIENCE.toNanos()
-            ? "the store is slow to answer"
-            : error;
-    String state = trouble == null ? "running" : "unreachable";
+    BackupManifest.Point oldest = known == null || unrecorded != null ? null : known.oldestWhole();
+    BackupManifest.Point newest = known == null ? null : known.newest();
+    long ageMillis =
+        context.nodes().agreedWallMillis() - (newest == null ? startedMillis : newest.timeMillis());
+    String trouble = trouble();
+    String state = "running";
     if (backup.paused()) {
       state = "paused";
     } else if (isRefused) {
       state = "stopped";
+    } else if (trouble != null) {
+      state = "unreachable";
+    } else if (ageMillis > PATIENCE.toMillis() || (oldest == null && newest != null)) {
+      state = "behind";
     }
-    BackupManifest.Point newest = known == null ? null : known.newest();
-    long ageMillis =
-        context.nodes().agreedWallMillis() - (newest == null ? startedMillis : newest.timeMillis());
     return new ClusterReport.BackupReport(
         backup.name(),
         state,
-        known == null ? null : known.oldest(),
-        newest,
+        oldest,
+        oldest == null ? null : newest,
         Math.max(0, ageMillis),
         trouble == null ? remark() : trouble);
   }
 
+  private @Nullable String trouble() {
+    if (error != null || backup.paused()) {
+      return error;
+    }
+    long busyNanos = rounds == null ? context.nanos() - nextTryNanos : rounds.busyNanos();
+    if (busyNanos > PATIENCE.toNanos()) {
+      return "the store is slow to answer";
+    }
+    return rounds == null ? null : rounds.audit().error();
+  }
+
   /** Returns what is wrong although the uploads work. */
   private @Nullable String remark() {
-    if (rounds != null && rounds.audit().error() != null) {
-      return rounds.audit().error();
-    }
-    if (collector.error() != null || known == null) {
-      return collector.error();
-    }
-    BackupManifest.Loss loss = known.loss();
-    return loss == null || known.oldest() == null || known.oldest().number() > loss.upTo().number()
-        ? null
+    BackupManifest.Loss loss =
+        known == null || Objects.equals(known.oldestWhole(), known.oldest()) ? null : known.loss();
+    return loss == null
+        ? collector.error()
         : "only the points after %s are known to be whole, since %s"
             .formatted(Instant.ofEpochMilli(loss.upTo().timeMillis()), loss.cause());
   }

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -53,6 +54,7 @@ final class DiskHogs {
     final Map<RelationId, Long> racing = new TreeMap<>();
 
     long sampledNanos;
+    boolean isShort;
   }
 
   DiskHogs(Clock clock) {
@@ -72,9 +74,30 @@ final class DiskHogs {
     return all;
   }
 
+  /**
+   * Returns the largest of some relations on a disk that is short, if it would not be without them.
+   * It does not matter how many they are, or how slowly they have grown.
+   */
+  Optional<RelationId> largestInTheWay(Set<RelationId> some, Predicate<NodeId> workers) {
+    for (Map.Entry<NodeId, Sizes> worker : sizesByWorker.entrySet()) {
+      Sizes sizes = worker.getValue();
+      if (sizes.isShort && workers.test(worker.getKey())) {
+        Map<RelationId, Long> theirs = new TreeMap<>(sizes.latest);
+        theirs.keySet().retainAll(some);
+        if (sum(theirs) > SHORT_SHARE * sum(sizes.latest)) {
+          return theirs.entrySet().stream()
+              .max(Map.Entry.comparingByValue())
+              .map(Map.Entry::getKey);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Takes a worker's report, given the share of its disk that is free. */
   void accept(NodeId worker, ToCoordinator.StorageStatus status, double freeShare) {
     Sizes sizes = sizesByWorker.computeIfAbsent(worker, _ -> new Sizes());
+    sizes.isShort = freeShare < SHORT_SHARE;
     sizes.latest = new HashMap<>();
     for (ToCoordinator.Bytes held : status.bytes()) {
       if (held.relation() != null && held.purpose().equals("live rows")) {

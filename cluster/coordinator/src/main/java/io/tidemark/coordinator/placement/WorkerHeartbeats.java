@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -65,6 +66,11 @@ public final class WorkerHeartbeats {
   /** Returns the relations that are about to fill the disk of a worker that is up. */
   public Set<RelationId> diskHogs() {
     return diskHogs.on(this::isUp);
+  }
+
+  /** See {@link DiskHogs#largestInTheWay}. */
+  public Optional<RelationId> largestOnAShortDisk(Set<RelationId> relations) {
+    return diskHogs.largestInTheWay(relations, this::isUp);
   }
 
   public void accept(NodeId worker, ToCoordinator.StorageStatus status) {

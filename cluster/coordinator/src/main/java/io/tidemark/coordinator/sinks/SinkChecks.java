@@ -5,8 +5,7 @@ import io.tidemark.connectors.SinkFailure;
 import io.tidemark.coordinator.backup.BackupSupervisor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.SecretOptions;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
@@ -17,6 +16,7 @@ import io.tidemark.protocol.SinkPosition;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,7 +73,7 @@ public final class SinkChecks {
         request.command() instanceof Command.Define define ? define.ddl().parts() : List.of();
     held.computeIfAbsent(
         List.of(request.id().client(), request.id().sequence()),
-        _ -> new Held(request, clock.nanos(), parts.stream().map(this::check).toList()));
+        _ -> new Held(request, clock.nanos(), checksOf(parts)));
     step();
   }
 
@@ -103,27 +103,22 @@ public final class SinkChecks {
             new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason)));
   }
 
-  private Check check(Statement.Ddl ddl) {
-    if (ddl instanceof Statement.ChangeBackup change) {
-      return new Check(backups.refusalOf(change), Optional.empty());
+  private List<Check> checksOf(List<Statement.Ddl> parts) {
+    OutputStarts starts = new OutputStarts(state.history().newestCatalog(), parts);
+    List<Check> checks = new ArrayList<>();
+    for (BackupDefinition backup : starts.backups()) {
+      checks.add(new Check(backups.refusalOf(backup, starts.catalog()), Optional.empty()));
     }
-    Catalog catalog = state.history().newestCatalog();
-    if (ddl instanceof Statement.Create(Relation.View view, _, _)
-        && view.isSink()
-        && catalog.find(view.name()).isEmpty()) {
+    for (Sink sink : starts.newSinks()) {
       // A sink may be created while its brokers are away.
-      return ask(Sink.of(view), List.of(), _ -> Optional.empty(), Optional.empty());
+      checks.add(ask(sink, List.of(), _ -> Optional.empty(), Optional.empty()));
     }
-    if (ddl instanceof Statement.AlterSink alter
-        && alter.action() == Statement.AlterSink.Action.RESUME
-        && catalog.find(alter.name()).orElse(null) instanceof Relation.View view) {
-      for (SinkProgress progress : state.history().latest().sinks()) {
-        if (progress.version().equals(view.id())) {
-          return checkResume(Sink.of(view), progress);
-        }
-      }
+    for (SinkProgress progress : state.history().latest().sinks()) {
+      starts
+          .resumedSink(progress.version())
+          .ifPresent(sink -> checks.add(checkResume(sink, progress)));
     }
-    return Check.decided(Optional.empty());
+    return checks;
   }
 
   /**

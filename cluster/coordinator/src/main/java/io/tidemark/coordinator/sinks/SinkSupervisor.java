@@ -56,6 +56,7 @@ public final class SinkSupervisor {
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final long random;
+  private final BacklogRoom room;
 
   /** By the id of a sink's first version, and then by slice. */
   private final Map<RelationId, SortedMap<Integer, SliceStatus>> statuses = new HashMap<>();
@@ -72,6 +73,7 @@ public final class SinkSupervisor {
     this.state = state;
     this.workers = workers;
     this.random = random;
+    room = new BacklogRoom(platform.clock(), workers);
   }
 
   /** Has each slice sent up to a served epoch, by the leader of its shard. */
@@ -159,6 +161,11 @@ public final class SinkSupervisor {
     Map<RelationId, Long> priorEpochs = PriorVersion.epochsIn(epoch.errors());
     boolean isServed = !awaitsDdl && !history.wouldWithhold(epoch);
     Map<String, List<Dropped>> dropped = droppedIn(epoch.epoch(), before.values(), history);
+    room.review(
+        last.sinks().stream()
+            .filter(progress -> hasGrowingBacklog(progress, history.catalogOf(last)))
+            .map(SinkProgress::origin)
+            .collect(Collectors.toSet()));
     List<SinkProgress> after = new ArrayList<>();
     before.forEach((id, progress) -> {
       Relation.View view = (Relation.View) catalog.get(id);
@@ -286,15 +293,17 @@ public final class SinkSupervisor {
       return "its topic is ahead: it has changes of an epoch %d that this cluster has lost"
           .formatted(abandoned.get().stamp().epoch());
     }
-    // Its sources would otherwise wait for it. A snapshot that is being sent grows no more.
-    boolean grows =
-        sink.isPaused()
+    return room.mustGiveWay(progress.origin()) ? "its backlog was about to fill a disk" : null;
+  }
+
+  /** A snapshot that is being sent grows no more. */
+  private boolean hasGrowingBacklog(SinkProgress progress, Catalog catalog) {
+    return !progress.hasLostChanges()
+        && backlogBytes(progress) > 0
+        && (Sink.of((Relation.View) catalog.get(progress.version())).isPaused()
             || progress.stop() != null
             || errorOf(progress).isPresent()
-            || backlogBytes(progress) > workers.worstStrain().freeDiskBytes();
-    return grows && backlogBytes(progress) > 0 && workers.diskHogs().contains(progress.origin())
-        ? "its backlog was about to fill a disk"
-        : null;
+            || backlogBytes(progress) > workers.worstStrain().freeDiskBytes());
   }
 
   /** Describes the published sinks. */

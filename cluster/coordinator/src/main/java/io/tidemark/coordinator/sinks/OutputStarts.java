@@ -1,0 +1,85 @@
+package io.tidemark.coordinator.sinks;
+
+import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Statement.ChangeBackup.Operation;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The sinks and backups that a transaction creates or resumes, as its other statements leave them.
+ */
+final class OutputStarts {
+  private final List<Sink> newSinks = new ArrayList<>();
+  private final Set<RelationId> resumedSinks = new HashSet<>();
+  private final Set<String> backups = new HashSet<>();
+  private Catalog catalog;
+
+  OutputStarts(Catalog before, List<Statement.Ddl> parts) {
+    catalog = before;
+    parts.forEach(this::follow);
+  }
+
+  private void follow(Statement.Ddl ddl) {
+    switch (ddl) {
+      case Statement.Create(Relation.View view, _, _)
+          when view.isSink() && catalog.find(view.name()).isEmpty() ->
+          newSinks.add(Sink.of(view));
+      case Statement.AlterSink alter -> {
+        if (apply(alter) && alter.action() == Statement.AlterSink.Action.RESUME) {
+          catalog.find(alter.name()).map(Relation::id).ifPresent(resumedSinks::add);
+        }
+      }
+      case Statement.ChangeBackup change -> {
+        if (apply(change)
+            && (change.action() == Operation.CREATE || change.action() == Operation.RESUME)) {
+          backups.add(change.name());
+        }
+      }
+      case Statement.Rename _, Statement.Drop _ -> {
+        var _ = apply(ddl);
+      }
+      default -> {}
+    }
+  }
+
+  /** Returns whether a statement has had an effect. */
+  private boolean apply(Statement.Ddl ddl) {
+    long version = catalog.version();
+    try {
+      catalog = CatalogChanges.apply(catalog, ddl, List.of());
+    } catch (SqlException _) {
+      // It is about a relation that the transaction makes, or will get this error when it runs.
+    }
+    return catalog.version() != version;
+  }
+
+  /** Returns the catalog with the sinks' and backups' changes. */
+  Catalog catalog() {
+    return catalog;
+  }
+
+  List<Sink> newSinks() {
+    return newSinks;
+  }
+
+  Optional<Sink> resumedSink(RelationId id) {
+    return catalog
+        .find(id)
+        .filter(_ -> resumedSinks.contains(id))
+        .map(view -> Sink.of((Relation.View) view));
+  }
+
+  List<BackupDefinition> backups() {
+    return catalog.backups().stream().filter(backup -> backups.contains(backup.name())).toList();
+  }
+}

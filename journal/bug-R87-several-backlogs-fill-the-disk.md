@@ -1,0 +1,14 @@
+# R87: several sinks' backlogs filled a disk
+
+**Found by** a tester of the sinks.
+
+**How it showed.** Five sinks' brokers were away. None was given up, the disk filled, and unrelated writes and sources stopped.
+
+**Cause.** A backlog was deleted only if it alone made a quarter of all growth, and grew fast.
+
+**Fix.** Once a disk is short, the backlogs that cannot be sent count together, by their size. If the shortage would end without them, the largest goes, and the next only 20 s later.
+That also covers one backlog that has grown slowly for days. Giving up all at once would lose sinks for which there is room.
+
+**Test.** `SinksOnShortDisksTest`, whose case with six sinks failed without the fix.
+
+**Cost.** Writes can be refused for the moments until the space is free.

@@ -1,0 +1,42 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backlogs give way before all sources and writes have to wait for the disks. */
+class SinksOnShortDisksTest {
+  private static final String SINK =
+      "CREATE SINK %s FROM %s WITH (connector = 'simulated', topic = '%1$s', envelope = 'upsert', key = 'id')";
+
+  private final Payments nodes = new Payments(SimulatedCluster.Shape.small(3));
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void backlogsCountTogetherButASmallOneIsSpared(int largeOnes) {
+    nodes.cluster.topics.away = true;
+    nodes.runAndWait("CREATE TABLE pages (id int PRIMARY KEY, body text)");
+    nodes.runAndWait("CREATE TABLE notes (id int PRIMARY KEY)");
+    nodes.runAndWait(SINK.formatted("small", "notes"));
+    IntStream.range(0, largeOnes)
+        .forEach(n -> nodes.runAndWait(SINK.formatted("large" + n, "pages")));
+    nodes.runAndWait("INSERT INTO notes VALUES (1)");
+    nodes.runAndWait(
+        "INSERT INTO pages SELECT n, md5(n || 'a') || md5(n || 'b') || md5(n || 'c') FROM generate_series(1, 5000) n");
+
+    IntStream.range(0, 3)
+        .mapToObj(nodes::disk)
+        .forEach(disk -> disk.setCapacity(disk.usedBytes() * 107 / 100));
+    nodes.simulation.runFor(Duration.ofSeconds(8));
+
+    List<String> stopped =
+        nodes.query("SELECT name, error FROM tidemark.sinks WHERE state = 'stopped'");
+    assertThat(stopped)
+        .hasSize(Math.min(1, largeOnes))
+        .allMatch(sink -> sink.matches("large. its backlog was about to fill a disk.*"));
+  }
+}
