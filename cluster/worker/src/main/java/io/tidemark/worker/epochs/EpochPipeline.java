@@ -312,6 +312,7 @@ public final class EpochPipeline {
     epoch.stage = epoch.exchange.stageAfter(epoch.stage);
     if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
+      epoch.program.plan().scheduler().setFreeDiskBytes(epoch.plan.freeDiskBytes());
     }
 
     Map<Integer, List<byte[]>> parcels = epoch.exchange.take(epoch.stage);

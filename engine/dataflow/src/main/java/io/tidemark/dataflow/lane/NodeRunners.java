@@ -92,6 +92,7 @@ record NodeRunners(
               node,
               schedule.versionsOf(task.view()),
               errors,
+              scheduler::mayTidy,
               shardCount);
       case OperatorNode.Appending node -> new AppendingRunner(node);
       case OperatorNode.Closing node -> closing(task.view(), node);

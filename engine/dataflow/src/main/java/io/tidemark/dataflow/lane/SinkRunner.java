@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import java.util.function.LongPredicate;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
@@ -30,6 +31,7 @@ final class SinkRunner implements NodeRunner {
   private final OperatorNode.Sinking node;
   private final List<RelationId> versions;
   private final ErrorLog errors;
+  private final LongPredicate mayDelete;
   private final boolean appends;
   private final boolean addsUp;
   private final BitSet shards = new BitSet();
@@ -41,7 +43,9 @@ final class SinkRunner implements NodeRunner {
       OperatorNode.Sinking node,
       List<RelationId> versions,
       ErrorLog errors,
+      LongPredicate mayDelete,
       int shardCount) {
+    this.mayDelete = mayDelete;
     this.view = view;
     this.node = node;
     this.versions = versions;
@@ -89,7 +93,7 @@ final class SinkRunner implements NodeRunner {
     outbox.append(origin, turn.epoch().number(), inputs.getFirst(), turn.state());
     activeRoutes.countWritten(inputs.getFirst().size());
     if (progress != null && turn.isLast()) {
-      outbox.tidy(progress, turn.state());
+      outbox.tidy(progress, mayDelete, turn.state());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.sink;
 
+import java.util.function.LongPredicate;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
@@ -128,8 +129,12 @@ public final class OutboxWriter {
     return negative;
   }
 
-  /** Adds up the chunks of spans, and deletes what has been sent. */
-  public void tidy(SinkProgress progress, ShardWriter state) {
+  /**
+   * Adds up the chunks of spans, and deletes what has been sent.
+   *
+   * @param mayDelete is asked for the bytes of the keys, which a deletion stores once more
+   */
+  public void tidy(SinkProgress progress, LongPredicate mayDelete, ShardWriter state) {
     RelationId origin = progress.origin();
     TableId table = OutboxFormat.table(origin);
     Header header = Header.read(origin, state);
@@ -150,7 +155,7 @@ public final class OutboxWriter {
     }
     byte[] deleted = header.deletedKey();
     KeyRange sent = new KeyRange(deleted, OutboxFormat.endOf(progress.sentEpoch()));
-    for (int i = 0; i < PAGES_DELETED_IN_A_TURN && takePage(table, sent, deleted, state); i++) {
+    for (int i = 0; i < PAGES_DELETED_IN_A_TURN && takePage(table, sent, deleted, mayDelete, state); i++) {
       deleted = page.keys.bytes(page.size() - 1);
     }
     if (summed != header.summedEpoch() || !Arrays.equals(deleted, header.deletedKey())) {
@@ -169,7 +174,7 @@ public final class OutboxWriter {
     byte[] prefix = OutboxFormat.prefix(first, OutboxFormat.SUM);
     Records rows = new Records();
     byte[] after = null;
-    while (takePage(table, chunks, after, state)) {
+    while (takePage(table, chunks, after, _ -> true, state)) {
       after = page.keys.bytes(page.size() - 1);
       for (int chunk = 0; chunk < page.size(); chunk++) {
         rows.clear();
@@ -180,13 +185,19 @@ public final class OutboxWriter {
     return after != null;
   }
 
-  /** Moves the next entries of a range from the table to the page, and returns false at its end. */
+  /** Moves the next entries of a range from the table to the page, and returns false at its end, or if none may be deleted. */
   private boolean takePage(
-      TableId table, KeyRange range, byte @Nullable [] after, ShardWriter state) {
+      TableId table, KeyRange range, byte @Nullable [] after, LongPredicate mayDelete, ShardWriter state) {
     var _ = state.scanPage(table, range, after, PAGE_ROWS, page.keys, page.values);
-    if (page.size() == 0) {
+    int count = page.size();
+    while (count > 0 && !mayDelete.test(Arrays.stream(page.keys.lengths, 0, count).sum())) {
+      count /= 2;
+    }
+    if (count == 0) {
       return false;
     }
+    page.keys.size = count;
+    page.values.size = count;
     weights.clear();
     for (int row = 0; row < page.size(); row++) {
       weights.addNull();
