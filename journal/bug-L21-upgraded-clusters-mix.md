@@ -81,3 +81,6 @@ expect that. Its first assertion is back, and was seen to fail. A worker now not
 a log from before the upgrade draws an id only after that very worker has agreed with it. A worker with no place still stops the cluster, because of L4. It costs one more field in the file `generation`.
 
 `OldDisksTest.lateFoldersThatDoNotNameTheirClusterKeepTheLastCommit` starts three of five nodes again, with the others named in `--lost-workers`.
+
+**What is left, and why.** Two situations give the same input. Clusters A and B of 0.1.0 have the same id, names and catalog, and stop at the same stamps with different rows. In the first, A's log is started beside B's workers.
+In the second, A's clients had written what B's did, and it is started beside its own. The log holds no rows, and a worker's folder of 0.1.0 holds no random number that the log knows. So no rule can refuse the first and serve the second.

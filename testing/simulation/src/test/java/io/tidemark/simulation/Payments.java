@@ -108,7 +108,7 @@ final class Payments {
     simulation.runFor(Duration.ofMillis(10));
   }
 
-  /** Tells the first node, from its next start on, not to wait for these workers. */
+  /** Tells the nodes, from their next start on, not to wait for these workers. */
   void giveUp(int... numbers) {
     nodes(numbers).forEach(node -> cluster.lostWorkers.add(node.id()));
   }

@@ -37,7 +37,7 @@ final class SimulatedCluster {
 
   final SinkTopics topics;
 
-  /** The option of the first node, which reads it as it starts. */
+  /** The option that each node reads as it starts. */
   final Set<NodeId> lostWorkers = new HashSet<>();
 
   private final Simulation simulation;
@@ -121,7 +121,7 @@ final class SimulatedCluster {
               InetSocketAddress.createUnresolved("unused", 0),
               coordinators,
               Loss.NONE,
-              name.equals(names.getFirst()) ? lostWorkers : Set.of(),
+              lostWorkers,
               shape.machine(names.indexOf(name)),
               shape.zone().apply(names.indexOf(name)),
               2,

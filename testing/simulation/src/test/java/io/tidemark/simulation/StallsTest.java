@@ -136,6 +136,7 @@ class StallsTest {
     payments.kill(0, 1, 2, 3);
     payments.disk(1).wipe();
 
+    payments.giveUp(0);
     payments.start(1, 2, 3);
 
     assertThat(payments.pay(2, 1)).isTrue();

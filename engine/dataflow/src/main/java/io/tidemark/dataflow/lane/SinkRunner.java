@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import java.util.function.LongPredicate;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
@@ -19,6 +18,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 

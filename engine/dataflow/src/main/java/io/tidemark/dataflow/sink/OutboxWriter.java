@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.sink;
 
-import java.util.function.LongPredicate;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
@@ -21,6 +20,7 @@ import io.tidemark.types.codec.KeyCodec;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Changes the outboxes of one sink. It holds only scratch memory, and belongs to one thread. */
@@ -155,7 +155,9 @@ public final class OutboxWriter {
     }
     byte[] deleted = header.deletedKey();
     KeyRange sent = new KeyRange(deleted, OutboxFormat.endOf(progress.sentEpoch()));
-    for (int i = 0; i < PAGES_DELETED_IN_A_TURN && takePage(table, sent, deleted, mayDelete, state); i++) {
+    for (int i = 0;
+        i < PAGES_DELETED_IN_A_TURN && takePage(table, sent, deleted, mayDelete, state);
+        i++) {
       deleted = page.keys.bytes(page.size() - 1);
     }
     if (summed != header.summedEpoch() || !Arrays.equals(deleted, header.deletedKey())) {
@@ -185,9 +187,16 @@ public final class OutboxWriter {
     return after != null;
   }
 
-  /** Moves the next entries of a range from the table to the page, and returns false at its end, or if none may be deleted. */
+  /**
+   * Moves the next entries of a range from the table to the page, and returns false at its end, or
+   * if none may be deleted.
+   */
   private boolean takePage(
-      TableId table, KeyRange range, byte @Nullable [] after, LongPredicate mayDelete, ShardWriter state) {
+      TableId table,
+      KeyRange range,
+      byte @Nullable [] after,
+      LongPredicate mayDelete,
+      ShardWriter state) {
     var _ = state.scanPage(table, range, after, PAGE_ROWS, page.keys, page.values);
     int count = page.size();
     while (count > 0 && !mayDelete.test(Arrays.stream(page.keys.lengths, 0, count).sum())) {
