@@ -36,6 +36,8 @@ final class CostlyViews {
   /** An ordinary aggregate or join costs less, even while its code is being compiled. */
   static final long DEAR_NANOS_PER_ROW = 30_000;
 
+  private static final long MATTERING_NANOS = Timings.DIRECT.epoch().toNanos() / 2;
+
   private final SourceBacklogs backlogs;
 
   /** Those of the last epoch. Code that runs for the first time is slow in any view. */
@@ -61,7 +63,7 @@ final class CostlyViews {
    */
   Set<RelationId> judge(
       Catalog catalog, Map<RelationId, ViewCost> costs, Set<RelationId> paced, boolean isSlow) {
-    if (!catalog.builds().isEmpty()) {
+    if (nanosOf(building(catalog), costs) >= MATTERING_NANOS) {
       backlogs.noteBackfill();
     }
 
@@ -104,7 +106,28 @@ final class CostlyViews {
     return roots;
   }
 
+  /** A view that is being replaced must not become unreadable for what its backfill takes. */
   private List<RelationId> culprits(
+      Catalog catalog,
+      RelationId source,
+      Map<RelationId, ViewCost> costs,
+      Set<RelationId> paced,
+      boolean isSlow) {
+    List<RelationId> costliest = costliest(catalog, source, costs, paced, isSlow);
+    boolean isTheirOwnDoing =
+        backlogs.lastsByItself(source)
+            || nanosOf(costliest, costs)
+                >= Math.max(PlacementLimits.REVIEW.toNanos(), nanosOf(building(catalog), costs));
+    return costliest.stream()
+        .filter(view -> isTheirOwnDoing || !PacedViews.isReplaced(view, catalog))
+        .toList();
+  }
+
+  private static List<RelationId> building(Catalog catalog) {
+    return catalog.builds().stream().flatMap(build -> build.adds().stream()).toList();
+  }
+
+  private List<RelationId> costliest(
       Catalog catalog,
       RelationId source,
       Map<RelationId, ViewCost> costs,
@@ -176,7 +199,7 @@ final class CostlyViews {
   }
 
   private static boolean matters(ViewCost cost) {
-    return cost.rows() > 0 && cost.nanos() >= Timings.DIRECT.epoch().toNanos() / 2;
+    return cost.rows() > 0 && cost.nanos() >= MATTERING_NANOS;
   }
 
   private static boolean delayOthers(

@@ -67,6 +67,12 @@ final class PacedViews {
 
     boolean overloaded;
 
+    /** Whether it stores nothing, so that it stays readable until its replacement is ready. */
+    boolean isSpared;
+
+    /** Whether it has been found too costly since its replacement began. */
+    boolean isBlamed;
+
     /** The stored bytes when the present lap began, or 0 if none has. */
     long lapBytes;
 
@@ -93,8 +99,12 @@ final class PacedViews {
     hasRoom = exists;
   }
 
+  /** Returns the paced views, without those that are spared and so have to be judged anew. */
   Set<RelationId> views() {
-    return paces.keySet();
+    return paces.entrySet().stream()
+        .filter(pace -> !pace.getValue().isSpared)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** The input that was on its way may be what has failed, so it comes in small steps again. */
@@ -107,19 +117,21 @@ final class PacedViews {
 
   /** Paces a view that takes too much time or memory. */
   void addCostly(Relation view, long nowNanos) {
-    add(view, MOST_ROWS, nowNanos);
+    add(view, MOST_ROWS, nowNanos).isBlamed = true;
   }
 
   /** Does the same, and begins with small steps. */
   void addOfUnknownCost(Relation view, long nowNanos) {
-    add(view, LEAST_ROWS, nowNanos);
+    add(view, LEAST_ROWS, nowNanos).isBlamed = true;
   }
 
-  private void add(Relation view, int firstRows, long nowNanos) {
+  private Pace add(Relation view, int firstRows, long nowNanos) {
     if (paces.putIfAbsent(view.id(), new Pace(view, firstRows)) == null) {
       LOG.info("Letting {} fall behind if it has to, so that other views stay fresh", view.name());
     }
-    requireNonNull(paces.get(view.id())).neededNanos = nowNanos;
+    Pace pace = requireNonNull(paces.get(view.id()));
+    pace.neededNanos = nowNanos;
+    return pace;
   }
 
   /** Returns what the paced views do in the next epoch. */
@@ -150,10 +162,13 @@ final class PacedViews {
       Build build = heir == null ? null : catalog.buildOf(heir.id()).orElseThrow();
       boolean switches =
           build != null && (build.mayBeWritten() || switching.getOrDefault(build.id(), false));
-      // An old version that can be read stays so until the switch.
-      boolean mayFallBehind =
-          catalog.mayLeaveBehind(view)
-              && (behind.contains(view) || overloaded.contains(view) || !isReplaced(view, catalog));
+      boolean isReplaced = isReplaced(view, catalog);
+      pace.isBlamed &= isReplaced;
+      pace.isSpared =
+          isReplaced
+              && !pace.isBlamed
+              && Stream.of(behind, overloaded, blocked).noneMatch(views -> views.contains(view));
+      boolean mayFallBehind = catalog.mayLeaveBehind(view) && !pace.isSpared;
       boolean stores =
           !switches
               && nowNanos - pace.neededNanos <= ViewFailures.REMEMBERED_NANOS
@@ -176,7 +191,7 @@ final class PacedViews {
   }
 
   /** Returns whether a view is being replaced, or lies under one that is. */
-  private static boolean isReplaced(RelationId view, Catalog catalog) {
+  static boolean isReplaced(RelationId view, Catalog catalog) {
     return catalog.builds().stream()
         .flatMap(build -> build.replaces().stream())
         .anyMatch(old -> catalog.inputs().needs(old, view));

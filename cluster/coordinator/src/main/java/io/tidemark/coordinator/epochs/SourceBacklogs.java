@@ -169,12 +169,21 @@ final class SourceBacklogs {
 
   /** Returns whether a backlog is not going to end soon, at its recent pace. */
   boolean lasts(RelationId source) {
-    return nanosLeft(source, FIRST_VERDICT_NANOS) > PlacementLimits.LONGEST_YIELD_NANOS;
+    return lastsSince(source, Long.MIN_VALUE);
+  }
+
+  /** Does the same by its pace since the last backfill. A table's lasts while its changes wait. */
+  boolean lastsByItself(RelationId source) {
+    return tables.getOrDefault(source, false) || lastsSince(source, backfillNanos);
+  }
+
+  private boolean lastsSince(RelationId source, long sinceNanos) {
+    return nanosLeft(source, sinceNanos, FIRST_VERDICT_NANOS) > PlacementLimits.LONGEST_YIELD_NANOS;
   }
 
   /** Returns whether a backlog has not shrunk in a whole lap. */
   boolean grows(RelationId source) {
-    return nanosLeft(source, PlacementLimits.LAP_NANOS) == Long.MAX_VALUE;
+    return nanosLeft(source, Long.MIN_VALUE, PlacementLimits.LAP_NANOS) == Long.MAX_VALUE;
   }
 
   /** Notes that a backfill has had its part in the backlogs up to now. */
@@ -189,13 +198,14 @@ final class SourceBacklogs {
   }
 
   /** Returns 0 until the backlog has been watched for some time. */
-  private long nanosLeft(RelationId source, long watchedNanos) {
+  private long nanosLeft(RelationId source, long sinceNanos, long watchedNanos) {
     Deque<Sample> samples = late.get(source);
     if (samples == null) {
       return 0;
     }
-    Sample first = samples.getFirst();
     Sample last = samples.getLast();
+    Sample first =
+        samples.stream().filter(sample -> sample.nanos > sinceNanos).findFirst().orElse(last);
     long nanos = last.nanos - first.nanos;
     return nanos < watchedNanos
         ? 0

@@ -17,6 +17,7 @@ import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A view that can be read stays so while it is being replaced, whatever it costs. */
+/** A view that can be read stays so while it is being replaced, unless it is too slow by itself. */
 class ReplacedViewsTest {
   private static final long SECOND_NANOS = 1_000_000_000;
 
@@ -35,6 +36,9 @@ class ReplacedViewsTest {
   private final PacedViews paced = new PacedViews();
   private final SourceBacklogs backlogs = new SourceBacklogs();
   private final CostlyViews costly = new CostlyViews(backlogs);
+
+  private long cheapNanos = 100_000_000;
+  private boolean backfillRuns = true;
 
   @BeforeEach
   void define() {
@@ -80,6 +84,27 @@ class ReplacedViewsTest {
   }
 
   @Test
+  void aCostlyOneFallsBehindIfTheBacklogGrowsWhileTheBackfillGivesWay() {
+    Relation base = log.catalog().get(log.id("base"));
+    cheapNanos = 1_000_000;
+    paced.addCostly(base, 0);
+    assertThat(storing()).containsExactly(base.id());
+    log.start(replace("base", "s"));
+    backlogs.keepsUp(log.id("s"));
+    for (int second = 0; second < 3; second++) {
+      assertThat(storing()).isEmpty();
+      assertThat(verdict(log.catalog(), second)).isEmpty();
+    }
+
+    backfillRuns = false;
+    assertThat(verdict(log.catalog(), 3)).isEmpty();
+    assertThat(verdict(log.catalog(), 4)).isEmpty();
+    assertThat(verdict(log.catalog(), 5)).containsExactly(base.id());
+    paced.addCostly(base, 0);
+    assertThat(storing()).containsExactly(base.id());
+  }
+
+  @Test
   void storedInputThatStaysTheSameLosesNoGround() {
     RelationId view = log.id("base");
     paced.addCostly(log.catalog().get(view), 0);
@@ -97,13 +122,13 @@ class ReplacedViewsTest {
 
   private Set<RelationId> verdict(Catalog catalog, int second) {
     backlogs.trails(log.id("s"), 1000L * (second + 1), second * SECOND_NANOS);
-    Map<RelationId, ViewCost> costs =
-        Map.of(
-            log.id("base"),
-            new ViewCost(400_000_000, 1000),
-            log.id("cheap"),
-            new ViewCost(100_000_000, 1000));
-    return costly.judge(catalog, costs, Set.of(), false);
+    Map<RelationId, ViewCost> costs = new HashMap<>();
+    costs.put(log.id("base"), new ViewCost(400_000_000, 1000));
+    costs.put(log.id("cheap"), new ViewCost(cheapNanos, 1000));
+    if (backfillRuns) {
+      catalog.builds().forEach(build -> costs.put(build.id(), new ViewCost(400_000_000, 1000)));
+    }
+    return costly.judge(catalog, costs, paced.views(), false);
   }
 
   private List<RelationId> storing(ViewError... errors) {
