@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What a client finds 20 s after it has lost sight of a large write is final. */
+/** What a client finds 20 s after it has lost sight of a large write is final, and so is what it finds after a rename. */
 class WritesInDoubtTest {
   private static final String COUNT = "SELECT count(*) FROM loads";
   private static final String CREATE = "CREATE TABLE loads (n int, pad text)";
@@ -57,6 +57,21 @@ class WritesInDoubtTest {
     loseRequests();
     letEpochTimePass();
     assertReadsMustWait();
+  }
+
+  @Test
+  void aRenamedTableIsNotReadWithoutAWriteToItsOldName() {
+    await(writer.define(CREATE));
+    CompletableFuture<Long> write = writer.write(LOAD, 0, giveUp);
+    awaitLock();
+    Session job = readers().getFirst();
+    await(job.define("ALTER TABLE loads RENAME TO old"));
+
+    String count = "SELECT count(*) FROM old";
+    assertThatThrownBy(() -> await(job.query(count, await(job.latest()))))
+        .hasMessageContaining("a large write");
+    await(write);
+    assertThat(await(job.query(count, await(job.latest())))).containsExactly("200");
   }
 
   @Test

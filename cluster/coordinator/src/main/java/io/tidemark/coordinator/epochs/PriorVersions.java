@@ -44,15 +44,24 @@ final class PriorVersions {
    */
   CommittedEpoch addTo(CommittedEpoch commit, Catalog catalog, BooleanSupplier hasRoom) {
     Epoch next = new Epoch(commit, catalog);
+    boolean anyIsRenamed = commit.errors().stream().anyMatch(error -> isRenamed(error, catalog));
     List<ViewError> errors =
         commit.errors().stream()
             .map(error ->
                 error.isLargeWrite()
-                    ? error.withPrior(hasRoom.getAsBoolean() ? versionFor(error, next) : null)
+                    ? error.withPrior((!anyIsRenamed && hasRoom.getAsBoolean()) ? versionFor(error, next) : null)
                     : error)
             .toList();
     previous = next;
     return commit.withErrors(errors);
+  }
+
+  /** Whoever has renamed a table relies on seeing all that was written under its old name. */
+  private boolean isRenamed(ViewError error, Catalog catalog) {
+    RelationId table = error.view();
+    return error.isLargeWrite()
+        && previous.locks(table)
+        && !previous.catalog.find(table).map(Relation::name).equals(catalog.find(table).map(Relation::name));
   }
 
   /** The worker that takes a lock knows the epoch, but not the state of the indexes. */
