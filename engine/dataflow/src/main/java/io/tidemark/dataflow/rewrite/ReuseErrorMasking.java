@@ -76,6 +76,9 @@ public final class ReuseErrorMasking {
     if (fresh.equals(old)) {
       return true;
     }
+    if (isGuarded(old) && !everFails(withoutGuards(old))) {
+      return covers(fresh, withoutGuards(old), true);
+    }
     if (isGuarded(old)) {
       return (isCaught(fresh) || (isGuarded(fresh) && guardsOf(fresh).containsAll(guardsOf(old))))
           && covers(fresh.children().getLast(), old.children().getLast(), false);
@@ -94,6 +97,13 @@ public final class ReuseErrorMasking {
     return fresh.size() == old.size()
         && IntStream.range(0, fresh.size())
             .allMatch(i -> covers(fresh.get(i), old.get(i), oldErrorsFail));
+  }
+
+  /** Stored plans have guards around IN, which have never had anything to catch. */
+  private static boolean everFails(Expr expr) {
+    return expr instanceof Expr.Call call && List.of("in", "= any").contains(call.function())
+        ? call.arguments().stream().anyMatch(ReuseErrorMasking::canFail)
+        : canFail(expr);
   }
 
   private static List<Expr> guardsOf(Expr guarded) {

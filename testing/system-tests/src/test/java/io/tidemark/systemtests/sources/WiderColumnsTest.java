@@ -150,10 +150,8 @@ class WiderColumnsTest {
     send(10, LARGE, 1, "1.00", "b");
     assertExact("v", mean);
     assertExact("stock", stock);
-    // IN is not known never to fail, so taking this condition back would need history.
-    String again = all.replace("GROUP BY", "AND k <> 2 GROUP BY");
-    define("v", again);
-    assertExact("v", again);
+    define("v", all);
+    assertExact("v", all);
   }
 
   @Test
