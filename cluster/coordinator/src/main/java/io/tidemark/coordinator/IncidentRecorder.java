@@ -149,7 +149,6 @@ final class IncidentRecorder {
       CommitGaps.Gap gap, @Nullable EpochDriver driver, long now) {
     CommittedEpoch latest = state.history().latest();
     Catalog catalog = state.history().newestCatalog();
-    long limit = STALE_MILLIS + 2 * timings().overhead().toMillis();
     Map<String, Finding> stale = new TreeMap<>();
     long worst = 0;
     for (Map.Entry<RelationId, SourceProgress> entry : latest.sources().entrySet()) {
@@ -160,11 +159,11 @@ final class IncidentRecorder {
           && catalog.hasPublishedReader(source.id())) {
         long staleness = latest.wallMillis() - current + (gap.hasEnded() ? 0 : gap.millis());
         worst = Math.max(worst, staleness);
-        if (staleness > limit) {
+        if (staleness > STALE_MILLIS) {
           stale.put(
               source.name(),
               new Finding(
-                  Math.min(staleness - limit, gap.millis()),
+                  Math.min(staleness - STALE_MILLIS, gap.millis()),
                   () -> whyStale(source, gap.stall(), driver)));
         }
       }

@@ -64,6 +64,24 @@ class IncidentsAndCostsTest {
   }
 
   @Test
+  void workersInGroupsAreHeldToTheSameStaleness() {
+    start(new Shape(15, 16, 4, 2));
+    work(10);
+    run(100);
+    work(10);
+    assertThat(incidents("kind = 'stale'")).isEmpty();
+
+    define("ALTER SOURCE wires PAUSE");
+    work(3);
+    define("ALTER SOURCE wires RESUME");
+    work(65);
+
+    assertThat(cluster.query("SELECT floor(extract(epoch FROM max(staleness))) FROM tidemark.freshness"))
+        .containsExactly("2");
+    assertThat(incidents("kind = 'stale'")).hasSize(1);
+  }
+
+  @Test
   void aHealthyClusterHasNoIncidentsAtWorkOrAtRest() {
     start(Shape.small(3));
     work(10);
