@@ -17,3 +17,10 @@ If they miss each other, their two lists are the sides. The smaller is left out,
 **Cost.** Those connections, at most once in 3.5 s while commits are overdue. Three new messages.
 
 **Test.** `ZoneCutTest`, also with groups that span zones and a cut in one direction. A write is confirmed after about 3 s there.
+
+**A worker that dies during the cut.** A tester of the core found that commits could then stop for over 80 s, also without groups. The simulation showed it for 2 of 32 victims and times.
+
+- The side that was left out came back every few seconds, and each return was another stall. The survey now repeats while the cut lasts, and keeps that side out. It also runs without groups, and takes the awaited links in turn.
+- That alone made one case worse. A shard whose middle replica had died had one left on each side, and waited for them to meet. Workers beyond a cut now count as absent, so such a shard gets another replica at once.
+
+All 44 cases then passed, and `ZoneCutTest` keeps seven. The tester's script fails only in some runs, so its own cause is not proven. The survey costs its connections for as long as a cut lasts.

@@ -480,9 +480,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       stalls.excuse(driver.overdueNanos());
       return Optional.empty();
     }
-    if (!state.placement().grid().isDirect()) {
-      cuts.consider(driver.holdup(), timings());
-    }
+    cuts.consider(driver.holdup(), timings());
     StallDetector.Verdict verdict =
         stalls
             .judge(
@@ -542,6 +540,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   void surveyed(NodeId worker, ToCoordinator.Unreached answer) {
     cuts.accept(worker, answer)
         .ifPresent(cut -> {
+          if (!cuts.isUrgent()) {
+            placementManager.trust().keepOut(cut);
+            return;
+          }
           placementManager.trust().takeSides(cut);
           if (phase instanceof Running) {
             recover(

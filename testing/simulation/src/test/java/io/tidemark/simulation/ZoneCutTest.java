@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.simulation.SimulatedCluster.Shape;
@@ -12,13 +13,41 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ZoneCutTest {
   private static final int NODES = 15;
 
+  private Shape shape = new Shape(NODES, 24, 4, 2);
+  private Payments payments;
+  private int leader;
+
   @ParameterizedTest
   @CsvSource({"false, true", "true, true", "false, false"})
   void commitsResumeWhileTheCutLasts(boolean groupsSpanZones, boolean bothWays) {
+    cut(groupsSpanZones, bothWays);
+
+    // The probation of the zone that was left out ends meanwhile.
+    assertCommitsFor(80);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3, 11", "false, 12, 11", "true, 12, 4", "true, 12, 17", "true, 12, 25"})
+  void commitsResumeIfAWorkerDiesDuringTheCut(boolean groupsSpanZones, int victim, int seconds) {
+    cut(groupsSpanZones, true);
+    assertCommitsFor(seconds);
+    payments.kill(victim);
+
+    assertCommitsFor(80);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 11", "12, 4"})
+  void theSameHoldsWithoutGroups(int victim, int seconds) {
+    shape = Shape.small(NODES);
+    commitsResumeIfAWorkerDiesDuringTheCut(true, victim, seconds);
+  }
+
+  private void cut(boolean groupsSpanZones, boolean bothWays) {
     IntUnaryOperator zone = node -> node < 3 ? node : (node - 3) / (groupsSpanZones ? 2 : 4) % 3;
-    Payments payments =
-        new Payments(new Shape(NODES, 24, 4, 2).inZones(node -> "z" + zone.applyAsInt(node)));
-    int leader = payments.nodesWhere("is_leader")[0];
+    payments =
+        new Payments(shape.inZones(node -> "z" + zone.applyAsInt(node)));
+    leader = payments.nodesWhere("is_leader")[0];
     for (int from = 0; from < NODES; from++) {
       for (int to = 0; to < NODES; to++) {
         int origin = zone.applyAsInt(from);
@@ -30,9 +59,10 @@ class ZoneCutTest {
         }
       }
     }
+  }
 
-    // The probation of the zone that was left out ends meanwhile.
-    Duration end = payments.simulation.now().plusSeconds(80);
+  private void assertCommitsFor(int seconds) {
+    Duration end = payments.simulation.now().plusSeconds(seconds);
     while (payments.simulation.now().compareTo(end) < 0) {
       Duration sent = payments.simulation.now();
       assertThat(payments.pay(leader, 1)).isTrue();

@@ -1,5 +1,10 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.ArrayList;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
@@ -14,8 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Finds both sides of a cut in a cluster with groups. Only relays complain there, and others would
- * take their places. So the two ends of one broken link each call all workers.
+ * Finds both sides of a cut, and watches it until it heals. Complaints show only the links in use,
+ * and others would take their places. So the two ends of one broken link each call all workers.
  */
 public final class CutSurvey {
   private final Network network;
@@ -27,6 +32,13 @@ public final class CutSurvey {
   /** This also names the survey. */
   private long askedNanos;
 
+  private int surveys;
+  private boolean urgent;
+  private @Nullable Sides standing;
+
+  /** Whether the last survey has yet to find the standing cut again. */
+  private boolean doubtsStanding;
+
   /** Two sets of workers that cannot talk to each other. */
   public record Sides(List<NodeId> smaller, List<NodeId> larger) {}
 
@@ -36,24 +48,55 @@ public final class CutSurvey {
     this.workers = workers;
   }
 
-  /** Looks at the first link that an overdue commit waits for, unless a survey is under way. */
+  /** Looks in turn at the standing cut and at the links that an overdue commit waits for. */
   public void consider(StallDetector.Holdup holdup, Timings timings) {
-    long silenceNanos = timings.silence().toNanos();
-    if (holdup.overdueNanos() < timings.longestEpoch().toNanos()
-        || (!ends.isEmpty() && clock.nanos() - askedNanos < 2 * silenceNanos)
-        || holdup.stragglers().values().stream().anyMatch(wait -> wait.nodes().isEmpty())) {
+    if (!ends.isEmpty() && clock.nanos() - askedNanos < 2 * timings.silence().toNanos()) {
       return;
     }
-    holdup.stragglers().entrySet().stream()
-        .min(Comparator.comparingInt(each -> each.getValue().step()))
-        .ifPresent(first -> {
-          ends = List.of(first.getKey(), first.getValue().nodes().getFirst());
-          askedNanos = clock.nanos();
-          unreached.clear();
-          List<NodeId> all = workers.up().stream().sorted().toList();
-          network.sendToAll(
-              ends, Channel.WORKER, new ToWorker.RollCall(askedNanos, all, timings.silence()));
+    List<NodeId> across = standing == null || doubtsStanding ? List.of() : endsOf(standing);
+    standing = across.size() == 2 ? standing : null;
+    List<List<NodeId>> links = new ArrayList<>();
+    urgent = holdup.overdueNanos() >= timings.longestEpoch().toNanos();
+    if (urgent) {
+      firstAwaited(holdup).ifPresent(links::add);
+    }
+    if (standing != null) {
+      links.add(across);
+    }
+    ends = links.isEmpty() ? List.of() : links.get(surveys++ % links.size());
+    doubtsStanding = standing != null && ends.equals(across);
+    if (!ends.isEmpty()) {
+      askedNanos = clock.nanos();
+      unreached.clear();
+      List<NodeId> all = workers.up().stream().sorted().toList();
+      network.sendToAll(
+          ends, Channel.WORKER, new ToWorker.RollCall(askedNanos, all, timings.silence()));
+    }
+  }
+
+  private List<NodeId> endsOf(Sides cut) {
+    return Stream.of(cut.smaller, cut.larger)
+        .flatMap(side -> side.stream().filter(workers::isUp).limit(1))
+        .distinct()
+        .toList();
+  }
+
+  /** Any link of the first step that waits may be the broken one, so they take turns. */
+  private Optional<List<NodeId>> firstAwaited(StallDetector.Holdup holdup) {
+    SortedMap<Integer, List<List<NodeId>>> byStep = new TreeMap<>();
+    holdup
+        .stragglers()
+        .forEach((node, wait) -> {
+          for (NodeId awaited : wait.nodes()) {
+            byStep.computeIfAbsent(wait.step(), _ -> new ArrayList<>()).add(List.of(node, awaited));
+          }
         });
+    return byStep.values().stream().findFirst().map(links -> links.get(surveys / 2 % links.size()));
+  }
+
+  /** Returns whether a commit was overdue when the last survey began. */
+  public boolean isUrgent() {
+    return urgent;
   }
 
   /** Returns the cut once both ends have confirmed it. The same cut always has the same sides. */
@@ -71,7 +114,11 @@ public final class CutSurvey {
         unreached.values().stream()
             .sorted(Comparator.<List<NodeId>>comparingInt(List::size).thenComparing(List::getFirst))
             .toList();
-    return Optional.of(new Sides(sides.getFirst(), sides.getLast()))
-        .filter(cut -> 2 * cut.smaller.size() <= workers.up().size());
+    if (2 * sides.getFirst().size() > workers.up().size()) {
+      return Optional.empty();
+    }
+    standing = new Sides(sides.getFirst(), sides.getLast());
+    doubtsStanding = false;
+    return Optional.of(standing);
   }
 }

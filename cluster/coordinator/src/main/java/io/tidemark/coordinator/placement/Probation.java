@@ -25,10 +25,19 @@ public final class Probation<K> {
 
   /** Starts a term, unless one is running. */
   public void impose(K offender) {
+    impose(offender, 0);
+  }
+
+  /** Starts the next term before the running one ends, for an offence that is known to go on. */
+  void renew(K offender) {
+    impose(offender, firstNanos);
+  }
+
+  private void impose(K offender, long earlyNanos) {
     long now = clock.nanos();
     terms.values().removeIf(this::hasLapsed);
-    if (!applies(offender)) {
-      Term last = terms.get(offender);
+    Term last = terms.get(offender);
+    if (last == null || last.endNanos - now <= earlyNanos) {
       long length =
           last == null
               ? firstNanos

@@ -185,6 +185,7 @@ final class Reassignment {
     Outdated stuck = outdated.get(node);
     return workers.isUp(node)
         && !cutOff.contains(node)
+        && !trust.isCutOff(node)
         && (stuck == null || clock.nanos() - stuck.sinceNanos() < PlacementLimits.DEAF.toNanos());
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import java.util.Set;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -12,10 +13,14 @@ public final class ReliableWorkers {
   private final WorkerHeartbeats workers;
   private final LeavingNodes leavers;
   private final Probation<Life> probation;
+  private final Clock clock;
+  private Set<NodeId> cutOff = Set.of();
+  private long cutSeenNanos;
 
   private record Life(NodeId node, long incarnation) {}
 
   ReliableWorkers(Clock clock, WorkerHeartbeats workers, LeavingNodes leavers) {
+    this.clock = clock;
     this.workers = workers;
     this.leavers = leavers;
     probation = new Probation<>(clock, PlacementLimits.FIRST_PROBATION);
@@ -31,7 +36,20 @@ public final class ReliableWorkers {
   /** Leaves out one side of a cut. The other is needed whole, whoever of it has been blamed. */
   public void takeSides(CutSurvey.Sides cut) {
     cut.larger().stream().filter(workers::isUp).map(this::life).forEach(probation::pardon);
-    cut.smaller().forEach(this::withdraw);
+    keepOut(cut);
+  }
+
+  /** Keeps the smaller side from coming back while a cut lasts. */
+  public void keepOut(CutSurvey.Sides cut) {
+    cut.smaller().stream().filter(workers::isUp).map(this::life).forEach(probation::renew);
+    cutOff = Set.copyOf(cut.smaller());
+    cutSeenNanos = clock.nanos();
+  }
+
+  /** Returns whether a survey has just found the node on the smaller side of a cut. */
+  boolean isCutOff(NodeId node) {
+    return cutOff.contains(node)
+        && clock.nanos() - cutSeenNanos < 2 * PlacementLimits.FIRST_PROBATION.toNanos();
   }
 
   /** A node that is about to stop is relied on as little as one that has held commits back. */
