@@ -76,7 +76,9 @@ class IncidentsAndCostsTest {
     define("ALTER SOURCE wires RESUME");
     work(65);
 
-    assertThat(cluster.query("SELECT floor(extract(epoch FROM max(staleness))) FROM tidemark.freshness"))
+    assertThat(
+            cluster.query(
+                "SELECT floor(extract(epoch FROM max(staleness))) FROM tidemark.freshness"))
         .containsExactly("2");
     assertThat(incidents("kind = 'stale'")).hasSize(1);
   }

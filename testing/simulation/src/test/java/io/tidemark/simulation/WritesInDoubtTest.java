@@ -15,7 +15,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What a client finds 20 s after it has lost sight of a large write is final, and so is what it finds after a rename. */
+/**
+ * What a client finds 20 s after it has lost sight of a large write is final, and so is what it
+ * finds after a rename.
+ */
 class WritesInDoubtTest {
   private static final String COUNT = "SELECT count(*) FROM loads";
   private static final String CREATE = "CREATE TABLE loads (n int, pad text)";

@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.simulation.SimulatedCluster.Shape;
@@ -45,8 +44,7 @@ class ZoneCutTest {
 
   private void cut(boolean groupsSpanZones, boolean bothWays) {
     IntUnaryOperator zone = node -> node < 3 ? node : (node - 3) / (groupsSpanZones ? 2 : 4) % 3;
-    payments =
-        new Payments(shape.inZones(node -> "z" + zone.applyAsInt(node)));
+    payments = new Payments(shape.inZones(node -> "z" + zone.applyAsInt(node)));
     leader = payments.nodesWhere("is_leader")[0];
     for (int from = 0; from < NODES; from++) {
       for (int to = 0; to < NODES; to++) {

@@ -49,7 +49,8 @@ final class PriorVersions {
         commit.errors().stream()
             .map(error ->
                 error.isLargeWrite()
-                    ? error.withPrior((!anyIsRenamed && hasRoom.getAsBoolean()) ? versionFor(error, next) : null)
+                    ? error.withPrior(
+                        (!anyIsRenamed && hasRoom.getAsBoolean()) ? versionFor(error, next) : null)
                     : error)
             .toList();
     previous = next;
@@ -61,7 +62,11 @@ final class PriorVersions {
     RelationId table = error.view();
     return error.isLargeWrite()
         && previous.locks(table)
-        && !previous.catalog.find(table).map(Relation::name).equals(catalog.find(table).map(Relation::name));
+        && !previous
+            .catalog
+            .find(table)
+            .map(Relation::name)
+            .equals(catalog.find(table).map(Relation::name));
   }
 
   /** The worker that takes a lock knows the epoch, but not the state of the indexes. */

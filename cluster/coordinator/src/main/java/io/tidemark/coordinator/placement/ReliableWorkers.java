@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.placement;
 
-import java.util.Set;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * Which running workers the cluster relies on. The others lead nothing, and commits do not wait for
