@@ -101,7 +101,7 @@ public final class ReuseErrorMasking {
 
   /** Stored plans have guards around IN, which have never had anything to catch. */
   private static boolean everFails(Expr expr) {
-    return expr instanceof Expr.Call call && List.of("in", "= any").contains(call.function())
+    return (expr instanceof Expr.Call call && List.of("in", "= any").contains(call.function()))
         ? call.arguments().stream().anyMatch(ReuseErrorMasking::canFail)
         : canFail(expr);
   }
