@@ -20,6 +20,16 @@ public interface Cursor extends AutoCloseable {
     return false;
   }
 
+  /** Returns about how much memory it holds between two steps, and has not reserved. */
+  default long unreservedBytes() {
+    return 0;
+  }
+
+  /**
+   * Says that the next step waits for a client. Throws {@link SqlException} if it cannot be kept.
+   */
+  default void rest() {}
+
   /** Returns the whole result if this cursor only repeats one that an earlier run has left. */
   default @Nullable SharedResult shared() {
     return null;

@@ -58,6 +58,10 @@ public final class QueryMemory {
     return workspace;
   }
 
+  public Allowance newAllowance() {
+    return new Allowance(pool);
+  }
+
   /** Returns a place for the pages of one run that can spill. */
   public PageStore newPageStore() {
     return new PageStore(requireNonNull(workspace), pool);

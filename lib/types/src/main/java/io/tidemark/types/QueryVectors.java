@@ -42,6 +42,10 @@ public final class QueryVectors {
   private long shareBytes;
   private boolean holds;
   private long unnotedBytes;
+  private long grownBytes;
+
+  /** The operators keep their vectors for the next run. */
+  private long inheritedBytes;
 
   private record Growth(WeakReference<Vector> vector, long bytes) {}
 
@@ -61,8 +65,15 @@ public final class QueryVectors {
     shareBytes = bytes;
   }
 
+  /** Returns at most how much the run holds of the amount for which this never refuses it. */
+  public long blamelessBytes() {
+    return Math.min(BLAMELESS_BYTES, inheritedBytes + grownBytes);
+  }
+
   /** Ends the run, and returns whether its vectors have grown much. */
   public boolean end() {
+    inheritedBytes = Math.max(inheritedBytes, grownBytes);
+    grownBytes = 0;
     unnotedBytes = 0;
     if (!holds) {
       return false;
@@ -91,6 +102,7 @@ public final class QueryVectors {
     if (run == null) {
       return;
     }
+    run.grownBytes += newBytes - oldBytes;
     long bytes = run.unnotedBytes + newBytes - oldBytes;
     run.unnotedBytes = bytes < NOTED_BYTES ? bytes : 0;
     if (bytes >= NOTED_BYTES) {

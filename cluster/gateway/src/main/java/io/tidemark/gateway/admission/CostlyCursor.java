@@ -1,6 +1,7 @@
 package io.tidemark.gateway.admission;
 
 import io.tidemark.gateway.futures.ClientFutures;
+import io.tidemark.query.Allowance;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.SharedResult;
 import io.tidemark.query.Step;
@@ -59,6 +60,10 @@ public final class CostlyCursor implements Cursor {
 
   private final Cursor cursor;
   private final Snapshot epoch;
+  private final Allowance allowance;
+
+  /** As of the last step, since the cursor may be at work on another thread. */
+  private volatile long unreservedBytes;
 
   /** The time that has gone into the next batch of rows. */
   private long workNanos;
@@ -75,6 +80,7 @@ public final class CostlyCursor implements Cursor {
   private CostlyCursor(Cursor cursor, Snapshot epoch) {
     this.cursor = cursor;
     this.epoch = epoch;
+    allowance = epoch.memory().newAllowance();
   }
 
   public static Cursor open(Snapshot epoch, Supplier<Cursor> opening) {
@@ -102,6 +108,19 @@ public final class CostlyCursor implements Cursor {
 
   @Override
   public Step next() {
+    Step step = nextOnSomeThread();
+    if (step instanceof Step.Wait) {
+      allowance.cover(unreservedBytes);
+    }
+    return step;
+  }
+
+  @Override
+  public void rest() {
+    allowance.coverAtRest(unreservedBytes);
+  }
+
+  private Step nextOnSomeThread() {
     if (running == null && !costly && !cursor.mayBlock()) {
       try {
         return step(sharedLimit());
@@ -133,6 +152,7 @@ public final class CostlyCursor implements Cursor {
       return;
     }
     closed = true;
+    allowance.release();
     if (running == null) {
       release();
     } else {
@@ -142,7 +162,12 @@ public final class CostlyCursor implements Cursor {
 
   private Step step(WorkLimit limit) {
     long startNanos = CLOCK.nanos();
-    Step step = limit.over(cursor::next);
+    Step step;
+    try {
+      step = limit.over(cursor::next);
+    } finally {
+      unreservedBytes = cursor.unreservedBytes();
+    }
     workNanos += CLOCK.nanos() - startNanos;
     costly = workNanos > Admission.SLICE_NANOS;
     if (step instanceof Step.Rows) {

@@ -17,6 +17,11 @@ public record CopyingOut(Cursor cursor, CopyWriter writer) implements Execution 
   }
 
   @Override
+  public void rest() {
+    cursor.rest();
+  }
+
+  @Override
   public void close() {
     cursor.close();
   }

@@ -23,6 +23,11 @@ record Reading(Cursor cursor, boolean explains) implements Execution {
   }
 
   @Override
+  public void rest() {
+    cursor.rest();
+  }
+
+  @Override
   public void close() {
     cursor.close();
   }

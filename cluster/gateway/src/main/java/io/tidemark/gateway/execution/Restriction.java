@@ -141,6 +141,11 @@ public record Restriction(String user, Catalog newest, Plan plan) {
       }
 
       @Override
+      public long unreservedBytes() {
+        return cursor.unreservedBytes();
+      }
+
+      @Override
       public void close() {
         cursor.close();
       }

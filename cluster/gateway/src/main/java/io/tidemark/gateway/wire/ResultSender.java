@@ -130,6 +130,7 @@ final class ResultSender implements AutoCloseable {
       if (rowsSent == limit && !(execution instanceof CopyingOut)) {
         planning.holdEpoch();
         chargeRun();
+        execution.rest();
         rowsSent = 0;
         return Progress.SUSPENDED;
       }
@@ -159,6 +160,7 @@ final class ResultSender implements AutoCloseable {
       }
       if (!client.out().hasRoom()) {
         planning.holdEpoch();
+        execution.rest();
         return Progress.BLOCKED;
       }
       if (sentThisTurn == ROWS_PER_TURN || bytesThisTurn > BYTES_PER_TURN) {

@@ -181,6 +181,11 @@ public final class OperatorContext {
     return false;
   }
 
+  /** Returns about how much the run holds below the sizes from which its memory is reserved. */
+  public long unreservedBytes() {
+    return Math.max(0, usedBytes - grantedBytes) + vectors.blamelessBytes();
+  }
+
   /** Returns whether an operator that holds so much had better divide its rows into parts. */
   boolean shouldSpool(long bytes, int rows) {
     Workspace workspace = memory.workspace();

@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.query.Allowance;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.SqlException;
 
@@ -9,6 +10,8 @@ import io.tidemark.types.SqlException;
  */
 public final class ReadBuffers {
   private final QueryMemory memory;
+  private final Allowance allowance;
+  private long smallBytes;
   private long heldBytes;
   private long waitingBytes;
   private long operatorBytes;
@@ -16,6 +19,7 @@ public final class ReadBuffers {
 
   ReadBuffers(QueryMemory memory, long operatorBytes) {
     this.memory = memory;
+    allowance = memory.newAllowance();
     this.operatorBytes = operatorBytes;
   }
 
@@ -38,25 +42,38 @@ public final class ReadBuffers {
    * @throws SqlException if there is no room for one that is needed
    */
   public synchronized boolean admit(int bytes, boolean needed) {
-    if (!needed && waitingBytes > 0 && waitingBytes + bytes > memory.queryLimitBytes() / 4) {
+    boolean isSmall = bytes <= Allowance.FREE_BYTES;
+    if (!isSmall
+        && !needed
+        && waitingBytes > 0
+        && waitingBytes + bytes > memory.queryLimitBytes() / 4) {
       return false;
     }
     try {
-      resize(0, bytes);
+      if (!isSmall) {
+        resize(0, bytes);
+        waitingBytes += bytes;
+      } else if (!closed) {
+        allowance.cover(smallBytes + bytes);
+        smallBytes += bytes;
+      }
     } catch (SqlException e) {
       if (needed) {
         throw e;
       }
       return false;
     }
-    waitingBytes += bytes;
     return true;
   }
 
   /** Gives back what {@link #admit} has charged. */
   public synchronized void release(int bytes) {
-    waitingBytes -= bytes;
-    resize(bytes, 0);
+    if (bytes <= Allowance.FREE_BYTES) {
+      smallBytes -= bytes;
+    } else {
+      waitingBytes -= bytes;
+      resize(bytes, 0);
+    }
   }
 
   /** Notes what the run's operators are about to hold, and throws if both could never fit. */
@@ -68,6 +85,7 @@ public final class ReadBuffers {
   /** Gives everything back. Answers that come later cost nothing, since nobody keeps them. */
   synchronized void close() {
     resize(heldBytes, 0);
+    allowance.release();
     closed = true;
   }
 }

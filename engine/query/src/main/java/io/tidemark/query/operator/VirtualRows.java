@@ -3,6 +3,7 @@ package io.tidemark.query.operator;
 import io.tidemark.plan.Relation;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
+import io.tidemark.types.Vector;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -39,10 +40,11 @@ public final class VirtualRows implements RowSource {
     execution.spend(batch.size());
     // A client that stops reading keeps them.
     memory.set(
-        Arrays.stream(batch.columns())
-            .flatMapToLong(
-                column -> IntStream.range(0, batch.size()).mapToLong(column::memoryBytes))
-            .sum());
+        Vector.ROW_BYTES * batch.size() * batch.columns().length
+            + Arrays.stream(batch.columns())
+                .flatMapToLong(
+                    column -> IntStream.range(0, batch.size()).mapToLong(column::memoryBytes))
+                .sum());
     return batch.size() == 0 ? Step.DONE : new Step.Rows(batch);
   }
 }

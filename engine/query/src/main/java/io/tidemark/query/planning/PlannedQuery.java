@@ -355,6 +355,11 @@ public final class PlannedQuery implements PreparedQuery {
     }
 
     @Override
+    public long unreservedBytes() {
+      return tree == null ? 0 : tree.execution().unreservedBytes();
+    }
+
+    @Override
     public boolean mayBlock() {
       return tree != null && tree.execution().usesSpools();
     }

@@ -138,6 +138,12 @@ final class Sharing {
     }
 
     @Override
+    public long unreservedBytes() {
+      // The cache may have dropped it.
+      return result.chargedBytes();
+    }
+
+    @Override
     public void close() {}
   }
 
@@ -178,6 +184,11 @@ final class Sharing {
         rows = null;
       }
       return step;
+    }
+
+    @Override
+    public long unreservedBytes() {
+      return run.unreservedBytes() + (rows == null ? 0 : rows.sizeBytes());
     }
 
     @Override

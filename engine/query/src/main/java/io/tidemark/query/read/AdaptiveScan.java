@@ -53,8 +53,18 @@ public final class AdaptiveScan implements RowSource {
     here = plan.here.apply(shape -> _ -> new Rows(shape)).create(execution);
     execution.atEachEnd(() -> {
       sweep = null;
-      swept = SweptRows.TOO_MANY;
+      keep(SweptRows.TOO_MANY);
     });
+  }
+
+  private void keep(SweptRows rows) {
+    if (!rows.equals(SweptRows.TOO_MANY)) {
+      rows.addReader(execution.memory());
+    }
+    if (!swept.equals(SweptRows.TOO_MANY)) {
+      swept.removeReader();
+    }
+    swept = rows;
   }
 
   @Override
@@ -71,7 +81,7 @@ public final class AdaptiveScan implements RowSource {
         // One query's cancel must not reach the others.
         return new Step.Wait(sweep.copy());
       }
-      swept = (SweptRows) Futures.resultOf(sweep);
+      keep((SweptRows) Futures.resultOf(sweep));
       RowSource suitable = here;
       if (swept.equals(SweptRows.TOO_MANY)) {
         atShards = atShards == null ? plan.atShards.create(execution) : atShards;

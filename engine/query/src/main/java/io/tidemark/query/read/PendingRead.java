@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * dropped, and asked for again when its turn comes.
  */
 final class PendingRead {
-  /** A point read's answer is smaller, and so never touches the shared counter. */
-  static final int FREE_BYTES = 16 << 10;
 
   private final ReadBuffers buffers;
   private final Supplier<CompletableFuture<byte[]>> request;
@@ -34,9 +32,7 @@ final class PendingRead {
       ReadBuffers buffers, CompletableFuture<byte[]> sent, boolean needed) {
     CompletableFuture<Optional<byte[]>> arrival =
         sent.thenApply(answer ->
-            answer.length <= FREE_BYTES || buffers.admit(answer.length, needed)
-                ? Optional.of(answer)
-                : Optional.empty());
+            buffers.admit(answer.length, needed) ? Optional.of(answer) : Optional.empty());
     var _ = arrival.whenComplete((_, _) -> sent.cancel(false));
     return arrival;
   }
@@ -56,9 +52,7 @@ final class PendingRead {
   /** Returns the answer, which the caller pays for from now on, or throws the read's failure. */
   byte[] take() {
     byte[] answer = Futures.resultOf(arrival).orElseThrow();
-    if (answer.length > FREE_BYTES) {
-      buffers.release(answer.length);
-    }
+    buffers.release(answer.length);
     return answer;
   }
 

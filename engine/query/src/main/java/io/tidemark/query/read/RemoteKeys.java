@@ -1,5 +1,6 @@
 package io.tidemark.query.read;
 
+import io.tidemark.query.Allowance;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
@@ -40,7 +41,7 @@ public final class RemoteKeys {
         shards.read(shard, new KeyRead(table, true, key, KeyRange.ALL, 0, null).encode(), false);
     // Only a run alone can pay for a long answer.
     CompletableFuture<byte[]> kept =
-        sent.thenApply(answer -> answer.length <= PendingRead.FREE_BYTES ? answer : TOO_LONG);
+        sent.thenApply(answer -> answer.length <= Allowance.FREE_BYTES ? answer : TOO_LONG);
     var _ = kept.whenComplete((_, _) -> sent.cancel(false));
     answers.add(kept);
   }

@@ -1,5 +1,9 @@
 package io.tidemark.query.read;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.query.Allowance;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;
@@ -11,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link Sweep} has found, in the order of the shards, so that it does not matter which
@@ -25,6 +30,8 @@ final class SweptRows {
 
   private final List<Chunk> chunks = new ArrayList<>();
   private final long bytes;
+  private @Nullable Allowance allowance;
+  private int readers;
 
   /** Where one shard's rows are among all that were found. */
   record Part(int shard, int from, int to) {}
@@ -52,6 +59,19 @@ final class SweptRows {
   /** Returns about how much memory it takes, once its rows have been decoded too. */
   long sizeBytes() {
     return 2 * (1 + MAX_SHAPES) * bytes;
+  }
+
+  /** Pays once for all the runs that read them, which keep them even if the cache does not. */
+  synchronized void addReader(QueryMemory memory) {
+    allowance = allowance == null ? memory.newAllowance() : allowance;
+    allowance.cover(sizeBytes());
+    readers++;
+  }
+
+  synchronized void removeReader() {
+    if (--readers == 0) {
+      requireNonNull(allowance).release();
+    }
   }
 
   int chunkCount() {
