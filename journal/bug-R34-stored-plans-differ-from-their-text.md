@@ -34,6 +34,7 @@ A view whose text no longer binds over the right overload passed for sound, and 
 I first took `HOP`'s order from all collections, which marked the `string_agg` that 0.4.0 had given it. `StoredMeaningsTest` has eight such views, and failed before.
 
 A tester of the operator's tools found that `RESUME`, or the replacement of an input, cleared the mark and kept the wrong overload: both bound the text by the functions that it had called. A marked view now chooses anew.
+A tester of that change found that a replaced function has a new id, and so passed for younger than the view. A marked view now sees all functions, and so does the upgrade for a materialized view's untyped calls.
 
 **Left.** A plain view that met R30 under 0.4.0 keeps its overload. The catalog is the same whether the argument became wider or the closer overload came later, since a replacement gives new ids, and in the second case the view must keep its choice. A text without functions that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted counts as right. The formulas do not show in which order
 conditions and outer joins apply, so a fix that changes only that needs a rule of its own.

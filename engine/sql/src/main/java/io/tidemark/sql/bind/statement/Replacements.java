@@ -310,10 +310,7 @@ final class Replacements {
       Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
       binding.noteReplaced(dependent);
       boolean isInDoubt = dependent.defects().contains(Defect.OTHER_MEANING);
-      binding
-          .inputs()
-          .reveal((function, call) ->
-              isNew.test(call) || (isInDoubt && StoredTexts.couldHaveMeant(dependent, function)));
+      binding.inputs().reveal((_, call) -> isInDoubt || isNew.test(call));
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
           .renamed(dependent.name());

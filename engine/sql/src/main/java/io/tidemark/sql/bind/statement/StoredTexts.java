@@ -14,7 +14,7 @@ import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 
 /** Binds the texts that a catalog holds as today's release means them. */
 public final class StoredTexts {
@@ -22,7 +22,12 @@ public final class StoredTexts {
 
   /** Returns the plan for a view's text, unless that is no longer accepted. */
   public static Optional<Rel> planOf(Relation.View view, Catalog catalog) {
-    return bound(view, catalog, _ -> true, ViewBinder::planOf);
+    // A mark can be lifted, so an untyped call also counts the functions that may have come later.
+    return bound(
+        view,
+        catalog,
+        (function, call) -> isUntyped(call) || cameBefore(function, view),
+        ViewBinder::planOf);
   }
 
   /** Returns a plain view's or a function's definition anew, if its calls mean other functions. */
@@ -33,30 +38,32 @@ public final class StoredTexts {
     return bound(
             old,
             catalog,
-            call -> call.arguments().contains(SqlType.UNKNOWN),
+            (function, call) -> isUntyped(call) && cameBefore(function, old),
             (statement, binding) -> ViewBinder.bind(statement, old.definition().sql(), binding))
         .filter(fresh -> !fresh.dependencies().equals(old.dependencies()))
         .map(fresh -> new Definition.Repair(fresh.definition(), fresh.columns()));
   }
 
-  /** Ids only rise, so a function with a higher one came after the text. */
-  static boolean couldHaveMeant(Relation text, Relation.SqlFunction function) {
+  private static boolean isUntyped(Inputs.CallShape call) {
+    return call.arguments().contains(SqlType.UNKNOWN);
+  }
+
+  /** Ids only rise. A function with a higher one came later, or has been replaced. */
+  private static boolean cameBefore(Relation.SqlFunction function, Relation text) {
     return function.id().compareTo(text.id()) < 0;
   }
 
   private static <T> Optional<T> bound(
       Relation.Derived relation,
       Catalog catalog,
-      Predicate<Inputs.CallShape> isInDoubt,
+      BiPredicate<Relation.SqlFunction, Inputs.CallShape> mayMean,
       BiFunction<DefinitionContext, Binding, T> binder) {
     try {
       DefinitionContext statement = Replacements.parse(relation.definition());
       Binding binding =
           new Binding(catalog, new Parameters(List.of()), statement, relation.definition());
       binding.noteReplaced(relation);
-      binding
-          .inputs()
-          .reveal((function, call) -> isInDoubt.test(call) && couldHaveMeant(relation, function));
+      binding.inputs().reveal(mayMean);
       return Optional.of(binder.apply(statement, binding));
     } catch (SqlException | InvariantViolation _) {
       // No text may keep a cluster from starting.
