@@ -29,6 +29,9 @@ so each shard reports a `TotalsChecksum`: its groups' totals less its rows' shar
 
 **Test.** The reproduction failed before, and passed with it. `OldTotalsTest` sets groups back under six kinds of input. `RandomViewsTest` looks for marks on right views, and 1,500 seeds gave none.
 
-**Cost.** The first epoch reads up to 2 million rows on each lane for each suspected aggregate, also in a cluster that only 0.4.0 has run.
+**A fault of this fix.** At first each suspicion could read 2 million rows. A tester of the upgrade had 20 views of 0.4.0 over a table of a million rows: the first epoch was rolled back again and again, and nothing was served for over four minutes.
+All checks of a lane now share 3 s (`ReplayBudget`). And a graph does tell that 0.4.0 compiled it, by its optimizations, so the operators that such a view has filled itself are no longer suspected.
+
+**Cost.** The first epoch after an upgrade takes some 3 s longer. Whether a large input is read to its end depends on the machine.
 
 **What is left.** Sums of floats are rounded as they are read, so no checksum fits them, and the reproduction now has those. Input that has failing rows, or cannot be read again, is not compared. Marking all of these would fail many right views for a bug that took megabytes of keys in one epoch.

@@ -18,7 +18,8 @@ record LaterDefects(Catalog catalog, CommittedEpoch latest, ViewGraphs graphs) {
     boolean isComplete = !view.building() && inputs.isLevelWithInput(view);
     return Stream.of(
             OutdatedPlans.in(view, catalog, graphs).stream(),
-            SplitSums.suspectedIn(graphs.physical(view), latest.epoch() + 1, isComplete).stream(),
+            SplitSums.suspectedIn(view.id(), graphs.physical(view), latest.epoch() + 1, isComplete)
+                .stream(),
             inputs.in(view))
         .flatMap(defects -> defects)
         .toList();

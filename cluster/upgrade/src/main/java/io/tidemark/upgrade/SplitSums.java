@@ -7,10 +7,12 @@ import static io.tidemark.plan.AggregateCall.Function.SUM;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Evidence;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,11 +34,13 @@ final class SplitSums {
   private SplitSums() {}
 
   /** Takes whether the view has got all of its input, so that it can be compared with that. */
-  static List<Defect> suspectedIn(PhysicalGraph graph, long nextEpoch, boolean isComplete) {
+  static List<Defect> suspectedIn(
+      RelationId view, PhysicalGraph graph, long nextEpoch, boolean isComplete) {
     List<Defect> defects = new ArrayList<>();
     for (int operator = 1; operator <= graph.operators().size(); operator++) {
       if (graph.operators().get(operator - 1).node() instanceof OperatorNode.Grouping grouping
-          && isAtRisk(grouping.spec())) {
+          && isAtRisk(grouping.spec())
+          && !isOfFourthRelease(view, graph, operator)) {
         Evidence groups = new Evidence(Evidence.Kind.LONG_GROUPS, nextEpoch, 0);
         defects.add(new Defect(CAUSE, operator, null, false, groups));
         if (isComplete && grouping.panes() == null) {
@@ -46,6 +50,12 @@ final class SplitSums {
       }
     }
     return defects;
+  }
+
+  /** Only that release knew this optimization. A kept operator may be older than its graph. */
+  private static boolean isOfFourthRelease(RelationId view, PhysicalGraph graph, int operator) {
+    return graph.optimizations().contains(Optimization.IDENTIFYING_COLUMNS)
+        && graph.operators().get(operator - 1).tables().owner().equals(view);
   }
 
   /** The first state is the count of rows, which stayed right. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
@@ -77,6 +79,19 @@ class UpgradeTest {
 
     assertThat(state.format()).isEqualTo(StateFormat.MIGRATED);
     return OldCluster.spoiledIn(state.history().newestCatalog());
+  }
+
+  @Test
+  void sumsThatTheFourthReleaseHasBuiltAreNotSuspected() {
+    cluster.under(3).run("CREATE TABLE t (name text, n int)");
+    cluster.run("CREATE MATERIALIZED VIEW sums AS SELECT name, sum(n) FROM t GROUP BY name");
+    Catalog catalog = cluster.upgraded();
+    Relation.View sums = (Relation.View) catalog.find("sums").orElseThrow();
+    ViewGraphs graphs = new ViewGraphs(catalog, 2);
+
+    assertThat(SplitSums.suspectedIn(sums.id(), graphs.physical(sums), 1, true)).isNotEmpty();
+    assertThat(SplitSums.suspectedIn(sums.id(), graphs.compile(sums, Optimization.ALL), 1, true))
+        .isEmpty();
   }
 
   @Test

@@ -33,24 +33,21 @@ final class InputReplay {
   private final Catalog catalog;
   private final StageSchedule schedule;
   private final ShardWriter state;
-  private long rowsLeft;
+  private final ReplayBudget budget;
   private boolean isWhole = true;
   private final Set<SqlState> failures = new HashSet<>();
 
-  InputReplay(Catalog catalog, StageSchedule schedule, ShardWriter state, long maxRows) {
+  InputReplay(Catalog catalog, StageSchedule schedule, ShardWriter state, ReplayBudget budget) {
     this.catalog = catalog;
     this.schedule = schedule;
     this.state = state;
-    rowsLeft = maxRows;
+    this.budget = budget;
+    budget.resume();
   }
 
   /** Returns false if some rows were too many, or are stored nowhere, as events are. */
   boolean isWhole() {
-    return isWhole && rowsLeft >= 0;
-  }
-
-  long rowsLeft() {
-    return rowsLeft;
+    return isWhole && !budget.isSpent();
   }
 
   /** Returns the codes with which rows have failed. */
@@ -60,6 +57,9 @@ final class InputReplay {
 
   /** Hands over the rows at the end of one of a task's edges. */
   void along(StageSchedule.Task task, Edge edge, Consumer<Batch> consumer) {
+    if (!isWhole()) {
+      return;
+    }
     PipelineRunner runner = new PipelineRunner(edge.pipeline());
     Consumer<Batch> start =
         rows -> {
@@ -105,7 +105,7 @@ final class InputReplay {
         this::isWhole,
         (keys, values) -> {
           Batch page = rows.reader().read(keys, values);
-          rowsLeft -= page.size();
+          budget.spend(page.size());
           consumer.accept(page);
           rows.reader().failures().forEach(row -> failures.add(row.error().state()));
         });
@@ -166,7 +166,7 @@ final class InputReplay {
   }
 
   private boolean spend(long rows) {
-    rowsLeft -= rows;
+    budget.spend(rows);
     return isWhole();
   }
 }

@@ -15,38 +15,45 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /**
  * Gathers one lane's {@link Evidence} on the state that an earlier release has left. It must see a
  * shard before the first epoch has changed it.
  */
 final class Inquiry {
-  /** For each suspicion. Nothing is served meanwhile, and a longer epoch would be rolled back. */
-  private static final long MAX_ROWS = 2_000_000;
-
   private final Catalog catalog;
   private final StageSchedule schedule;
   private final ErrorLog errors;
-  private final Map<Subject, Long> rowsLeft = new HashMap<>();
+  private final LongSupplier clockNanos;
+  private final Map<Subject, ReplayBudget> budgets = new HashMap<>();
 
   private record Subject(int task, Evidence wanted) {}
 
-  Inquiry(Catalog catalog, StageSchedule schedule, ErrorLog errors) {
+  Inquiry(Catalog catalog, StageSchedule schedule, ErrorLog errors, LongSupplier clockNanos) {
+    this.clockNanos = clockNanos;
     this.catalog = catalog;
     this.schedule = schedule;
     this.errors = errors;
   }
 
   void lookAt(ShardWriter state) {
+    long replays =
+        catalog
+            .views()
+            .flatMap(view -> view.defects().stream())
+            .map(Defect::wanted)
+            .filter(wanted -> wanted != null && wanted.kind() != Evidence.Kind.LONG_GROUPS)
+            .count();
     for (StageSchedule.Task task : schedule.tasks()) {
       for (Defect defect : catalog.find(task.view()).map(Relation::defects).orElse(List.of())) {
         Evidence wanted = defect.wanted();
         if (wanted != null && defect.operator() == task.index() + 1) {
           Subject subject = new Subject(task.number(), wanted);
-          InputReplay replay =
-              new InputReplay(catalog, schedule, state, rowsLeft.getOrDefault(subject, MAX_ROWS));
-          OptionalLong found = gather(wanted, task, replay, state);
-          rowsLeft.put(subject, replay.rowsLeft());
+          ReplayBudget budget =
+              budgets.computeIfAbsent(subject, _ -> new ReplayBudget(replays, clockNanos));
+          OptionalLong found =
+              gather(wanted, task, new InputReplay(catalog, schedule, state, budget), state);
           errors.addCondition(wanted.report(task.view(), defect.operator(), found));
         }
       }

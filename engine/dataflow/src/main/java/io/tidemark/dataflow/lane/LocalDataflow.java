@@ -75,7 +75,7 @@ public final class LocalDataflow implements Dataflow {
     wiring = new Wiring(catalog, schedule, index.commonFilters, shardCount, limits);
     activeRoutes = new ActiveRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
-    inquiry = new Inquiry(catalog, schedule, wiring.errors);
+    inquiry = new Inquiry(catalog, schedule, wiring.errors, limits.scheduler()::nanos);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
   }
 

@@ -12,6 +12,8 @@ import io.tidemark.types.text.TextFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -29,6 +31,7 @@ final class TotalsChecksum {
   private final AggregateSpec spec;
   private final RowFormat inputFormat;
   private final RowFormat groupFormat;
+  private final Map<Integer, BigInteger> unitByScale = new HashMap<>();
   private long sum;
   private boolean isFinite = true;
 
@@ -98,7 +101,9 @@ final class TotalsChecksum {
       return 0;
     }
     BigDecimal value = new BigDecimal(text);
-    BigInteger unit = BigInteger.TEN.modPow(BigInteger.valueOf(-value.scale()), MODULUS);
+    BigInteger unit =
+        unitByScale.computeIfAbsent(
+            value.scale(), scale -> BigInteger.TEN.modPow(BigInteger.valueOf(-scale), MODULUS));
     return value.unscaledValue().multiply(unit).mod(MODULUS).longValue();
   }
 
