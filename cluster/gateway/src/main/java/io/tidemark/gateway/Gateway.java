@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.query.QueryMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -123,6 +124,7 @@ public final class Gateway implements AutoCloseable {
               new QueryBatcher(cluster, loop, admission),
               new PlanCache(background, limits.memory().planCacheBytes() / threads),
               capacity,
+QueryMemory.of(limits.memory()),
               subscriptions,
               background,
               sourceChecks);

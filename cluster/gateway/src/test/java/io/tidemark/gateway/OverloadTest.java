@@ -14,9 +14,11 @@ class OverloadTest extends GatewayFixture {
   private static final String POINT_READ = "SELECT label FROM notes WHERE n = 1";
   private static final String SCAN = "SELECT * FROM notes";
 
+  private final NodeMemory memory = new NodeMemory(4 << 20, false);
+
   @Override
   GatewayLimits limits() {
-    return new GatewayLimits(1, 1, new NodeMemory(4 << 20, false), 1);
+    return new GatewayLimits(1, 1, memory, 1);
   }
 
   @Test
@@ -66,6 +68,19 @@ class OverloadTest extends GatewayFixture {
   @Test
   void aStatementThatCouldNeverFitIsRefusedBeforeItIsParsed() throws IOException {
     assertThat(client.query("SELECT 1 IN (" + "1,".repeat(10_000) + "1)")).contains("ERROR 54000");
+    assertThat(client.value("SELECT 1")).isEqualTo("1");
+  }
+
+  @Test
+  void aNewTextNeedsRoomWhileItWaitsForItsPlan() throws IOException {
+    String text = "SELECT 1 AS c%d" + " UNION ALL SELECT 1".repeat(100);
+    memory.queries().reserve(memory.queries().limitBytes() * 5 / 4);
+    List<String> answers = new ArrayList<>();
+    // A text that is planned before its session looks has not waited.
+    for (int i = 0; i < 200 && !answers.contains("ERROR 53000"); i++) {
+      answers = client.query(text.formatted(i));
+    }
+    assertThat(answers).contains("ERROR 53000");
     assertThat(client.value("SELECT 1")).isEqualTo("1");
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.fuzz;
 
+import io.tidemark.query.QueryMemory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -151,6 +152,7 @@ final class WireTarget {
             CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1, () -> 0)),
         new PlanCache(loop, NodeMemory.ofProcess(false).planCacheBytes()),
         capacity,
+QueryMemory.DETACHED,
         SUBSCRIPTIONS,
         loop,
         new SourceChecks(_ -> {}, (source, _) -> source, Runnable::run));

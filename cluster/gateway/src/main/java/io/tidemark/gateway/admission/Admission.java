@@ -37,7 +37,7 @@ public final class Admission {
   public static final long EMPTY = -1;
 
   /** Nothing waits longer, whatever the cause. */
-  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+  public static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** After this long, the loop sends its answers and looks at its sockets again. */
   public static final long SLICE_NANOS = 1_000_000;

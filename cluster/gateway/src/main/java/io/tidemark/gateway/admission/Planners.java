@@ -37,6 +37,11 @@ public final class Planners implements Executor, AutoCloseable {
     pool.execute(() -> new Watch().run(task));
   }
 
+  /** Returns whether many tasks wait, and not only a few behind a long one. */
+  boolean isCrowded() {
+    return pool.getQueue().size() > pool.getMaximumPoolSize();
+  }
+
   @Override
   public void close() {
     pool.shutdownNow();

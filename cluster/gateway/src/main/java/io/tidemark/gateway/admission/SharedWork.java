@@ -34,7 +34,7 @@ public final class SharedWork<T> extends CompletableFuture<T> {
 
   public static <T> CompletableFuture<T> start(Supplier<T> work, Executor executor) {
     SharedWork<T> result = new SharedWork<>(work, executor);
-    executor.execute(result::run);
+    result.enqueue();
     return result;
   }
 
@@ -47,6 +47,34 @@ public final class SharedWork<T> extends CompletableFuture<T> {
   /** Notes that a waiter has given up. */
   public synchronized void removeWaiter() {
     abandoned = --waiters == 0;
+  }
+
+  /** Returns whether work was never begun for lack of time, so that its failure must not be kept. */
+  public static boolean wasRefused(CompletableFuture<?> work) {
+    return work.state() == State.FAILED && Admission.REFUSAL.equals(work.exceptionNow());
+  }
+
+  /** Returns whether a future is unfinished work that no session waits for yet. */
+  public static boolean lacksWaiters(CompletableFuture<?> future) {
+    return !future.isDone() && future instanceof SharedWork<?> work && !work.hasWaiters();
+  }
+
+  private synchronized boolean hasWaiters() {
+    return waiters > 0;
+  }
+
+  private void enqueue() {
+    long sinceNanos = System.nanoTime();
+    executor.execute(() -> {
+      if (System.nanoTime() - sinceNanos > Admission.MAX_WAIT_NANOS
+          && executor instanceof Planners planners
+          && planners.isCrowded()) {
+        work = null;
+        completeExceptionally(Admission.REFUSAL);
+      } else {
+        run();
+      }
+    });
   }
 
   private void run() {
@@ -70,7 +98,7 @@ public final class SharedWork<T> extends CompletableFuture<T> {
   private void resumeIfWanted() {
     if (stopped && !abandoned) {
       stopped = false;
-      executor.execute(this::run);
+      enqueue();
     }
   }
 }

@@ -43,7 +43,7 @@ public final class PlanCache {
 
   /** Parses a text, with its constants lifted out where that is possible. */
   public SqlText parse(String sql, List<SqlType> declaredTypes) {
-    CompletableFuture<List<Template>> known = texts.get(new Key(sql, declaredTypes));
+    CompletableFuture<List<Template>> known = known(new Key(sql, declaredTypes));
     if (known != null) {
       return new SqlText(sql, null, known);
     }
@@ -90,12 +90,17 @@ public final class PlanCache {
     if (!keeps(sql) || declaredTypes.size() > sql.length()) {
       return startParsing(key);
     }
-    CompletableFuture<List<Template>> statements = texts.get(key);
+    CompletableFuture<List<Template>> statements = known(key);
     if (statements == null) {
       statements = startParsing(key);
       texts.put(key, statements, TextMemory.of(sql));
     }
     return statements;
+  }
+
+  private @Nullable CompletableFuture<List<Template>> known(Key key) {
+    CompletableFuture<List<Template>> statements = texts.get(key);
+    return statements == null || SharedWork.wasRefused(statements) ? null : statements;
   }
 
   private CompletableFuture<List<Template>> startParsing(Key key) {

@@ -146,7 +146,7 @@ public final class Template {
     }
     SequencedMap<Zone, CompletableFuture<Plan>> plans = latest.plans;
     CompletableFuture<Plan> plan = plans.get(zone);
-    if (plan == null) {
+    if (plan == null || SharedWork.wasRefused(plan)) {
       plan =
           SharedWork.start(
               () -> Plan.of(parsed.bind(catalog, declaredTypes, zone), catalog), planners);

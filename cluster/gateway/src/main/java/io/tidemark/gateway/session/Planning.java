@@ -1,5 +1,8 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.admission.SharedWork;
+import io.tidemark.gateway.admission.Admission;
+import io.tidemark.query.Allowance;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
@@ -35,6 +38,7 @@ public final class Planning implements AutoCloseable {
   private @Nullable CompletableFuture<Plan> plan;
   private Vector @Nullable [] constants;
   private Snapshot.@Nullable Hold hold;
+  private @Nullable Allowance textMemory;
   private boolean scanning;
   private int polls;
 
@@ -63,6 +67,7 @@ public final class Planning implements AutoCloseable {
 
   /** Returns true when done, and otherwise has the session wait. */
   public boolean advance() {
+    admit(text.statements());
     if (!session.waiter().isReady(text.statements())) {
       return false;
     }
@@ -80,11 +85,13 @@ public final class Planning implements AutoCloseable {
     if (plan == null) {
       return false;
     }
+    admit(plan);
     if (!plan.isDone()) {
       holdEpoch();
       session.waiter().await(plan);
       return false;
     }
+    releaseText();
     if (needsLaterEpoch()) {
       awaitLaterEpoch();
       return false;
@@ -92,6 +99,27 @@ public final class Planning implements AutoCloseable {
     lockedNanos = OptionalLong.empty();
     List<String> lifted = text.constants();
     return lifted == null || readConstants(lifted) || advanceAsWritten();
+  }
+
+  /**
+   * Throws if there is no time or no room for some work on the text. The first session to wait for
+   * it pays, since the cache may drop the text meanwhile. Longer texts are paid for already.
+   */
+  private void admit(CompletableFuture<?> work) {
+    if (SharedWork.wasRefused(work)) {
+      throw Admission.REFUSAL;
+    }
+    if (textMemory == null && SharedWork.lacksWaiters(work) && PlanCache.keeps(text.sql())) {
+      textMemory = session.services().queryMemory().newAllowance();
+      textMemory.cover(TextMemory.of(text.sql()));
+    }
+  }
+
+  private void releaseText() {
+    if (textMemory != null) {
+      textMemory.release();
+      textMemory = null;
+    }
   }
 
   /** A statement that is tied to its epoch gets a retryable error instead. */
@@ -207,6 +235,7 @@ public final class Planning implements AutoCloseable {
 
   @Override
   public void close() {
+    releaseText();
     if (turn != null) {
       turn.cancel(false);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.query.QueryMemory;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.subscribe.Subscriptions;
@@ -22,6 +23,7 @@ public record Services(
     QueryBatcher rounds,
     PlanCache plans,
     Capacity capacity,
+    QueryMemory queryMemory,
     Subscriptions subscriptions,
     Executor background,
     SourceChecks sourceChecks) {
@@ -49,6 +51,7 @@ public record Services(
         rounds,
         plans,
         capacity.forUser(() -> isAdministrator(user)),
+        queryMemory,
         subscriptions,
         background,
         sourceChecks);

@@ -58,6 +58,9 @@ final class SubscriptionFeed {
   /** Whether a step is queued or running. */
   boolean busy;
 
+  /** When the last step was queued. */
+  long queuedNanos;
+
   SubscriptionFeed(Subscriptions all, SubscriptionRequest request) {
     this.all = all;
     this.request = request;
@@ -65,6 +68,11 @@ final class SubscriptionFeed {
 
   void add(Joiner joiner, long lastRound) {
     joiners.put(joiner, lastRound);
+  }
+
+  /** Returns whether it has yet to read its first epoch. */
+  boolean isNew() {
+    return position == null;
   }
 
   boolean scans() {

@@ -168,6 +168,7 @@ public final class Subscriptions implements AutoCloseable {
 
   private void tick() {
     if (++ticks % TICKS_PER_TIDYING == 0) {
+      refuseLateNewcomers();
       feeds.values().removeIf(feed -> !feed.tidy());
     }
     ticking = !feeds.isEmpty();
@@ -182,6 +183,16 @@ public final class Subscriptions implements AutoCloseable {
       roundsBegun++;
       cluster.confirm(thread, new Round());
     }
+  }
+
+  /** Feeds that run queue behind them, and would starve. Those that are next in line may stay. */
+  private void refuseLateNewcomers() {
+    long nanos = System.nanoTime();
+    waitingToScan.stream()
+        .skip(SCANS_AT_ONCE)
+        .filter(feed -> feed.isNew() && nanos - feed.queuedNanos > Admission.MAX_WAIT_NANOS)
+        .forEach(feed -> feed.close(Admission.REFUSAL));
+    waitingToScan.removeIf(SubscriptionFeed::isClosed);
   }
 
   private void startScans() {
@@ -234,6 +245,7 @@ public final class Subscriptions implements AutoCloseable {
           continue;
         }
         feed.busy = true;
+        feed.queuedNanos = System.nanoTime();
         (feed.scans() ? waitingToScan : waitingToLookUp).add(feed);
       }
       scheduleLookUps();
