@@ -1,5 +1,8 @@
 package io.tidemark.systemtests.clients;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -26,6 +29,7 @@ final class SteadySubscriber implements AutoCloseable {
   private final Connection releaser;
   private final Queue<Long> pinned = new ArrayDeque<>();
   private volatile Pin newest = new Pin(-1, List.of());
+  private volatile CompletableFuture<Boolean> pause = CompletableFuture.completedFuture(true);
   private volatile @Nullable Throwable failure;
 
   SteadySubscriber(Connection connection, Connection releaser, String sql) throws SQLException {
@@ -35,9 +39,15 @@ final class SteadySubscriber implements AutoCloseable {
     Thread.ofPlatform().daemon().start(() -> read(subscriber));
   }
 
+  /** Leaves the stream unread for a while from its next pin on, so that a backlog builds up. */
+  void pause(Duration time) {
+    pause = new CompletableFuture<Boolean>().completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
   private void read(Subscriber subscriber) {
     try {
       while (true) {
+        pause.join();
         List<String> rows = subscriber.until("pin", 0);
         newest = new Pin(subscriber.epoch, rows);
         pinned.add(subscriber.epoch);

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.clients;
 
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,7 @@ class SubscriptionsTest {
                 "SUBSCRIBE (" + query + ") PIN EVERY '1s'"));
       }
       for (int victim = 1; victim <= 2; victim++) {
+        subscribers.forEach(subscriber -> subscriber.pause(Duration.ofSeconds(10)));
         cluster.kill(victim);
         cluster.restart();
         long now = epochAfter("SELECT");
