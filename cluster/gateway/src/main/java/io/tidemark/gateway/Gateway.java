@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.query.QueryMemory;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
@@ -33,6 +32,7 @@ import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.plan.SessionOrder;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.router.Cluster;
 import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Linux;
@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
               new QueryBatcher(cluster, loop, admission),
               new PlanCache(background, limits.memory().planCacheBytes() / threads),
               capacity,
-QueryMemory.of(limits.memory()),
+              QueryMemory.of(limits.memory()),
               subscriptions,
               background,
               sourceChecks);

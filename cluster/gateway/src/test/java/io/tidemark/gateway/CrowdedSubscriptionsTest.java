@@ -1,8 +1,8 @@
 package io.tidemark.gateway;
 
-import io.tidemark.gateway.admission.Admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.admission.Admission;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package io.tidemark.fuzz;
 
-import io.tidemark.query.QueryMemory;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +21,7 @@ import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.gateway.wire.Readers;
 import io.tidemark.plan.Password;
+import io.tidemark.query.QueryMemory;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeMemory;
@@ -152,7 +152,7 @@ final class WireTarget {
             CLUSTER, loop, new Admission(new SystemClock(), CLUSTER::pressure, 1, () -> 0)),
         new PlanCache(loop, NodeMemory.ofProcess(false).planCacheBytes()),
         capacity,
-QueryMemory.DETACHED,
+        QueryMemory.DETACHED,
         SUBSCRIPTIONS,
         loop,
         new SourceChecks(_ -> {}, (source, _) -> source, Runnable::run));

@@ -49,7 +49,9 @@ public final class SharedWork<T> extends CompletableFuture<T> {
     abandoned = --waiters == 0;
   }
 
-  /** Returns whether work was never begun for lack of time, so that its failure must not be kept. */
+  /**
+   * Returns whether work was never begun for lack of time, so that its failure must not be kept.
+   */
   public static boolean wasRefused(CompletableFuture<?> work) {
     return work.state() == State.FAILED && Admission.REFUSAL.equals(work.exceptionNow());
   }

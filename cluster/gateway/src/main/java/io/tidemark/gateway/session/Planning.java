@@ -1,10 +1,9 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.admission.SharedWork;
-import io.tidemark.gateway.admission.Admission;
-import io.tidemark.query.Allowance;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.admission.Admission;
+import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.PlanCache;
@@ -12,6 +11,7 @@ import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
 import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.plan.Catalog;
+import io.tidemark.query.Allowance;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.LockTimeouts;
 import io.tidemark.router.Snapshot;

@@ -1,14 +1,14 @@
 package io.tidemark.systemtests.clients;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,9 @@ final class SteadySubscriber implements AutoCloseable {
 
   /** Leaves the stream unread for a while from its next pin on, so that a backlog builds up. */
   void pause(Duration time) {
-    pause = new CompletableFuture<Boolean>().completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS);
+    pause =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void read(Subscriber subscriber) {
