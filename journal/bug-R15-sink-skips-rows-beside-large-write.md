@@ -13,6 +13,7 @@ its own prior version. Sinks, and the start of one with `snapshot = 'false'`, no
 The same mistake had a second form. The prior version can be an epoch that was never served, because it had the writes of a transaction whose DDL
 was yet to come. The next commit now ends the span there. For that, outboxes add up an open span only to the epoch before its last.
 
-**Test.** `SinksBesideLargeWritesTest` has both forms. Closing views have no test of their own.
+**Test.** `SinksBesideLargeWritesTest` has both forms. Closing views have `WatermarksTest.sinksWaitAsQueriesDoUntilAViewHasEmittedWhatIsClosed`.
+Both failed when the fix was later taken out, and so does the test of closing views, which was added then.
 
 **Cost.** None. What an earlier release merged stays merged, and the topic has added up since the end of that write.

@@ -10,5 +10,6 @@
 reads that far. A slice also refuses a position behind any that it has seen or reported. That check alone would not do, since a slice that has moved has seen none.
 
 **Test.** `KafkaSliceWriterTest.aBrokerThatHasLostTheLeadWithoutKnowingGivesNoOutdatedPosition`.
+With the fix taken out later, two of its four slices got the outdated position. Which broker a client asks is random, so it can miss that.
 
 **Cost.** One more transaction at each opening, and one more key for each slice in the progress topic.

@@ -19,6 +19,7 @@ The first version had every new slice fence every old one. With 32 of each they 
 Now they go in random order, and leave out those that have been fenced.
 
 **Test.** `KafkaSliceWriterTest.aNewSinkFencesOnlyThoseOfItsTopicThatAreGone` and `SinkHistoriesTest.aWriterThatOpensAfterItsSinkWasDroppedSendsNothing`.
+Each failed when its half was later taken out.
 
 **Cost.** Each opening waits for a commit. So while the cluster cannot commit, a writer that has to open again does not send its backlog.
 

@@ -13,6 +13,7 @@ Comparing end offsets is not enough, since other slices fill the log up again. R
 
 **Test.** `KafkaSliceWriterTest.aCrashStopsOnlyTheSliceWhoseRecordsWereLost…`. Its first version hung in about half of its runs. The broker's files showed why: killed just
 after a commit, Kafka 4.4 logged the transaction as complete on its restart, and never wrote its marker. The test now waits for the markers before the kill.
+It failed when the question to new leaders was later taken out.
 
 **Cost.** One more round trip in each transaction, and some 15 bytes for each partition in a position. It was not measured. An idle sink now shows `unreachable` when its brokers are away.
 

@@ -10,5 +10,6 @@
 A negative row that release 0.4.0 has left in an outbox now stops the sink.
 
 **Test.** `AppendingSinkSwitchTest`. The stop has none.
+With the guard taken out later, the test failed because that stop took effect.
 
 **Cost.** A rollback, when such an event comes in those epochs.

@@ -12,5 +12,6 @@ Those of release 0.4.0 get the id when they are first opened. An `append` sink n
 Going on with the old id would keep the bytes, but consumers would look it up in the new registry and get another schema.
 
 **Test.** `KafkaSinksTest.aSinkStopsWhileItsRegistryGivesItsKeysAnotherSchemaId`.
+It had not been seen to fail, and did when the fix was later taken out.
 
 **Cost.** None.

@@ -11,5 +11,6 @@ and only the producer's own state stood between a failed record and a commit.
 It also flushes whenever its records pass the slice's buffer. Before, it could hold all of them, at a hundred times the size of their stored rows.
 
 **Test.** `KafkaTransactionTest`, with a producer that would commit after a failed record.
+All its cases failed when the flushes were later taken out.
 
 **Cost.** A future for each record until the next flush.

@@ -17,6 +17,7 @@ not prove a loss, and neither does a failed read of what the collector may have 
 A tester of the fix found that a turn of reading never ended with three workers, since it followed the newest point and they wrote faster. A turn now has a fixed end.
 
 **Test.** `BackupSimulationTest.aBackupStartsAfreshOnceAnObjectIsLost`, `objectsAreReadBackAgainAndAgain` and `whatIsCollectedIsNoLoss`.
+With their fixes taken out later, the first two failed. The third passed, since nothing is collected during a simulated pass, so `BackupAuditTest` now has that race.
 
 **Cost.** Up to about 18 GB and 550,000 reads a day, and two or more listings every 20 s. Manifests gain a field.
 

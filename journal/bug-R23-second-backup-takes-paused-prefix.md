@@ -12,6 +12,7 @@ counts as its owner, unless the asking one exists already and has the very addre
 **Not taken.** Comparing only URLs would forbid the same bucket and prefix on two servers.
 
 **Test.** `BackupSimulationTest.aPausedBackupKeepsItsPrefixWhenItsEndpointChanges`.
+It had not been seen to fail, and did when the fix was later taken out.
 
 **A needless refusal.** With one URL on two servers, that rule refused `RESUME` to a backup that 0.4.0 had paused, once its endpoint had changed. The other backup now counts only if
 its own server has that manifest too, or cannot be asked. `BackupOwnersTest.aBackupOfRelease040ChangesItsEndpoint…` failed without that.

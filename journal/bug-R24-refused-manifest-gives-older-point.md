@@ -12,5 +12,6 @@ manifest after its point stops, and names the `--at` that takes that point.
 **Wrong first idea.** Stopping at any damaged manifest would leave no way on. Points' times rise strictly, so an `--at` that equals one needs no later manifest.
 
 **Test.** `BackupSimulationTest.aRestoreTakesAnOlderPointOnlyIfItIsToldTo`.
+It had not been seen to fail, and did when the fix was later taken out.
 
 **Cost.** A script that restores must give `--at` if the newest manifest is damaged. Newest manifests that are gone without a trace look like a backup that ended earlier.

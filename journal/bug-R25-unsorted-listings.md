@@ -12,3 +12,4 @@ and a restore takes the first for the newest. No real directory bucket was tried
 **Not taken.** Refusing such stores would make what 0.4.0 wrote to them unrestorable.
 
 **Test.** `S3ObjectStoreTest.listingsAreSortedAndBeginWhereTheyShould`.
+It had not been seen to fail, and did when the fix was later taken out.

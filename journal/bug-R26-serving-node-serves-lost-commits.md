@@ -13,5 +13,6 @@ generation can tell whether the histories have parted. The node then exits, sinc
 At first workers' nodes exited too, which `OldDisksTest` caught. They stay, because their word stops coordinators with old disks, but they answer no query.
 
 **Test.** `SurvivingGatewaysTest`.
+With the fix taken out later, two of its three cases failed. The third passed, but by then epochs' numbers [were no longer used again](bug-R26-lost-pin-reads-another-history.md).
 
 **Cost.** A coordinator that has not applied the newest generation's start confirmed none of its epochs, which was [a bug](bug-R84-one-cut-link-stopped-a-gateways-reads.md).

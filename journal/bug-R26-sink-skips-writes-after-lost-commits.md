@@ -13,6 +13,7 @@ A sink that sent nothing of the lost commits goes on. Positions of release 0.4.0
 `RESUME` after a restore had a like gap. It looked only at the sink's own positions, and missed a sink that had been created in its place after the backup. It now refuses that too.
 
 **Test.** `SinkHistoriesTest`.
+The cases of the stop and of `RESUME` failed when their checks were later taken out.
 
 **Cost.** Positions have a new format, which 0.4.0 cannot read.
 

@@ -10,5 +10,6 @@
 It could go on with new bases, but its points may be the only copy of those commits, and `keep` would delete them.
 
 **Test.** `SinkHistoriesTest.aBackupStopsIfItHasCommitsThatTheClusterHasLost`.
+It had not been seen to fail, and did when the fix was later taken out.
 
 **Cost.** After such a loss, the operator has to create a backup with a new URL.

@@ -7,5 +7,6 @@
 **Fix.** No error quotes the value of any `sasl_` option.
 
 **Test.** `TokenEndpointTest.invalidExtensionsAreNotQuoted`.
+It had not been seen to fail, and did when the fix was later taken out.
 
 **Cost.** None.

@@ -9,3 +9,4 @@
 **Fix.** Such a value is refused. `S3ObjectStore` also takes the secrets out of every message, for tokens that are stored already and for servers that quote them.
 
 **Test.** `S3ObjectStoreTest.aTokenThatCannotBeSentIsNotShown`.
+It had not been seen to fail, and did when the fix was later taken out.

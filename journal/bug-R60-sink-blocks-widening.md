@@ -9,5 +9,6 @@
 **Fix.** A new version over the same input has no difference, and reads nothing. A sink without a snapshot starts from whatever its source has.
 
 **Test.** `SinksTest.neitherWideningAColumnThatItLacksNorLeavingOutItsSnapshotNeedsHistory`.
+This bug was [fixed twice](bug-R60-sink-needs-history-that-it-does-not-send.md). Both tests pass without that other fix, and fail once both are taken out.
 
 **Cost.** None.

@@ -9,5 +9,6 @@
 **Fix.** Both start at the source's present offsets (`BackfillStarts.needsNoHistory`).
 
 **Test.** `WiderColumnsTest.aSinkNeedsNoHistoryToStartWithoutASnapshotOrWhenAnotherColumnWidens`.
+It fails only once [a second fix](bug-R60-sink-blocks-widening.md) of the same bug is taken out too.
 
 **Cost.** None.

@@ -10,5 +10,7 @@
 Not judging a waiting sink at all would have been simpler, but large writes without a break would then have lifted the limit.
 
 **Test.** `SinksBesideLargeWritesTest.aLargeWriteThatFailsIsNoBacklog`, and the test after it for the limit.
+The first failed when the fix was later taken out. The second passed with waiting sinks not judged at all, so
+`theChangesFromBeforeAWaitAreABacklogDuringIt` was added, which then fails.
 
 **Cost.** A sink that never stops waiting, and whose slices are uneven, can reach twice its limit. The guard of the disks still counts everything.

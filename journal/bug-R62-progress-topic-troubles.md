@@ -9,5 +9,6 @@ A progress topic that was not compacted was accepted, and retention then removed
 topic with retention, and an existing sink stops until that is mended. Errors name the topic that they are about.
 
 **Test.** `KafkaSliceWriterTest.aPositionOfRelease040IsReadBehindATransactionThatNobodyWillEnd` and `troubleWithTheProgressTopicNamesThatTopic`.
+Later the first failed with a reader that waits for open transactions, and the second with errors that name the wrong topic. Its check of retention was not tried alone.
 
 **What is left.** A login without `DescribeConfigs` cannot check the topic. Its sink stops once the position is gone, as before.

@@ -9,3 +9,4 @@
 **Fix.** 422 stops the sink too, and each failure quotes the registry's message.
 
 **Test.** `SchemaRegistryTest`.
+It had not been seen to fail, and did when the fix was later taken out.

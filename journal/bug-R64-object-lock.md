@@ -9,3 +9,4 @@
 **Fix.** Each `PUT` has `Content-MD5`, which all servers know. The manual says that a versioned bucket needs a rule for noncurrent versions: deleting those is the owner's choice.
 
 **Test.** `S3ObjectStoreTest.objectsAreSentWithAChecksum`.
+It had not been seen to fail, and did when the fix was later taken out.

@@ -24,8 +24,10 @@ def check(rig):
         os.truncate(next((rig.folder / "kafka" / "out-0").glob("*.log")), 0)
     rig.broker = rig.spawn("kafka", rig.broker.args, cwd=rig.folder)
     s, kafka = cluster.up().session(), rig.producer()
-    if not until(lambda: status(s, "out").startswith("stopped") or len(records(kafka, "out")) == 3, 40):
-        raise Short(f"the sink shows '{status(s, 'out')}', and its topic has {len(records(kafka, 'out'))} of 3 rows")
+    s.read("INSERT INTO t VALUES (4)")
+    drained(s, "out", 90)
+    if not until(lambda: status(s, "out").startswith("stopped") or len(records(kafka, "out")) == 4, 15):
+        raise Short(f"the sink shows '{status(s, 'out')}', and its topic has {len(records(kafka, 'out'))} of 4 rows")
     return status(s, "out")
 
 

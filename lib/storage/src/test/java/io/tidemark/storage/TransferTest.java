@@ -176,11 +176,15 @@ class TransferTest extends StoreStory {
 
   @Test
   void theNumbersThatARecoverySkipsDoNotCountAsMissedEpochs() {
-    Stamp before = fill();
-    var _ = TestNode.transfer(shard(), target, before);
-    Stamp after = shard().seal(new Stamp(before.generation() + 1, 1L << 44)).stamp();
+    TestNode quiet = new TestNode(simulation, "c", new StoreLimits(1 << 30, 1 << 30, 0));
+    Shard source = quiet.store.create(0);
+    Rows.putAll(source, STOCK, Rows.keys(1000), _ -> "a".repeat(100));
+    var _ = TestNode.transfer(source, target, source.seal(new Stamp(1, 1)).stamp());
+    Stamp after = source.seal(new Stamp(2, 1L << 44)).stamp();
+    quiet.store.retain(new Retention(after, after.epoch(), new long[0], _ -> false));
+    Stamp last = source.seal(new Stamp(2, after.epoch() + 1)).stamp();
 
-    assertThat(TestNode.transfer(shard(), target, after)).isLessThan(1000);
+    assertThat(TestNode.transfer(source, target, last)).isLessThan(1000);
   }
 
   /** Writes so much that the rows end up in a segment, and the start of the log is deleted. */

@@ -99,6 +99,22 @@ class SinksBesideLargeWritesTest {
     assertThat(nodes.query("SELECT state FROM tidemark.sinks")).containsExactly("stopped");
   }
 
+  @Test
+  void theChangesFromBeforeAWaitAreABacklogDuringIt() {
+    nodes.cluster.topics.away = true;
+    define("CREATE MATERIALIZED VIEW ratios AS SELECT n, sum(1000 / n) FROM loads GROUP BY n");
+    define(
+        "CREATE SINK waits FROM ratios WITH (connector = 'simulated', topic = 'waits', envelope = 'upsert', key = 'n')");
+    nodes.runAndWait("INSERT INTO loads SELECT 1, n, '' FROM generate_series(1, 3000) n");
+    nodes.runAndWait("INSERT INTO loads VALUES (1, 0, '')");
+    String state = "SELECT state FROM tidemark.sinks WHERE name = 'waits'";
+    assertThat(nodes.query(state)).doesNotContain("stopped");
+
+    nodes.runAndWait("ALTER SINK waits SET (max_backlog = '10kB')");
+
+    assertThat(nodes.query(state)).containsExactly("stopped");
+  }
+
   private void readFor(int millis) {
     Session session = nodes.session(1);
     for (int passed = 0; passed < millis; passed += 5) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.plan.RelationState;
+import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.router.Snapshot;
+import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -253,15 +255,7 @@ class WatermarksTest {
 
   @Test
   void aViewThatIsBehindClosesNothingEarlyAndHoldsNobodyUp() {
-    define(
-        """
-        CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM orders a JOIN orders b ON a.ts = b.ts AND a.id - b.id < 1
-        GROUP BY date_trunc('minute', a.ts) EMIT ON WINDOW CLOSE
-        """);
-    IntStream.range(0, 5000)
-        .forEach(n -> log.append(n % 2, START.toEpochMilli(), n, 1000 * START.toEpochMilli(), 1L));
-    send(0, 2, 2, 100);
-    send(1, 100);
+    leaveAClosingViewBehind();
     assertThat(watermark()).isEqualTo("90");
     Snapshot meanwhile = cluster.outcome(cluster.session(0).latest()).orElseThrow();
     assertThat(meanwhile.errors()).anyMatch(error -> error.kind() == RelationState.BEHIND);
@@ -272,6 +266,36 @@ class WatermarksTest {
       cluster.simulation.runFor(Duration.ofMillis(20));
     }
     assertThat(cluster.query("TABLE pairs")).containsExactly(Integer.toString(5000 * 5001 / 2 + 4));
+  }
+
+  @Test
+  void sinksWaitAsQueriesDoUntilAViewHasEmittedWhatIsClosed() {
+    leaveAClosingViewBehind();
+    var gateway = cluster.session(0).cluster();
+
+    cluster.simulation.await(
+        "the end of its work",
+        Duration.ofMinutes(3),
+        () ->
+            Codec.decode(gateway.newest().origin(), RestorePoint.class).epoch().errors().isEmpty());
+
+    RestorePoint now = Codec.decode(gateway.newest().origin(), RestorePoint.class);
+    assertThat(gateway.newest().errors())
+        .singleElement()
+        .extracting(error -> now.epoch().storedStates(now.catalog()).of(error.view()))
+        .isNotEqualTo(RelationState.LIVE);
+  }
+
+  private void leaveAClosingViewBehind() {
+    define(
+        """
+        CREATE MATERIALIZED VIEW pairs AS SELECT count(*) FROM orders a JOIN orders b ON a.ts = b.ts AND a.id - b.id < 1
+        GROUP BY date_trunc('minute', a.ts) EMIT ON WINDOW CLOSE
+        """);
+    IntStream.range(0, 5000)
+        .forEach(n -> log.append(n % 2, START.toEpochMilli(), n, 1000 * START.toEpochMilli(), 1L));
+    send(0, 2, 2, 100);
+    send(1, 100);
   }
 
   /** Checks the live view and a new one. */

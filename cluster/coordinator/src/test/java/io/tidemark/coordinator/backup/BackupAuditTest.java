@@ -1,0 +1,36 @@
+package io.tidemark.coordinator.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import io.tidemark.protocol.BackupManifest.Point;
+import io.tidemark.protocol.BackupPrefix;
+import io.tidemark.types.NodeId;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+class BackupAuditTest {
+  @Test
+  void whatIsCollectedDuringAPassIsNoLossButTheNewPointIsCheckedAtOnce() {
+    Simulation simulation = new Simulation(1);
+    SimulatedNode node = simulation.addNode(new NodeId("c"), _ -> {});
+    node.start();
+    Queue<Runnable> pool = new ArrayDeque<>();
+    BackupAudit audit =
+        new BackupAudit(
+            new BackupContext(node.platform(), null, null, null, pool::add),
+            new BackupPrefix(simulation.objectStore("empty")));
+    Point earlier = new Point(2, 20, 200, 1);
+    Point later = new Point(4, 40, 400, 3);
+
+    assertThat(audit.step(earlier, earlier)).isEmpty();
+    pool.remove().run();
+    assertThat(audit.step(later, later)).isEmpty();
+
+    assertThat(audit.step(later, later)).isEmpty();
+    pool.remove().run();
+    assertThat(audit.step(later, later)).isPresent();
+  }
+}
