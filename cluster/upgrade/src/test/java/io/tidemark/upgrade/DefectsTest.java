@@ -98,7 +98,7 @@ class DefectsTest {
                     .formatted(argument))
         .under(3)
         .run(VIEW + "noted" + days.formatted(argument));
-    assertThat(cluster.doubted())
+    assertThat(judgedFor(zone))
         .isEqualTo(
             ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone))
                 ? List.of()
@@ -116,9 +116,14 @@ class DefectsTest {
         .under(3)
         .run(VIEW + "days" + days.formatted(argument))
         .run(VIEW + "shifted" + days.formatted("(x * interval '1 hour')"));
-    assertThat(cluster.doubted())
+    assertThat(judgedFor(zone))
         .isEqualTo(
             ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone)) ? List.of() : List.of("days"));
+  }
+
+  /** A constant zone is judged at once, and those of a column by the view's input. */
+  private List<String> judgedFor(String zone) {
+    return zone.equals(ZoneUses.ANY_ZONE) ? cluster.doubted() : cluster.spoiled();
   }
 
   @Test

@@ -23,6 +23,9 @@ class StoredZoneNamesTest {
     try (LocalCluster cluster = StoredArchives.start(ARCHIVE, dir)) {
       new StoredScript(cluster, null, dir).run(resource("zone-names.checks"));
     }
+    try (LocalCluster restored = StoredArchives.restore(dir)) {
+      new StoredScript(restored, null, dir).run(resource("zone-names-accepted.checks"));
+    }
   }
 
   @Test
