@@ -10,4 +10,6 @@
 
 **Test.** `SlowedViewsTest.theBurstOfOneKeyGetsTheShareOfIdleShards`.
 
-**Left.** Why the backfill fails at times was not traced. The one real run after the fix took 4 s, but its view was not slowed, so it proves nothing. The known issue stays until a run does.
+**On real nodes.** With 1 GiB the view was not slowed in two runs, which prove nothing. With 640 MiB it was, for 26 MB in one epoch, and it could be read 13 s after the change. Release 0.4.0, slowed in the same way but on busier CPUs, took 134 s.
+
+**Left.** Such a backfill can still cost one rollback. Nothing bounds a load by what one shard receives.

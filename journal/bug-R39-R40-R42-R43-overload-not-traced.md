@@ -9,4 +9,4 @@
 | R42 | Short of CPU, queries [waited 35 s](cost-of-the-foundations.md). [Thousands of subscriptions](many-own-subscriptions.md) end with `57P03` after 20 s. | By reading, the limit of 5 s covers only the wait in `Admission`. We wrote a refusal of new feeds whose turn would not come, but its test hung, and we took it out. |
 | R43 | Leaders change with no fault in large clusters, [a first epoch waits](first-epoch-on-busy-cpus.md) for other programs, and a spike on [serving nodes](serving-nodes.md) took the lag to 7 s. | Nothing. |
 
-B36 and H41 were not begun either. For B36, workers would have to report a view's cost before its epoch commits. For H41, each barrier would have to bring only a few new sources.
+[R40](bug-R40-slow-catching-up.md), [B36](bug-B36-costly-view-is-noticed-late.md) and [H41](bug-H41-hundreds-of-new-sources.md) have since got pages of their own.

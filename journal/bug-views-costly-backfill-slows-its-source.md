@@ -8,7 +8,7 @@
 
 **Fix.** `CostlyReplays` gives a build whose events take over 30 µs only those that fit a quarter of a second, and none for live events. The age then stayed under 0.7 s. The run before had shared its three CPUs with another cluster.
 
-**Failed attempt.** A build counted as cheap until it was measured. With the formula after an aggregate, its first three epochs then made the plain view 10.9 s stale. Every replay now starts small.
+**Failed attempt.** A build counted as cheap until it was measured. With the formula after an aggregate, its first three epochs then made the plain view 10.9 s stale. Every replay now starts small, and that run gave 3.4 s. Its backfill so often gave way that it took four minutes to fail.
 
 **Test.** `CostlyReplaysTest`, and `WorkerSourcesTest.aCostlyReplayGetsNothingForLiveEvents`, which failed without the worker's part.
 
