@@ -32,4 +32,7 @@ and 1,810 in 16, lived through a pin and three writes of all rows. With 1,810, e
 
 **Cost.** Views with few keys are refused although they would fit: 300 of the kind that is now refused at about 140 ran with 141 MB of heap.
 
+**Failed attempt.** Both versions counted during a replacement, up to an eighth over the limit. A tester of the upgrade then could not repair a marked view with 110 dependents, where 142 fit.
+Only the new versions count now. So a cluster that is far over the limit is not protected from replacing all its views at once.
+
 **Left.** A view of an earlier release counts as one table in each shard until it is replaced. Nothing keeps an operator from giving a full cluster smaller or fewer nodes.

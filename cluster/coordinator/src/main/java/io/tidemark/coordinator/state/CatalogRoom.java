@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -34,9 +33,6 @@ public final class CatalogRoom {
   /** Stands for the graph of a relation that has none. */
   private static final int DEFINITION_BYTES = 1024;
 
-  /** Relations may take half of a heap, and so many times that while some are being replaced. */
-  private static final double WHILE_REPLACING = 1.125;
-
   private static final TableCount OF_UPSERTS = new TableCount(2, 0);
   private static final TableCount OF_AN_EARLIER_RELEASE = new TableCount(1, 0);
 
@@ -59,6 +55,9 @@ public final class CatalogRoom {
     if (after.nextId() == before.nextId()) {
       return;
     }
+    // Old versions do not count, or no view with many dependents could be repaired. Young tables
+    // take
+    // a third of their estimate, so both versions fit for that long.
     List<Relation> lasting = new ArrayList<>(after.userRelations());
     Set<RelationId> replaced =
         after.builds().stream().flatMap(build -> build.replaces().stream()).collect(toSet());
@@ -68,23 +67,10 @@ public final class CatalogRoom {
             .anyMatch(relation ->
                 relation.id().value() >= before.nextId() && addsTables(relation, after));
     Size afterwards = sizeOf(lasting);
-    List<Relation> all = new ArrayList<>(after.userRelations());
-    Set<RelationId> shared =
-        after
-            .views()
-            .filter(CatalogRoom::sharesState)
-            .map(view -> requireNonNull(view.inheritance()).predecessor())
-            .collect(toSet());
-    all.removeIf(relation -> shared.contains(relation.id()));
-    Size meanwhile = sizeOf(all);
     for (Heap heap : heaps.apply(placement)) {
       long limit = heap.bytes / 2;
       if (grows && afterwards.on(heap) > limit) {
         throw refusal(heap, afterwards, limit);
-      }
-      long passingLimit = (long) (WHILE_REPLACING * Math.max(limit, afterwards.on(heap)));
-      if (meanwhile.on(heap) > passingLimit) {
-        throw refusal(heap, meanwhile, passingLimit);
       }
     }
   }
@@ -102,10 +88,6 @@ public final class CatalogRoom {
       return false;
     }
     return old == null || tablesOf(List.of(added)) > tablesOf(List.of(old));
-  }
-
-  private static boolean sharesState(Relation.View view) {
-    return view.building() && view.inheritance() != null && !view.inheritance().kept().isEmpty();
   }
 
   private record Size(long definitionBytes, long bytesPerShard) {

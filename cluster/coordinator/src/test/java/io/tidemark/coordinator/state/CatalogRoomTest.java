@@ -54,10 +54,9 @@ class CatalogRoomTest {
     heapBytes /= 2;
     assertThat(failureOf(301, replace("v0", "t"))).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
     assertThat(failureOf(300, replace("v0", "t"))).isNull();
-    assertThat(failureOf(300, replace("v1", "t"))).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
-
-    log.finish(log.catalog().builds().getFirst());
-    assertThat(failureOf(300, replace("v1", "t"))).isNull();
+    for (int view = 1; view < 9; view++) {
+      assertThat(failureOf(300, replace("v" + view, "t"))).isNull();
+    }
   }
 
   private SqlState failureOf(int tables, LoggedDdl.Text statement) {

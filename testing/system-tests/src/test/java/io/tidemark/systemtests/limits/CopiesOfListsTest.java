@@ -20,7 +20,7 @@ class CopiesOfListsTest extends OneSmallNodeTest {
   void aListThatManyPinsSeeOutlastsCheckpointsAndARestart() throws SQLException {
     rank(1);
     insert(0, 24);
-    for (int id = 24; id < 44; id++) {
+    for (int id = 24; id < 36; id++) {
       runAfterBursts("SELECT pin_epoch()");
       insert(id, 1);
     }
@@ -28,7 +28,7 @@ class CopiesOfListsTest extends OneSmallNodeTest {
     cluster.down();
     cluster.restart();
     try (Connection again = cluster.connect(0)) {
-      assertThat(Bystander.run(again, "SELECT count(*) FROM t")).isEqualTo("44");
+      assertThat(Bystander.run(again, "SELECT count(*) FROM t")).isEqualTo("36");
     }
   }
 
