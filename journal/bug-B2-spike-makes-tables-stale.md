@@ -42,3 +42,5 @@ profiled. The excess waits in the clients and is not refused, for the reasons in
 | --- | --- | --- |
 | Before (3bf04f39) | 12.8, 14.2, 17.9 | 142,918; 137,029; 127,364 |
 | With this fix alone | 2.8, 2.1, 4.5 | 123,495; 123,482; 106,316 |
+
+**Not traced again.** Its reproduction needs 32 idle processors, which the work on 0.5.0 has not had so far.

@@ -21,4 +21,10 @@ changes only time, and was checked on real processes.
 **Cost.** Such a replica keeps an undo log of up to an eighth of its rows' memory while an epoch is held.
 
 **What is left.** On a busy machine the reproduction failed in two of three runs on 86ce8168 and 2d39999b, and in one of one on 21cc2202. The stream was over 25 s behind,
-or ended with `57P03`. Other streams went on. The cause was not traced, and it is a known issue.
+or ended with `57P03`. Other streams went on. It is a known issue.
+
+**A trace.** On three CPUs the reproduction failed four times of four, at two or three million rows. They were 99% busy in the two runs that we measured, but that is not the whole cause.
+The scan threads took 24 s of CPU time in one run, and 63 of 70 samples of another had them in `ChangeReader.comparePages`. When a large write ends, the feed has the shards compare all rows of two epochs,
+once for the insertions and once for the deletions, although it keeps its small result.
+
+**Tried.** A build that runs the query again at that point passed its one run, with waits of 0.9 to 10.2 s up to eight million rows. It is not in the product, since its test is unfinished.
