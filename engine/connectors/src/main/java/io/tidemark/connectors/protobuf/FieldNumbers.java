@@ -95,13 +95,18 @@ record FieldNumbers(
 
   /** Returns whether more than its name has changed, so that its number may be another field's. */
   private boolean mayGiveWay(Numbered field, Numbered sameNumber, FieldNumbers next) {
-    return !hasNameOf(next)
+    return mayBeAnotherTypeThan(next)
         || (countsFromOne()
             && next.countsFromOne()
             && !field.meaning().equals(sameNumber.meaning())
             // Had a converter dropped the column, the later ones would have moved.
             && byNumber.tailMap(field.number).values().stream()
                 .noneMatch(each -> next.byName.containsKey(each.name)));
+  }
+
+  /** Returns whether the fields change together with the message's name or package. */
+  boolean mayBeAnotherTypeThan(FieldNumbers other) {
+    return !message.equals(other.message) && !byName.equals(other.byName);
   }
 
   /** Returns whether two messages differ at most in their package. */

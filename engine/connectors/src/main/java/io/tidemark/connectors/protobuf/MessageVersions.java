@@ -199,8 +199,7 @@ final class MessageVersions {
         doubtful.add(rival.name());
         doubtful.addAll(namesOf(rival, next, others.subList(i + 1, others.size()), areLater, null));
       }
-      if (doubtful != null && !version.hasNameOf(next) && !version.byName().equals(next.byName())) {
-        // It may be another type of event.
+      if (doubtful != null && version.mayBeAnotherTypeThan(next)) {
         into = doubtful;
       }
       isRemoved = same == null || (isRemoved && !same.equals(field));
