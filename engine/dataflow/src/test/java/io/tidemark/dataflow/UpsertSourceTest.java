@@ -109,6 +109,22 @@ class UpsertSourceTest {
         .containsExactlyInAnyOrder("stays,2", "long ago,2", "one clock,2", "seen,2");
   }
 
+  @Test
+  void aRivalThatIsAheadTooExcusesNoFalseTime() {
+    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
+    String first = ",1,0," + (now + Duration.ofMinutes(50).toMillis()) + ",0,f";
+    String near = ",2,1," + (now + Duration.ofMinutes(2).toMillis()) + ",0,f";
+    String far = ",2,1," + (now + Duration.ofMinutes(49).toMillis()) + ",0,f";
+    String delete = ",NULL,1," + now + ",1,t";
+    send("a" + first, "a" + near, "a" + delete, "b" + first, "b" + far, "b" + delete);
+    send("c" + first, "d" + near, "d" + delete);
+    send("c" + far, "c" + delete, "d" + first);
+    assertOrderIsUnknown("a");
+    assertOrderIsUnknown("b");
+    assertOrderIsUnknown("c");
+    assertOrderIsUnknown("d");
+  }
+
   private void assertOrderIsUnknown(String key) {
     assertThatThrownBy(() -> engine.lookUp("prices", key)).hasMessageContaining("dated ahead");
   }

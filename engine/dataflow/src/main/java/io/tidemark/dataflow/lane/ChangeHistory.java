@@ -31,7 +31,9 @@ final class ChangeHistory {
     /** No tombstone came before the entries. Release 0.4.0 did not note that. */
     BEGINS_BEFORE_TOMBSTONES,
     /** A delete with a position has had a tombstone, which has no entry. */
-    HAS_UNLISTED_TOMBSTONES;
+    HAS_UNLISTED_TOMBSTONES,
+    /** The number of unwatched entries is stored. Release 0.4.0 had none but those. */
+    COUNTS_UNWATCHED;
 
     @SuppressWarnings("EnumOrdinal")
     private int bit() {
@@ -50,6 +52,9 @@ final class ChangeHistory {
 
   private int facts;
 
+  /** So many entries from the oldest on, also future ones, may follow a tombstone of 0.4.0. */
+  private int unwatched;
+
   /** Decodes what {@link #toBytes} made. No bytes are no history. */
   ChangeHistory(byte[] bytes) {
     if (bytes.length == 0) {
@@ -60,18 +65,28 @@ final class ChangeHistory {
     facts = bytes[0];
     forgottenMicros = Varints.read(bytes, 1);
     long micros = forgottenMicros;
-    for (int at = Varints.skip(bytes, 1); at < bytes.length; at += Long.BYTES) {
+    int at = Varints.skip(bytes, 1);
+    if (is(Fact.COUNTS_UNWATCHED)) {
+      unwatched = (int) Varints.read(bytes, at);
+      at = Varints.skip(bytes, at);
+    }
+    for (; at < bytes.length; at += Long.BYTES) {
       micros += Varints.read(bytes, at);
       at = Varints.skip(bytes, at);
       entries.add(new Entry(micros, in.getLong(at)));
+    }
+    if (!is(Fact.COUNTS_UNWATCHED)) {
+      // The key's latest change and its next have no entries yet.
+      unwatched = entries.size() + 2;
     }
   }
 
   byte[] toBytes() {
     byte[] bytes = new byte[(1 + entries.size()) * (Varints.MAX_BYTES + Long.BYTES)];
     ByteBuffer out = ByteBuffer.wrap(bytes);
-    bytes[0] = (byte) facts;
+    bytes[0] = (byte) (facts | Fact.COUNTS_UNWATCHED.bit());
     int at = Varints.write(bytes, 1, forgottenMicros);
+    at = Varints.write(bytes, at, unwatched);
     long micros = forgottenMicros;
     for (Entry entry : entries) {
       at = Varints.write(bytes, at, entry.micros - micros);
@@ -108,6 +123,7 @@ final class ChangeHistory {
     boolean isFirst = !has(change) || entries.element().fingerprint == change.fingerprint();
     return is(Fact.HAS_UNLISTED_TOMBSTONES)
         || (isFirst && !is(Fact.BEGINS_BEFORE_TOMBSTONES))
+        || entries.stream().limit(unwatched).anyMatch(each -> each.fingerprint == change.fingerprint())
         || hasInTurn(ChangePosition.NO_FINGERPRINT, change.fingerprint());
   }
 
@@ -158,6 +174,7 @@ final class ChangeHistory {
 
   private void forgetOldest() {
     Entry oldest = entries.remove();
+    unwatched = Math.max(0, unwatched - 1);
     forgottenMicros = Math.max(forgottenMicros, oldest.micros);
     if (oldest.isOfNeighbour()) {
       set(Fact.BEGINS_BEFORE_TOMBSTONES, false);

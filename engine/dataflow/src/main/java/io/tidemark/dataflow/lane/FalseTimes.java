@@ -84,19 +84,28 @@ final class FalseTimes {
   }
 
   /**
-   * Returns whether a row's time and another partition's may be in the wrong order. That takes one
-   * of them to lie further ahead than the other lies back.
+   * Returns whether a row's time and another partition's may be in the wrong order. Each is its
+   * partition's greatest so far, which can hide a right time in the record that loses.
    *
+   * @param rivalRow the other partition's last row, or a negative number if the batch has none
    * @param rivalIsStored whether the other was read before this batch
    */
-  boolean mayMislead(int row, long millis, long rivalMillis, boolean rivalIsStored) {
+  boolean mayMislead(int row, long millis, int rivalRow, long rivalMillis, boolean rivalIsStored) {
     long later = Math.max(millis, rivalMillis);
     long earlier = Math.min(millis, rivalMillis);
-    return isAhead(later)
-        && !isAhead(earlier)
-        && earlier > nowMillis - (later - nowMillis)
-        && earlier < later - AHEAD_MILLIS
+    int loser = millis > rivalMillis ? rivalRow : row;
+    return (mayOvertake(later, earlier) || (loser >= 0 && mayOvertake(later, times[loser])))
         && !(rivalIsStored && millis > rivalMillis && isNew(row));
+  }
+
+  /**
+   * Returns whether a time leads both the present and another time by more than those lie apart. Two
+   * that are ahead alike come from one fast clock, or meet a slow one here.
+   */
+  private boolean mayOvertake(long later, long earlier) {
+    return isAhead(later)
+        && earlier > nowMillis - (later - nowMillis)
+        && later - earlier > Math.max(AHEAD_MILLIS, earlier - nowMillis);
   }
 
   /** Returns whether a row is known to follow the records whose order was in doubt. */

@@ -161,6 +161,7 @@ final class PartialUpdates {
     /** Why the row was last found to lack something. */
     private @Nullable SqlException error;
 
+    private int lastRow = STORED;
     private long owner = -1;
     private long millis = Long.MIN_VALUE;
     private UnknownColumns doubts = new UnknownColumns();
@@ -187,7 +188,7 @@ final class PartialUpdates {
       boolean isInDoubt =
           step.partition != owner
               && (hasRow || field(columns, Upserts.TOMBSTONE, step.row) == 0)
-              && falseTimes.mayMislead(step.row, step.millis, millis, !changed);
+              && falseTimes.mayMislead(step.row, step.millis, lastRow, millis, !changed);
       take(step);
       if (staysInDoubt || isInDoubt) {
         assumeUnknownRow();
@@ -217,6 +218,10 @@ final class PartialUpdates {
       if (ids.isOfAnother(document)) {
         boolean isWhole = !deletes && !isRejected && leftOut.isEmpty();
         if (!supersedes || !isWhole || judge(step, note, false) != Verdict.APPLY) {
+          if (deletes && ids.hideRow() && step.partition == owner && repeats.isRepeat(note)) {
+            // The document may have come back since. The replay will show that before it ends.
+            withhold(step.row);
+          }
           ids.passOver(document);
           changed = true;
           return;
@@ -251,6 +256,7 @@ final class PartialUpdates {
       doubts.borrowed.keySet().removeIf(given::get);
       give(step.row, given);
       repeats.applied(note, deletes, hasRow, keepsLentValues);
+      lastRow = step.row;
       owner = step.partition;
       millis = Math.max(millis, step.millis);
       mayBeDeleted = isRejected;

@@ -143,6 +143,12 @@ final class RepeatedChanges {
     return !next.isPartial() && (mayBeForgotten || mayBeRespelled) ? Verdict.DOUBT : Verdict.APPLY;
   }
 
+  /** Returns whether a record is surely sent again, without taking it. */
+  boolean isRepeat(@Nullable RecordNote next) {
+    ChangePosition position = positionOf(next);
+    return position != null && judge(position, true, false) == Verdict.REPEAT;
+  }
+
   private boolean isLatest(ChangePosition next) {
     return known != null && next.fingerprint() == known.fingerprint();
   }
