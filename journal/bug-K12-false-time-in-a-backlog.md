@@ -7,12 +7,16 @@
 **Cause.** The later time won, although it lay in the future. The delete cannot simply win instead, since a cluster whose clock is a day slow sees the same.
 
 **Fix.** That conflict can be seen, so the row is now unknown and reads of it give `55000` (`FalseTimes`). The key's next record ends that, if the reader sees it arrive or it is dated after both.
-Further records of the backlog do not. Nothing changes for a key that stays in its partition, for two deletes, or for two times that are both ahead.
+Further records of the backlog do not. Nothing changes for a key that stays in its partition, for two deletes, or for two times that are ahead alike.
 
 **Not chosen.** Doubting every time that is ahead would fail, in a first read, keys that moved years ago and whose producer is a minute fast. So the time must be further ahead than its rival is old.
 
 **Test.** `UpsertSourceTest.inABacklogATimeThatIsAheadDecidesNothing`, which was seen to fail first, and `aFastClockDoesNoHarmWhereTheOrderIsPlain`.
 Three older assertions expected the row that was dated ahead, and now expect the error.
+
+**A tester of the fix** kept a deleted key with times 50 and 2 minutes ahead. Two times ahead were always excused, and the punctual delete counted with its partition's greatest time.
+Now they are excused only if the later is at most twice as far ahead, and the losing record's own time is compared too. `aRivalThatIsAheadTooExcusesNoFalseTime` was seen to fail first.
+Excusing none would fail every key that moves in a backlog while the cluster's clock is slow. A key stores only its greatest time, so the loser's own is not known if an earlier epoch read it.
 
 **Cost.** Under a wrong clock, a key that moves during a backlog can be unknown although its times were in the right order.
 

@@ -28,4 +28,6 @@ Only the columns that differ are marked, in the operators that read them. A sour
 | A float above 2²⁴ went into a `float8` or `numeric`. | All were smaller. |
 | An added column or a padded `varchar` was widened. | It always had that type. |
 
+`testing/known-bugs/upgrade/widened-column-keeps-its-nulls.py` shows the last.
+
 Escaped defaults of proto2 and two versions of one import could be found in the registry too. That was not built, nor are pins from before the mark covered.

@@ -20,3 +20,4 @@
 | 0.2.0 | The same, and then retention up to exactly its offset | It runs, and has 101 of 111. |
 
 **What is left.** The last case, which `testing/known-bugs/upgrade/old-backup-forgets-a-hidden-truncation.py` shows. Its backup and its log are just those of a source that had read everything before retention removed it, as in K46.
+The key that 0.1.0 kept is left too, after an upgrade as after a restore. That release stored no sign of the delete that it missed.

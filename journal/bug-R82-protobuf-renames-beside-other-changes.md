@@ -13,4 +13,8 @@ Asking more would have stopped Debezium's tables at each column that is added in
 
 **Test.** `protobuf-renames-beside-other-changes.case`. Its parts were run alone before the fix, and the first four failed.
 
-**Cost.** Another converter's table stops its source once, if a column is added in the middle and all later ones have fitting types. So can a second type of event in a subject without checks of compatibility.
+**A tester of the fix** found that a namesake in a new package was taken for a sure successor, whatever its fields. So `amount = 2` of `shop.v1` also filled the column of `tax = 2` of `shop.v2`.
+The package now counts as part of the name: if it changes together with the fields, the source asks. `protobuf-namesake-in-another-package.case` was seen to fail without that.
+Going by names alone, as 0.4.0 did, would give NULL in silence where it was a rename after all.
+
+**Cost.** Another converter's table stops its source once, if a column is added in the middle and all later ones have fitting types. So can a second type of event in a subject without checks of compatibility, or a new package that numbers its fields anew.

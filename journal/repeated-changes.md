@@ -9,7 +9,7 @@ covers the position, the database's time and the new row. Envelopes and flattene
 | A change | What happens |
 | --- | --- |
 | Is the key's latest | It is applied. |
-| Is in the history | It is passed over. If it lacks the time or the place in the log, it is in doubt. If it shares the latest's position, it is [in doubt after a pause](bug-R80-real-changes-withheld.md), and otherwise applied. |
+| Is in the history | It is passed over. If it lacks the time or the place in the log, or shares the latest's position, it is in doubt. |
 | Looks older than the latest, and may have been forgotten or in a gap of the topic, or has the time of one in the history | It is in doubt. |
 | Any other | It is applied. |
 

@@ -39,7 +39,6 @@ class RepeatedChangesTest {
           .create(Sql.upsertSource("items", "id int PRIMARY KEY, stock int, body text"))
           .create("CREATE MATERIALIZED VIEW copy AS SELECT * FROM items");
   private int offset;
-  private long millis;
 
   private static ChangePosition at(int number) {
     return new ChangePosition(0, number / 3, number / 3, number / 3, number, 0, number, false);
@@ -47,10 +46,9 @@ class RepeatedChangesTest {
 
   private String event(Change change, int keyHash, long wholeSince) {
     RecordNote note = new RecordNote(keyHash, 0, OtherFields.NONE, change.position);
-    return "%s,0,%d,%d,%s,%s,%s,%d,0,\\x%s"
+    return "%s,0,0,%d,%s,%s,%s,%d,0,\\x%s"
         .formatted(
             change.row,
-            millis,
             offset++,
             change.kind == Kind.DELETE,
             change.kind == Kind.WITHOUT_BODY ? "\\x04" : "NULL",
@@ -350,20 +348,19 @@ class RepeatedChangesTest {
     assertThat(sendTombstone().read("copy")).isEmpty();
   }
 
-  /** Time passes only in a restart. Changes that have only a time share it in threes. */
+  /** Changes that have only a time share it in threes, which differ in their values. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void everyFinishedReplayLeavesTheRightRow(boolean hasOnlyTimes) {
-    millis = 1;
     Random random = new Random(1);
     for (int key = 0; key < 300; key++) {
       List<Change> changes = new ArrayList<>();
       for (int n = 0, count = random.nextInt(2, 12); n < count; n++) {
-        int value = random.nextInt(2);
+        int value = hasOnlyTimes ? n % 3 : random.nextInt(2);
         int tick = 1 + n / 3;
         ChangePosition position =
             hasOnlyTimes
-                ? new ChangePosition(0, tick, -1, tick, tick, -1, 2L * tick + value, true)
+                ? new ChangePosition(0, tick, -1, tick, tick, -1, 3L * tick + value, true)
                 : at(10 + n);
         changes.add(
             n > 0 && changes.getLast().kind == Kind.WHOLE && random.nextInt(3) == 0
@@ -371,7 +368,6 @@ class RepeatedChangesTest {
                 : new Change(Kind.WHOLE, key + "," + value + ",x", position));
         send(event(changes.getLast(), 0, NO_HOLE));
         while (n % 3 == 2 && random.nextBoolean()) {
-          millis += 10_000;
           changes.stream().skip(random.nextInt(n + 1)).forEach(c -> send(event(c, 0, NO_HOLE)));
         }
         assertThat(engine.lookUp("copy", "" + key))

@@ -48,11 +48,6 @@ public record ChangePosition(
     return new ChangePosition(log, micros, transaction, commit, change, step, other, isPartial);
   }
 
-  /** Returns whether several changes of one key can lie here. An LSN names a single one. */
-  public boolean mayBeShared() {
-    return transaction == UNKNOWN && (commit != UNKNOWN || step != UNKNOWN);
-  }
-
   public boolean isOfSnapshot() {
     return change == UNKNOWN;
   }

@@ -22,8 +22,6 @@ final class ChangeHistory {
   enum Fact {
     /** A change has come since the latest that may be new and may be a repeat. */
     IN_DOUBT,
-    /** Debezium may have restarted since the last change that was surely new. */
-    MAY_HAVE_RESTARTED,
     /** The last record was a delete without a position, which may have been a repeat. */
     ENDS_IN_TOMBSTONE,
     /** Such a delete has taken the row's values, and a replay is bringing them back. */
@@ -123,7 +121,9 @@ final class ChangeHistory {
     boolean isFirst = !has(change) || entries.element().fingerprint == change.fingerprint();
     return is(Fact.HAS_UNLISTED_TOMBSTONES)
         || (isFirst && !is(Fact.BEGINS_BEFORE_TOMBSTONES))
-        || entries.stream().limit(unwatched).anyMatch(each -> each.fingerprint == change.fingerprint())
+        || entries.stream()
+            .limit(unwatched)
+            .anyMatch(each -> each.fingerprint == change.fingerprint())
         || hasInTurn(ChangePosition.NO_FINGERPRINT, change.fingerprint());
   }
 

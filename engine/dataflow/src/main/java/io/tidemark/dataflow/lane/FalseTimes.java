@@ -99,8 +99,8 @@ final class FalseTimes {
   }
 
   /**
-   * Returns whether a time leads both the present and another time by more than those lie apart. Two
-   * that are ahead alike come from one fast clock, or meet a slow one here.
+   * Returns whether a time leads both the present and another time by more than those lie apart.
+   * Two that are ahead alike come from one fast clock, or meet a slow one here.
    */
   private boolean mayOvertake(long later, long earlier) {
     return isAhead(later)

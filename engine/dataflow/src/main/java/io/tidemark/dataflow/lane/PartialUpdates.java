@@ -275,11 +275,7 @@ final class PartialUpdates {
     }
 
     private Verdict judge(Step step, @Nullable RecordNote note, boolean deletes) {
-      boolean followsPause =
-          RepeatedChanges.leavesTimeForRestart(
-              millis, field(columns, Upserts.TIME_MILLIS, step.row));
-      return repeats.take(
-          note, deletes, followsPause, mayPrecedeHole(millis, step.row), followsGap(step));
+      return repeats.take(note, deletes, mayPrecedeHole(millis, step.row), followsGap(step));
     }
 
     /** Fails reads of the key. Its values stay, for a replay whose last change leaves some out. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.lane.ChangeHistory.Fact;
 import io.tidemark.plan.ChangePosition;
 import io.tidemark.plan.RecordNote;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +22,6 @@ final class RepeatedChanges {
     /** It is in doubt too, and has values that the row needs once the replay has ended. */
     REFILL
   }
-
-  /**
-   * The changes of one tick, which lasts up to a second, are written less far apart than this.
-   * Debezium needs longer to come back from a crash.
-   */
-  private static final long RESTART_MILLIS = Duration.ofSeconds(2).toMillis();
 
   private final ChangeHistory history;
   private @Nullable RecordNote latest;
@@ -62,41 +55,28 @@ final class RepeatedChanges {
     ChangePosition position = positionOf(next);
     if ((position == null || position.isOfSnapshot())
         ? known != null
-        : isLatest(position) || judge(position, true, true) != Verdict.APPLY) {
+        : isLatest(position) || judge(position, true) != Verdict.APPLY) {
       return false;
     }
     applied(next, false, true, false);
     return true;
   }
 
-  /** Returns whether Debezium may have restarted between two records, by their times. */
-  static boolean leavesTimeForRestart(long earlierMillis, long millis) {
-    return earlierMillis <= 0 || millis < earlierMillis || millis - earlierMillis >= RESTART_MILLIS;
-  }
-
   /**
    * Returns what to do with the key's next record.
    *
-   * @param followsPause whether Debezium may have restarted since the last record that was applied
    * @param followsHole whether records of the key may be missing just before it
    * @param followsGap whether they may be missing anywhere before it
    */
   Verdict take(
-      @Nullable RecordNote next,
-      boolean deletes,
-      boolean followsPause,
-      boolean followsHole,
-      boolean followsGap) {
-    if (followsPause) {
-      history.set(Fact.MAY_HAVE_RESTARTED, true);
-    }
+      @Nullable RecordNote next, boolean deletes, boolean followsHole, boolean followsGap) {
     ChangePosition position = positionOf(next);
     if (position == null) {
       boolean repeats = deletes && expectsTombstone && !followsHole;
       expectsTombstone = false;
       return repeats ? Verdict.REPEAT : Verdict.APPLY;
     }
-    Verdict verdict = judge(position, history.is(Fact.MAY_HAVE_RESTARTED), followsGap);
+    Verdict verdict = judge(position, followsGap);
     if (verdict != Verdict.APPLY
         && history.is(Fact.ENDS_IN_TOMBSTONE)
         && (followsHole || history.mayHaveTombstoneBefore(position))) {
@@ -107,7 +87,6 @@ final class RepeatedChanges {
     }
     expectsTombstone =
         deletes || (verdict == Verdict.REPEAT && history.hasTombstoneAfter(position));
-    history.set(Fact.MAY_HAVE_RESTARTED, true);
     history.set(Fact.ENDS_IN_TOMBSTONE, false);
     if (verdict == Verdict.DOUBT) {
       history.set(Fact.IN_DOUBT, true);
@@ -125,28 +104,21 @@ final class RepeatedChanges {
     history.set(Fact.REFILLS, true);
   }
 
-  private Verdict judge(ChangePosition next, boolean mayHaveRestarted, boolean followsGap) {
+  private Verdict judge(ChangePosition next, boolean followsGap) {
     if (known == null || next.isOfSnapshot() || isLatest(next)) {
       return Verdict.APPLY;
     } else if (history.has(next)) {
-      if (next.tiesWith(known)) {
-        return mayHaveRestarted || !next.mayBeShared() ? Verdict.DOUBT : Verdict.APPLY;
-      }
-      return next.isPartial() ? Verdict.DOUBT : Verdict.REPEAT;
+      return next.isPartial() || next.tiesWith(known) ? Verdict.DOUBT : Verdict.REPEAT;
     }
     boolean mayBeForgotten = (followsGap || history.mayHaveForgotten(next)) && next.precedes(known);
-    // One server's files also hold the changes of other primaries, with the times of their clocks.
-    boolean isOfAnotherPrimary =
-        !mayHaveRestarted && next.log() != known.log() && next.commit() > known.commit();
-    boolean mayBeRespelled =
-        !isOfAnotherPrimary && next.mayPrecede(known) && history.hasTimeOf(next);
+    boolean mayBeRespelled = next.mayPrecede(known) && history.hasTimeOf(next);
     return !next.isPartial() && (mayBeForgotten || mayBeRespelled) ? Verdict.DOUBT : Verdict.APPLY;
   }
 
   /** Returns whether a record is surely sent again, without taking it. */
   boolean isRepeat(@Nullable RecordNote next) {
     ChangePosition position = positionOf(next);
-    return position != null && judge(position, true, false) == Verdict.REPEAT;
+    return position != null && judge(position, false) == Verdict.REPEAT;
   }
 
   private boolean isLatest(ChangePosition next) {
@@ -211,11 +183,6 @@ final class RepeatedChanges {
   private void moveTo(@Nullable ChangePosition next) {
     ChangePosition last = known;
     boolean goesOn = isAtLatest(next);
-    if (next != null
-        && next.fingerprint() != ChangePosition.NO_FINGERPRINT
-        && history.is(Fact.MAY_HAVE_RESTARTED)) {
-      history.set(Fact.MAY_HAVE_RESTARTED, isLatest(next) || history.has(next));
-    }
     if (last != null
         && !last.isOfSnapshot()
         && (next == null || next.fingerprint() != last.fingerprint())) {

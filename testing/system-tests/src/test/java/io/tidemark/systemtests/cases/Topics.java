@@ -9,8 +9,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -30,11 +28,7 @@ final class Topics implements AutoCloseable {
   private static final Pattern HEX = Pattern.compile("<hex ([0-9a-fA-F ]*)>");
   private static final Pattern AVRO = Pattern.compile("<avro (\\d+)>(.*)");
   private static final Pattern HEADER = Pattern.compile("<header ([^=]+)=([^>]*)> ");
-  private static final Pattern TIME = Pattern.compile("<second (\\d+)> ");
   private static final Pattern FRAMED = Pattern.compile("<schema (\\d+)>(.*)");
-
-  /** Lies so far back that no record of a case is dated ahead. */
-  private final Instant firstSecond = Instant.now().minus(Duration.ofMinutes(10));
 
   private final KafkaBroker kafka;
   private final FakeRegistry registry;
@@ -68,10 +62,7 @@ final class Topics implements AutoCloseable {
 
   void send(String name, String record)
       throws IOException, ExecutionException, InterruptedException {
-    Matcher time = TIME.matcher(record);
-    Long millis =
-        time.find() ? firstSecond.plusSeconds(Long.parseLong(time.group(1))).toEpochMilli() : null;
-    String[] parts = HEADER.matcher(time.replaceAll("")).replaceAll("").split(" => ", 2);
+    String[] parts = HEADER.matcher(record).replaceAll("").split(" => ", 2);
     byte[] key = parts.length == 2 ? bytesOf(parts[0]) : null;
     byte[] value = bytesOf(parts[parts.length - 1]);
     schemas.forEach((id, schema) -> {
@@ -79,7 +70,7 @@ final class Topics implements AutoCloseable {
         registry.addVersion(topic(name) + "-value", schema);
       }
     });
-    var sent = new ProducerRecord<>(topic(name), null, millis, key, value);
+    var sent = new ProducerRecord<>(topic(name), key, value);
     for (Matcher header = HEADER.matcher(record); header.find(); ) {
       sent.headers().add(header.group(1), header.group(2).getBytes(UTF_8));
     }
