@@ -35,9 +35,10 @@ filters could put work off, so an aggregate or an upsert source that made much o
 
 - `several-wide-lists-kill-a-node.py` no longer killed a node in six tries, but two variants did at once. With twelve lists of 12 MB, three scans each read theirs from the disk, where nothing
   counted the blocks. With one list under six pins, a checkpoint after a restart put all its versions into one buffer. Such arrays now need room (`LongCopies`): a read gets `53000`, a view fails as for any
-  other array, and a checkpoint rests and is tried without merging. In `CopiesOfListsTest` the pins killed the node without this. Its reads were run only with it, and their script only without.
+  other array, and a checkpoint rests and is tried without merging. With it, the script of the pins passed. That of the twelve lists killed no node in five minutes, but did not end: a scan took over 8 s, and the collector most of the node's CPU time.
+  `CopiesOfListsTest` killed the node without the fix while it had 20 pins.
   The price is that a list under many pins may not leave memory, or have its files merged, until they are released. With 20 pins the test passed once, and once its 17th write waited
-  for that, with 386 MB of pinned versions. So it takes twelve (with nine the old code lived), and that wait is part of the known issue.
+  for that, with 386 MB of pinned versions. So it takes twelve, and that wait is part of the known issue. **As it stands, neither of its cases has been seen to fail without the fix:** the same steps with twelve pins did not kill the old code.
 
 Not fixed:
 

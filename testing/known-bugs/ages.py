@@ -3,7 +3,7 @@ import contextlib
 import threading
 import time
 
-from rig import Short
+from rig import Short, SqlError
 
 
 class CheapView:
@@ -20,7 +20,7 @@ class CheapView:
         time.sleep(5)
 
     def watch(self, sql, kafka):
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, SqlError):
             while True:
                 kafka.send("e", None, b'{"ts": %d}' % (time.time() * 1000))
                 newest = int(sql.read("TABLE cheap")[0])
