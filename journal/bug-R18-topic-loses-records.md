@@ -38,3 +38,6 @@ A position of 0.4.0 gets the partitions' ends as its marks when it is first open
 **What is left.** Kafka shows open and aborted transactions only to a login that may read the topic. Without that right, a sink shows `unreachable` while its transaction hangs,
 but misses one that has shared the next one's fate. Demanding the right would stop sinks that followed the manual of 0.4.0.
 Nothing tells what the topic held before this release first opens it, since 0.4.0 noted no offsets, and retention or compaction may rightly have removed any record.
+
+A tester of this fix found that a slice mends only its own transactions, and only while it runs. A dropped sink's hangs for good, and its successor shows `running` behind it.
+A paused sink's hangs until its writer opens again. Not tried yet: checking while paused, ending the transactions of the sinks that a slice fences, and an error whenever what was sent stays unreadable.

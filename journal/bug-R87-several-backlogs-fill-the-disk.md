@@ -11,4 +11,7 @@ That also covers one backlog that has grown slowly for days. Giving up all at on
 
 **Test.** `SinksOnShortDisksTest`, whose case with six sinks failed without the fix.
 
-**Cost.** Writes can be refused for the moments until the space is free.
+**A fault of the fix.** A tester had another program fill the disk for 10 s, which cost a paused sink its backlog of 190 kB. The rule acted on the first report, and compared backlogs with
+the live rows alone. It now waits for 30 s, and compares them with all of the node's files. The test's check of that wait failed first. The comparison has no test of its own.
+
+**Cost.** Writes can be refused for half a minute or more, until the space is free.

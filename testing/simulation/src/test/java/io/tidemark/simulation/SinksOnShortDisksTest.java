@@ -31,7 +31,9 @@ class SinksOnShortDisksTest {
     IntStream.range(0, 3)
         .mapToObj(nodes::disk)
         .forEach(disk -> disk.setCapacity(disk.usedBytes() * 107 / 100));
-    nodes.simulation.runFor(Duration.ofSeconds(8));
+    nodes.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(nodes.query("SELECT state FROM tidemark.sinks")).doesNotContain("stopped");
+    nodes.simulation.runFor(Duration.ofSeconds(25));
 
     List<String> stopped =
         nodes.query("SELECT name, error FROM tidemark.sinks WHERE state = 'stopped'");

@@ -54,7 +54,8 @@ final class DiskHogs {
     final Map<RelationId, Long> racing = new TreeMap<>();
 
     long sampledNanos;
-    boolean isShort;
+    long roomyNanos;
+    long fileBytes;
   }
 
   DiskHogs(Clock clock) {
@@ -75,16 +76,16 @@ final class DiskHogs {
   }
 
   /**
-   * Returns the largest of some relations on a disk that is short, if it would not be without them.
-   * It does not matter how many they are, or how slowly they have grown.
+   * Returns the largest of some relations on a disk that stays short, if it would not be without
+   * them. It does not matter how many they are, or how slowly they have grown.
    */
   Optional<RelationId> largestInTheWay(Set<RelationId> some, Predicate<NodeId> workers) {
     for (Map.Entry<NodeId, Sizes> worker : sizesByWorker.entrySet()) {
       Sizes sizes = worker.getValue();
-      if (sizes.isShort && workers.test(worker.getKey())) {
+      if (clock.nanos() - sizes.roomyNanos > WAIT_NANOS / 2 && workers.test(worker.getKey())) {
         Map<RelationId, Long> theirs = new TreeMap<>(sizes.latest);
         theirs.keySet().retainAll(some);
-        if (sum(theirs) > SHORT_SHARE * sum(sizes.latest)) {
+        if (sum(theirs) > SHORT_SHARE * Math.max((double) sizes.fileBytes, sum(sizes.latest))) {
           return theirs.entrySet().stream()
               .max(Map.Entry.comparingByValue())
               .map(Map.Entry::getKey);
@@ -97,7 +98,10 @@ final class DiskHogs {
   /** Takes a worker's report, given the share of its disk that is free. */
   void accept(NodeId worker, ToCoordinator.StorageStatus status, double freeShare) {
     Sizes sizes = sizesByWorker.computeIfAbsent(worker, _ -> new Sizes());
-    sizes.isShort = freeShare < SHORT_SHARE;
+    if (freeShare >= SHORT_SHARE || sizes.earlier.isEmpty()) {
+      sizes.roomyNanos = clock.nanos();
+    }
+    sizes.fileBytes = status.bytes().stream().mapToLong(ToCoordinator.Bytes::diskBytes).sum();
     sizes.latest = new HashMap<>();
     for (ToCoordinator.Bytes held : status.bytes()) {
       if (held.relation() != null && held.purpose().equals("live rows")) {
