@@ -14,3 +14,6 @@ The lead on `FULL JOIN … USING` was the reverse: a merged column hid that it i
 **Test.** `aggregate-sets-match-only-written-keys.case`.
 
 **Left.** PostgreSQL 15 matches keys after some rewriting of its own. With `NOT (key)`, `(a, b) = (1, 2)` and `x IN (1, y)` we go by the text, and so can differ from it.
+
+**A lead that is no bug.** Two testers saw other rows than PostgreSQL's where a function's body equals another key. PostgreSQL 15 inlines the function, and then takes one key for the other.
+With the same functions in PL/pgSQL, it gave Tidemark's rows in all six of my queries. I did not have the testers' own.

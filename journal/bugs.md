@@ -415,3 +415,23 @@ Further work on older bugs is on their pages above.
 - [A move lowered counts if a node died during its transaction](bug-views-move-lowers-counts-after-a-recovery.md)
 - [R80: real changes are withheld where they look like repeats or lost values](bug-R80-real-changes-withheld.md)
 - [R81: a view was left behind while it was being replaced](bug-R81-replaced-view-left-behind.md)
+- [B36: a costly view is noticed late](bug-B36-costly-view-is-noticed-late.md)
+- [B41: a view whose formula fails looks healthy](bug-B41-failing-formula-looks-healthy.md)
+- [K12: in a backlog, a time that was ahead kept a key from its later records](bug-K12-false-time-in-a-backlog.md)
+- [K47: an outage stopped the first read of a partition with very many deletes](bug-K47-many-deletes-stop-a-first-read.md)
+- [K47: a broker's restart stopped sources on compacted topics](bug-K47-new-leader-stops-a-source.md)
+- [R26: a lost pin read another history's rows](bug-R26-lost-pin-reads-another-history.md)
+- [R56: a merge under a pin was begun and given up in every epoch](bug-R56-merge-under-a-pin.md)
+- [R82: a Protobuf rename gave NULL beside another change](bug-R82-protobuf-renames-beside-other-changes.md)
+- [R83: a view was served with one source minutes ahead of the other](bug-R83-light-source-ran-ahead-of-a-critical-one.md)
+- [R84: a gateway that lost only its link to the leader refused every read](bug-R84-one-cut-link-stopped-a-gateways-reads.md)
+- [R85: open cursors of small queries killed a node](bug-R85-open-cursors-kill-a-node.md)
+- [R86: one abandoned commit made an unrelated load fail](bug-R86-abandoned-commit-fails-another-load.md)
+- [R87: several sinks' backlogs filled a disk](bug-R87-several-backlogs-fill-the-disk.md)
+- [R88: a sink's RESUME was judged without its transaction](bug-R88-resume-judged-without-its-transaction.md)
+- [R89: the manual's way to archive a table lost a confirmed `COPY`](bug-R89-rotation-lost-a-large-write.md)
+- [R90: a sink that caught up on a full disk ended all commits](bug-R90-sink-on-a-full-disk.md)
+- [V51 and V52: zones that rows name, after new rules](bug-V51-zones-within-texts.md)
+- [A hanging transaction in the progress topic kept all sinks from opening](bug-sinks-hanging-position-blocks-all.md)
+- [One unreachable broker blocked new sinks](bug-sinks-unreachable-broker-blocks-new-sinks.md)
+- [A costly backfill made its source's other views stale](bug-views-costly-backfill-slows-its-source.md)
