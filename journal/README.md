@@ -186,6 +186,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [Sizing work before it is read](sizing-by-worst-case.md) | A batch is sized for the most that the views could make of it. |
 | [Views in a small heap](views-in-a-small-heap.md) | Operators hold only scratch memory, and are dropped when it runs short. |
 | [Staying within `--memory`](memory-budget.md) | The JVM has a reserve, and the store's budget bounds each epoch's input. |
+| [Distinct values in memory](distinct-values-in-memory.md) | How many fit in a query before it spills, and why a test asks for fewer than it did. |
 | [One pool of memory](memory-pool.md) | A node's heap is a tree of pools with floors and limits, which the platform hands down. |
 | [A deaf gateway, many pins and a full disk](holding-the-cluster-back.md) | Each has a bound, so that commits go on. |
 
@@ -224,6 +225,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | --- | --- |
 | [What the foundations cost](cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
 | [What the fixes cost](cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
+| [The manual's contradictions](contradictions-of-the-manual.md) | Which of them changed the product, and which only words. |
 | [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.0.md) | No cost to the main job stands out, and the upgrade takes a full stop. |
 | [The baseline](baseline.md) | Progress is measured against a fixed commit, in turn on one machine. |
 | [Where the main job's CPU goes](main-job-cpu.md) | The profile is flat, so the fixed costs were cut. Half of release 0.1.0's CPU time was not reached. |

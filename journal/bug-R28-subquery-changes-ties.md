@@ -18,3 +18,6 @@ would still have put that first.
 
 **Left.** A lone `row_number`, `DISTINCT ON` or `LIMIT` takes the columns that it reads in no stated order, and a join or a subquery can change that order. In a shared `WITH` query,
 unread columns decide too. PostgreSQL leaves these ties open. One order for all would change nearly every stored ranking, and each would then need its history.
+
+**Tried and undone.** I let only the columns that a shared `WITH` query reads break its ties. The expected failure then passed. But an upgrade from 0.4.0 marked an ordinary view of each day's latest row, which then
+gave `55000` and would have needed its history. Its rows were as right as PostgreSQL's, so that is worse than the bug.
