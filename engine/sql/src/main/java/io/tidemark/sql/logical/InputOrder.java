@@ -258,7 +258,7 @@ public final class InputOrder {
       default -> {
         LogicalNode below = LogicalNodes.inputs(node).getFirst();
         boolean isWindow = node instanceof LogicalNode.Rank || node instanceof LogicalNode.Window;
-        List<Order> own = isWindow && reach != Reach.ALL ? List.of() : Sorts.ownOrder(node);
+        List<Order> own = isWindow && reach == Reach.SORTS ? List.of() : Sorts.ownOrder(node);
         if (sparesKeys && !own.isEmpty()) {
           yield new Rows(node, untilUnique(own, below));
         }
