@@ -66,10 +66,7 @@ public enum BinaryText {
   /** Throws if a string plainly has an encoding that the source had before this one. */
   public void checkIsNotOf(Set<BinaryText> former, String text) {
     boolean seemsHex =
-        former.contains(HEX)
-            && this != HEX
-            && isHex(text)
-            && (this == BASE64 || this == BYTES || text.length() >= TELLING_HEX_CHARS);
+        former.contains(HEX) && this != HEX && isHex(text) && text.length() >= TELLING_HEX_CHARS;
     boolean seemsBase64 =
         (former.contains(BASE64) || former.contains(BYTES))
             && this == TEXT
