@@ -81,6 +81,7 @@ final class Writes {
             .withDefaults(
                 Defaults.of(
                     table,
+                    copy.columns(),
                     planning.snapshot()::checkedTimeMicros,
                     session.variables().current().zone())),
         writes::room);
