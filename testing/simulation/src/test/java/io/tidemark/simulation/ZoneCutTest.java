@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.simulation.SimulatedCluster.Shape;
 import java.time.Duration;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -40,6 +41,19 @@ class ZoneCutTest {
   void theSameHoldsWithoutGroups(int victim, int seconds) {
     shape = Shape.small(NODES);
     commitsResumeIfAWorkerDiesDuringTheCut(true, victim, seconds);
+  }
+
+  @Test
+  void aShardWithTwoReplicasBeyondTheCutGetsAnother() {
+    payments = new Payments(Shape.small(6).withCoordinators(1));
+    for (int near = 1; near <= 3; near++) {
+      for (int far = 4; far <= 5; far++) {
+        payments.simulation.network().cut(payments.node(near).id(), payments.node(far).id());
+        payments.simulation.network().cut(payments.node(far).id(), payments.node(near).id());
+      }
+    }
+
+    assertCommitsFor(80);
   }
 
   private void cut(boolean groupsSpanZones, boolean bothWays) {

@@ -155,7 +155,8 @@ public final class PlacementManager {
     if (old.shards().isEmpty()) {
       return form(base);
     }
-    RecoveryRules rules = new RecoveryRules(redundancy(old, addresses(old)), trust::isTrusted);
+    RecoveryRules rules =
+        new RecoveryRules(redundancy(old, addresses(old)), trust::isTrusted, trust::isCutOff);
     Function<NodeId, BitSet> holdings = workers.holdings(old, base.epoch());
     List<NodeId> up = workers.up();
     List<ShardPlacement> shards = new ArrayList<>();
@@ -228,7 +229,7 @@ public final class PlacementManager {
    */
   private @Nullable Placement adjust(Placement old, long committedEpoch, boolean grow) {
     ReplicaIndex replicas = index(old);
-    RecoveryRules rules = new RecoveryRules(old.redundancy(), trust::isTrusted);
+    RecoveryRules rules = new RecoveryRules(old.redundancy(), trust::isTrusted, trust::isCutOff);
     Function<NodeId, BitSet> onDisk = workers.holdings(old, committedEpoch);
     // To admit such a worker would make the next commit wait for what it is not going to get.
     Function<NodeId, BitSet> holdings =

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * promoted, whatever the placement says of it.
  *
  * @param isTrusted false for a node that commits should not wait for if they can help it
+ * @param isCutOff true for one that they would wait for in vain, so that it needs a successor
  */
-record RecoveryRules(Redundancy redundancy, Predicate<NodeId> isTrusted) {
+record RecoveryRules(
+    Redundancy redundancy, Predicate<NodeId> isTrusted, Predicate<NodeId> isCutOff) {
   /**
    * Returns the replicas that a new generation starts with, or null if no running node has one.
    *
@@ -54,6 +56,10 @@ record RecoveryRules(Redundancy redundancy, Predicate<NodeId> isTrusted) {
 
   private List<NodeId> trusted(List<NodeId> valid) {
     List<NodeId> trusted = valid.stream().filter(isTrusted).toList();
-    return redundancy.isMetBy(trusted) ? trusted : valid;
+    if (redundancy.isMetBy(trusted)) {
+      return trusted;
+    }
+    List<NodeId> reached = valid.stream().filter(isCutOff.negate()).toList();
+    return reached.isEmpty() ? valid : reached;
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Which running workers the cluster relies on. The others lead nothing, and commits do not wait for
@@ -35,7 +36,11 @@ public final class ReliableWorkers {
 
   /** Leaves out one side of a cut. The other is needed whole, whoever of it has been blamed. */
   public void takeSides(CutSurvey.Sides cut) {
-    cut.larger().stream().filter(workers::isUp).map(this::life).forEach(probation::pardon);
+    // Those beyond an earlier cut have done nothing wrong, and may be needed now.
+    Stream.concat(cut.larger().stream(), cutOff.stream())
+        .filter(node -> workers.isUp(node) && !cut.smaller().contains(node))
+        .map(this::life)
+        .forEach(probation::pardon);
     keepOut(cut);
   }
 

@@ -22,7 +22,7 @@ class RecoveryRulesTest {
 
   private static final Redundancy TWO = new Redundancy(2, 0, new TreeMap<>());
 
-  private final RecoveryRules rules = new RecoveryRules(TWO, _ -> true);
+  private final RecoveryRules rules = new RecoveryRules(TWO, _ -> true, _ -> false);
 
   @Test
   void bobReturnsWithAnOldDiskAndIsNotCountedThoughTheLogSaysThatHeIsInSync() {
@@ -42,7 +42,7 @@ class RecoveryRulesTest {
 
   @Test
   void cyIsLeftOutForBeingSlowUnlessCommitsNeedHerReplica() {
-    RecoveryRules withoutCy = new RecoveryRules(TWO, node -> !node.equals(CY));
+    RecoveryRules withoutCy = new RecoveryRules(TWO, node -> !node.equals(CY), _ -> false);
 
     assertThat(withoutCy.adjust(SHARD, ASSIGNED, _ -> true, true).inSync())
         .containsExactly(ANN, BOB);

@@ -25,11 +25,18 @@ import java.util.stream.IntStream;
 final class Defaults {
   private Defaults() {}
 
-  /** Returns a vector for each column, with the default's value at an epoch's time. Those of the columns that are given need no time. */
+  /**
+   * Returns a vector for each column, with the default's value at an epoch's time. Those of the
+   * columns that are given need no time.
+   */
   static List<Vector> of(Relation table, List<Integer> given, LongSupplier timeMicros, Zone zone) {
     UnaryOperator<Vector> row = rowLimit();
     return IntStream.range(0, table.columns().size())
-        .mapToObj(column -> row.apply(valueOf(ColumnDefault.of(table, column, zone), given.contains(column) ? () -> 0 : timeMicros)))
+        .mapToObj(column ->
+            row.apply(
+                valueOf(
+                    ColumnDefault.of(table, column, zone),
+                    given.contains(column) ? () -> 0 : timeMicros)))
         .toList();
   }
 
