@@ -16,6 +16,7 @@ Several places had counted epochs by their numbers:
 - A restarted worker took its head minus three for committed, which would have stopped the cluster as too old.
 - A transfer or a backup would have sent whole shards after each recovery, and a pin would have ended its wait at once.
 - A sink's position of 0.4.0 was ahead only while the cluster's numbers were lower. It is now compared with the last epoch before the upgrade.
+- A sink's span that ended at a recovery could be forgotten before its outbox had heard of that. A reader of the tests found this. It has a unit test (`SinkCommitTest`), but was not shown on a cluster.
 
 **Not taken.** Pins that name their generation change what clients store, and differ from `current_epoch()`. Numbers that count from the cluster's birth would stay
 short for some weeks, and then overflow a client's `int` at a failover.

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import java.util.Set;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -156,16 +158,18 @@ class StalenessTest {
     await(session.define("ALTER SOURCE wires RESUME"));
     simulation.runFor(Duration.ofSeconds(2));
     long epochBefore = session.cluster().newest().epoch();
+    Set<Long> later = new HashSet<>();
     (leaderFails ? simulation.node(first) : others.getLast()).kill();
     for (int look = 0; look < 60; look++) {
       simulation.runFor(Duration.ofMillis(50));
       Snapshot epoch = await(session.latest());
       assertThat(epoch.staleness(epoch.catalog().find("seen").orElseThrow().id()))
           .isGreaterThan(Duration.ofMinutes(1));
+      later.add(epoch.epoch());
       String lag = "SELECT value FROM tidemark.decisions WHERE name = 'lag_millis'";
       assertThat(await(session.query(lag, epoch))).allMatch(row -> Long.parseLong(row) > 60_000);
     }
-    assertThat(session.cluster().newest().epoch()).isGreaterThan(epochBefore + 4);
+    assertThat(later).filteredOn(epoch -> epoch > epochBefore).hasSizeGreaterThan(4);
   }
 
   /** Returns who led in the next seconds, in turn. */

@@ -64,10 +64,20 @@ record SinkCommit(
             .toList());
   }
 
+  /** The commit that began the second span may have ended the first, and skipped numbers. */
+  static boolean firstIsKnownIn(List<Span> spans, long epoch) {
+    return !spans.isEmpty()
+        && !spans.getFirst().open()
+        && Timings.isKnownIn(
+            spans.size() > 1 ? spans.get(1).first() - 1 : spans.getFirst().last(), epoch);
+  }
+
   private List<Span> spans(List<RelationId> builds) {
     List<Span> spans = new ArrayList<>(before.spans());
     // The outboxes have run in this epoch, and have heard of these by now.
-    spans.removeIf(span -> isWhole && !span.open() && Timings.isKnownIn(span.last(), epoch));
+    while (isWhole && firstIsKnownIn(spans, epoch)) {
+      spans.removeFirst();
+    }
     if (readsEpochBefore) {
       spans.replaceAll(span -> new Span(span.first(), span.last(), false, span.builds()));
     }
