@@ -26,3 +26,5 @@ A turn on the loop also ends after half a megabyte of narrower rows.
 **Test.** The gateway's `WideRowsTest`. Before the fix, its connection ended in the middle of a row.
 
 **Cost.** Each row's values are looked at twice, and a wide row changes threads twice. Neither was measured.
+
+A tester of that change found that idle subscribers kept paying for their widest row, until nobody could log in. They now give it back (`anIdleSubscriberPaysNoLongerForARowThatItHasRead`).

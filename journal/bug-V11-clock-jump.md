@@ -39,3 +39,5 @@ The jump cannot be told from a correction, but its end can: the epoch's time is 
 **Test.** `ClockTest.whatDependsOnATimeThatIsAheadOfTheClocksIsRefusedUntilTheyReachIt` was written first, and got a time that was three minutes ahead. Writes and a backup were tried on a real node under libfaketime.
 
 **Cost, and what is left.** The refusals last as long as the jump was large, and no command ends them. So the row stays, as a long wait. Answers during the jump itself go by the wrong clock.
+
+A tester of this change found that `COPY` was refused for a `DEFAULT now()` although it gave that column itself. It no longer asks for the time then (`DefaultsTest`).

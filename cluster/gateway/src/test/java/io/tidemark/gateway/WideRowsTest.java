@@ -34,6 +34,19 @@ class WideRowsTest extends GatewayFixture {
   }
 
   @Test
+  void anIdleSubscriberPaysNoLongerForARowThatItHasRead() throws Exception {
+    client.message('Q', "SUBSCRIBE (SELECT lpad(label, 1500000) FROM numbers WHERE n = 1)").send();
+    String message;
+    do {
+      message = client.next();
+      assertThat(message).doesNotStartWith("ERROR");
+    } while (message.length() < 1_500_000);
+
+    until(() -> memory.sessions().usedBytes() < 1 << 20);
+    assertThat(cluster.holds.get()).as("the subscription still runs").isOne();
+  }
+
+  @Test
   void wideAndNarrowRowsKeepTheirOrder() throws IOException {
     String rows = "SELECT g, repeat('x', g % 2 * 300000) FROM generate_series(1, 4) g";
     String wide = "x".repeat(300_000);

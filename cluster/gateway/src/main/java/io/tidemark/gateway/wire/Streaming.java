@@ -78,14 +78,16 @@ final class Streaming {
         chunk = nextChunk();
         row = 0;
       }
-      if (chunk != null) {
-        if (!send(chunk, most - rowsSent)) {
-          break;
+      if (chunk == null) {
+        // All has been sent, and the next wide row may never come.
+        client.out().wideRows.release();
+        if (rowsSent > 0 && most != Long.MAX_VALUE) {
+          return suspend();
         }
-      } else if (rowsSent > 0 && most != Long.MAX_VALUE) {
-        return suspend();
-      } else {
         waiter.await(subscription.awaited());
+        break;
+      }
+      if (!send(chunk, most - rowsSent)) {
         break;
       }
     }
