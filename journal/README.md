@@ -226,6 +226,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [What the foundations cost](cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
 | [What the fixes cost](cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
 | [The manual's contradictions](contradictions-of-the-manual.md) | Which of them changed the product, and which only words. |
+| [Streams that go unread](streams-unread-while-nodes-die.md) | Why a test of subscriptions failed now and then, and what it does instead. |
 | [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.0.md) | No cost to the main job stands out, and the upgrade takes a full stop. |
 | [The baseline](baseline.md) | Progress is measured against a fixed commit, in turn on one machine. |
 | [Where the main job's CPU goes](main-job-cpu.md) | The profile is flat, so the fixed costs were cut. Half of release 0.1.0's CPU time was not reached. |

@@ -23,3 +23,5 @@ When the column's field gains a former name, it marks the operators that read th
 An upsert source stops once a record shows the rename, and its rows are not marked.
 
 **Test.** `AvroDecoderTest`, and `event-counted-before-its-rename-is-marked.case`, which was seen to fail first.
+
+A tester of the mark found that it is missed if one version renames the field and only the next adds the alias: `LateRenames.openColumns` takes a column that any version has for filled. That is open, and so is [R91](bug-R91-rename-marks-right-views.md).

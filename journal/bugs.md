@@ -435,3 +435,8 @@ Further work on older bugs is on their pages above.
 - [A hanging transaction in the progress topic kept all sinks from opening](bug-sinks-hanging-position-blocks-all.md)
 - [One unreachable broker blocked new sinks](bug-sinks-unreachable-broker-blocks-new-sinks.md)
 - [A costly backfill made its source's other views stale](bug-views-costly-backfill-slows-its-source.md)
+- [H41: hundreds of new sources stall epochs](bug-H41-hundreds-of-new-sources.md)
+- [R40: a view that is behind catches up slowly on idle cores](bug-R40-slow-catching-up.md)
+- [R42: an overloaded gateway let statements wait, and did not refuse them](bug-R42-overload-waits-instead-of-refusing.md)
+- [R91: a rename marks views that are right](bug-R91-rename-marks-right-views.md)
+- [Lead: five rows of 1 MB block a view of percentiles for good](bug-views-percentiles-of-wide-rows.md)

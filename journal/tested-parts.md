@@ -13,20 +13,39 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of SQL, and the marking of outdated plans | 49a7201e | Three faults. Two wrong answers were mended, and needless marks remain (R34). |
 | The fixes of backfills, window summaries and appending sinks | e53a1da4 | Nothing, in 20 minutes on a very busy machine |
 | The fixes of gaps and of Debezium's repeats | e53a1da4 | No wrong answer, but new needless refusals: R80, and another form of K47 |
+| Clients' records under all faults but clocks; pacing and its quota; `cluster restart`; cuts between zones | 6d990e82 | R83, R84, and further forms of R81 and R45, all mended. Nothing was lost or doubled. The processors were too busy to judge times. |
+| Writes, cursors, large queries, rights, and the fixes of SQL | 6d990e82 | R89, R85, R86 and a form of R72, all mended |
+| Upgrades and restores amid work, `--lost-coordinators`, full disks, and sinks whose brokers and partitions change | 6d990e82 | R87, R88, R90, and forms of R34 and R26, all mended |
+| The fixes of old disks, marks, overloads, R47, R83 and R84 | f446a17a | Three faults, all mended |
+| The fixes of gaps, watermarks, Debezium and Protobuf's renames | before 82cc2ed6 | Five faults. Three were mended, one in part, and one fix was undone. |
+| The fixes of sinks, backups and epoch numbers | 7def14c2 | One fault that was mended, and an open form of R18 |
+| The fixes of `now()`, cuts and costly views | f52c19a4 | Three faults, all mended |
+| The marks for renamed fields, and the fixes of R72, R85 and R86 | e979104c | Four faults. One was mended and one fix undone. R91 and a form of F3 are open. |
 
-**No tester yet:** the mending of the faults above, and the fixes of R36 to R38, R41, R45, B42, R49, R65, R72, R73, R81, K53 and the two gaps in rights. Also small heaps, `--lost-coordinators`,
-sinks whose topics gain partitions, the quota of stored input, a real Debezium or schema registry, clocks and full disks.
+**No tester yet:** the mending of the last five rows' faults, and the fixes of R42, R56, R88 to R90, K45, K53, V15 and L7's guard. Also `replace_node`, `set_coordinators`, spills under kills,
+full disks on several nodes, and a real Debezium, Redpanda or schema registry.
 
 **Leads that nobody has traced**
 
 - One node exited with status 70 as it started, at a load of 200.
-- A costly backfill seems to hold its source's live reader to the replay's rate.
-- `BackfillRace` compares only the ends of each minute, and `PacedViews.losesGround` counts stored input that stays the same as growing. No tester saw either fail a build.
-- Beside a costly replacement on busy processors, a write got `40003` without a fault. Two runs showed that once each.
-- One `PIN EVERY` stream was silent for 40 s after a kill, while its view was failing for memory.
-- Kafka, killed just after a commit, left a hanging transaction in the progress topic, behind which a sink could not open. One unreachable broker may block new sinks.
-- A function whose body equals another key of grouping sets gives other rows than PostgreSQL.
-- With one URL on two servers, a backup that 0.4.0 paused was refused `RESUME` after `SET (endpoint)`.
+- Beside a costly replacement on busy processors, a write got `40003` without a fault.
+- One `PIN EVERY` stream was silent for 40 s after a kill. A rolling upgrade ended two subscriptions on other nodes (R41).
+- Partitions of one critical source were 12 s apart after restarts, and two answers had their sources up to 7 s apart just before their view refused reads.
+- A gateway in a zone that is left out reads, but confirms no write.
+- `DeleteRecords` and then a broker's kill stopped paused sources that had lost nothing.
+- With Kafka down, an idle cluster with watermarks commits 12 epochs a second.
+- Renaming two Protobuf messages at once hides a later rename of a field, which gives NULL.
+- The upgrade marked a right view that was being built in one transaction with its function.
+- A backup's search for lost objects starts again at each failover. A revived sink would miss a successor with another progress topic.
+- A prepared statement reads its time literals again after `SET TimeZone`, unlike in PostgreSQL.
 
-**Tests that are still weaker than they once were.** `AggregateMemoryTest` lets 250,000 values spill, where they had to fit. `RestoreTest`, `OldDisksTest` and `WiderColumnsTest` are as 0.4.0 left them.
-Two cases of Debezium's repeats expect `55000` where they had a value (R80). The simulation's random clients no longer pin epochs at which a view is behind, as backups still do.
+**Tests that are weaker than they once were,** as readers who had not changed them found:
+
+- `AggregateMemoryTest` asks that [120,000 values fit](distinct-values-in-memory.md), and not 250,000.
+- Seven tests of old disks and stalls name their absent workers as lost, where the cluster recovered unaided. That is the cost of L5's fix.
+- Some cases of Debezium, upserts and renames expect `55000` where they had a value (R80, K12, R91).
+- `KafkaTruncationTest` has one case only with an outage, and `costly.checks` no longer shows a retraction's detection in views that skip.
+- `KafkaSinksTest` and the benchmark's `Checker` count epochs by their numbers, which now skip at a recovery.
+- The simulation's random clients no longer pin epochs at which a view is behind.
+
+`CopiesOfListsTest` is new. It was cut from 20 pins to 12 after it hung once (L7), and in that form has not been seen to fail without its fix.
