@@ -1,6 +1,6 @@
 # What the fixes after release 0.4.0 cost
 
-**Today** no cost to the main job stands out from the machine's noise, but a few percent of CPU time are not ruled out. Each bug's page has its costs in availability and formats.
+**Today**, at 8eac1062, no cost to the main job stands out from the machine's noise, but a few percent of CPU time and about a millisecond of query p99 are not ruled out. Each bug's page has its costs in availability and formats.
 
 The release and f7d45224 ran in turn on a virtual machine with 32 AMD EPYC cores and no other work:
 
@@ -22,3 +22,20 @@ In the three quiet runs the fixes took 4 to 7% more CPU time, against a single r
 
 **The upgrade takes a full stop.** The fixes change what decoders and the binder make of the same input, and several messages. Putting each behind the cluster version would have kept
 the wrong code beside the right one.
+
+## Again at 8eac1062
+
+The release (5b9c50d9) and 8eac1062 ran in turn, with the same command on the same kind of machine.
+
+| Run | Build | CPU s for a million events | Freshness p99, ms | Query p99, ms | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 2.61 | 487 | 9.62 | 10.6 |
+| 2 | 8eac1062 | 2.24 | 252 | 7.29 | 6.5 |
+| 3 | 0.4.0 | 2.16 | 250 | 5.89 | 0.7 |
+| 4 | 8eac1062 | 2.29 | 283 | 7.66 | 1.0 |
+| 5 | 0.4.0 | 2.26 | 288 | 6.15 | 2.0 |
+| 6 | 8eac1062 | 2.00 | 250 | 5.46 | 0.4 |
+
+Every run held the load and refused no query. Every checked answer, about 7,000 a run, and all final tables were right.
+The medians of 8eac1062 against the release's are 2.24 against 2.26 CPU seconds, 252 against 288 ms of freshness, and 7.29 against 6.15 ms for queries, which is worse.
+Each lies within the release's range, but that range is wide because of run 1, which the host disturbed most. Queries in runs 2 and 4 had a higher p99 than in both of the release's quiet runs.
