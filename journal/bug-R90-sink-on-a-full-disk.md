@@ -13,3 +13,5 @@
 **Cost.** On a disk with no free byte, sending a backlog frees no space until something else has made room.
 
 **Not tried.** Other work that deletes long keys by itself, such as freeing state behind a watermark, does not go by the disk either.
+
+The tester's script passes with the fix. One run before that lost its connection, which was not traced.

@@ -76,12 +76,12 @@ class PathsTest {
   }
 
   @Test
-  void aTimeInAZoneWhoseRulesHaveChangedIsLeftToTheViews() {
-    assertThat(pathsFilledIn("Europe/Berlin")).isPositive();
-    assertThat(pathsFilledIn("America/Vancouver")).isZero();
+  void aTimeThatNamesItsZoneGoesByTodaysRules() {
+    assertThat(pathsFilledIn("Europe/Berlin", "2027-01-05 11:00:00+00")).isPositive();
+    assertThat(pathsFilledIn("America/Vancouver", "2027-01-05 19:00:00+00")).isPositive();
   }
 
-  private int pathsFilledIn(String zone) {
+  private int pathsFilledIn(String zone, String instant) {
     byte[] event = "{\"doc\":{\"ts\":\"2027-01-05 12:00 %s\"}}".formatted(zone).getBytes(UTF_8);
     JsonDecoder paths = decoderOfPaths();
     filled = 0;
@@ -91,7 +91,7 @@ class PathsTest {
         events.add(0, event.length);
       }
       paths.addAll(events.in(Arrays.copyOf(event, 1024)), (_, why) -> assertThat(why).isNull());
-      assertThat(valuesOf(paths)).isNotEmpty();
+      assertThat(valuesOf(paths)).containsOnly(null, instant);
     }
     return filled;
   }
