@@ -26,3 +26,7 @@ short for some weeks, and then overflow a client's `int` at a failover.
 **Cost.** Epochs have 14 digits, and their difference no longer counts commits across a recovery. They were always `bigint`, and are still exact as doubles.
 
 **Limit.** If the clocks go back with the disks, to within the few seconds that the lost numbers stand for, nothing is left to tell the histories apart.
+
+**The benchmark's checker** took the skipped numbers for epochs that its polls had missed, so it could call no answer wrong that spanned a recovery.
+No client can tell the two apart. The leader now logs each generation's first epoch with the one before it, and `Succession` reads that. Taking every large gap for a skip
+would have blamed right answers of an epoch that no poll saw. `CheckerTest` has both cases.

@@ -67,7 +67,8 @@ public record History(Marketplace marketplace, long endMillis) {
   /** Checks the main job's five tables, prints the outcome, and returns whether all are right. */
   public boolean checkTables(Gateway gateway) throws SQLException {
     List<HeldEpoch> latest = List.of(HeldEpoch.open(gateway, PARTITIONS));
-    Verdict verdict = Checker.check(marketplace, List.of(), List.of(), List.of(), latest);
+    Verdict verdict = new Verdict();
+    Checker.checkTables(marketplace, latest, false, verdict);
     System.out.printf("Main job's tables: %d wrong in %s%n", verdict.wrong(), verdict.coverage());
     verdict.examples().forEach(System.out::println);
     return verdict.wrong() == 0;

@@ -1,5 +1,6 @@
 package io.tidemark.bench.check;
 
+import java.util.function.BiPredicate;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Query;
 import io.tidemark.bench.watch.Auditor.Audit;
@@ -31,11 +32,13 @@ public final class Checker {
 
   private final Marketplace marketplace;
   private final List<Sighting> sightings;
+  private final Succession succession;
   private final NavigableMap<Long, Offsets> epochs = new TreeMap<>();
   private final List<Bracket> open = new ArrayList<>();
   private final Verdict verdict;
 
-  private Checker(Marketplace marketplace, List<Sighting> sightings, Verdict verdict) {
+  private Checker(Marketplace marketplace, List<Sighting> sightings, Succession succession, Verdict verdict) {
+ this.succession = succession;
     this.verdict = verdict;
     this.marketplace = marketplace;
     this.sightings = sightings;
@@ -46,11 +49,12 @@ public final class Checker {
   public static Verdict check(
       Marketplace marketplace,
       List<Sighting> sightings,
+      Succession succession,
       List<Answer> answers,
       List<Audit> audits,
       List<HeldEpoch> held)
       throws SQLException {
-    Checker checker = new Checker(marketplace, sightings, new Verdict());
+    Checker checker = new Checker(marketplace, sightings, succession, new Verdict());
     checker.replay(
         answers,
         audits,
@@ -63,7 +67,7 @@ public final class Checker {
   public static void checkTables(
       Marketplace marketplace, List<HeldEpoch> held, boolean hasDashboards, Verdict verdict)
       throws SQLException {
-    new Checker(marketplace, List.of(), verdict).replay(List.of(), List.of(), held, hasDashboards);
+    new Checker(marketplace, List.of(), Succession.WITHOUT_LOGS, verdict).replay(List.of(), List.of(), held, hasDashboards);
   }
 
   private void replay(
@@ -145,7 +149,7 @@ public final class Checker {
     Query query = bracket.answer().query();
     if (model.reached().epoch() < bracket.last()) {
       return false;
-    } else if (knowsEveryState(bracket)) {
+    } else if (!anyStep(bracket, (earlier, later) -> !succession.areAdjacent(earlier, later))) {
       verdict.addWrong(
           "%s %s at epochs %d to %d gave %s; at the last it should give %s"
               .formatted(
@@ -155,20 +159,25 @@ public final class Checker {
                   bracket.last(),
                   bracket.answer().rows(),
                   model.answer(query)));
+    } else if (anyStep(bracket, succession::mayHideRecovery)) {
+      verdict.addUnchecked(
+          "an answer fits no epoch seen from %d to %d, and no log says whether there were others"
+              .formatted(bracket.first(), bracket.last()));
     } else {
       verdict.undecidedAnswers++;
     }
     return true;
   }
 
-  private boolean knowsEveryState(Bracket bracket) {
+  /** Tests each two epochs of a bracket that were seen in a row, and differ in their events. */
+  private boolean anyStep(Bracket bracket, BiPredicate<Long, Long> test) {
     Offsets previous = null;
     for (Offsets next : epochs.subMap(bracket.first(), true, bracket.last(), true).values()) {
-      if (previous != null && next.epoch() > previous.epoch() + 1 && !previous.includes(next)) {
-        return false;
+      if (previous != null && !previous.includes(next) && test.test(previous.epoch(), next.epoch())) {
+        return true;
       }
       previous = next;
     }
-    return true;
+    return false;
   }
 }

@@ -29,7 +29,7 @@ public final class Verdict {
   }
 
   public synchronized List<String> unchecked() {
-    return List.copyOf(unchecked);
+    return unchecked.stream().distinct().toList();
   }
 
   /** Adds what another check has found so far. */

@@ -1,5 +1,6 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.check.Succession;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.backup.Backup;
@@ -221,7 +222,8 @@ final class Run {
         "the main job's check",
         found -> {
           holdLast(found);
-          found.add(Checker.check(marketplace, sightings, answers, allAudits, held));
+          Succession succession = Succession.read(testbed.logs());
+ found.add(Checker.check(marketplace, sightings, succession, answers, allAudits, held));
         });
     checks.run("the scenario's check", found -> scenario.check(sightings, found));
     if (backup.isPresent() && !options.drill) {

@@ -177,6 +177,11 @@ public final class Testbed implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the nodes' logs, if the cluster was started here. */
+  List<Path> logs() {
+    return cluster == null ? List.of() : cluster.members().stream().map(LocalCluster.Member::logFile).toList();
+  }
+
   Optional<LocalCluster> cluster() {
     return Optional.ofNullable(cluster);
   }

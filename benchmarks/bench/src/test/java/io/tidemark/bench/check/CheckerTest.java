@@ -1,5 +1,8 @@
 package io.tidemark.bench.check;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bench.load.Answer;
@@ -111,7 +114,7 @@ class CheckerTest {
     }
     Verdict verdict =
         Checker.check(
-            MARKETPLACE, sightings, answers, List.of(Auditor.audit(connection)), List.of(hold()));
+            MARKETPLACE, sightings, Succession.WITHOUT_LOGS, answers, List.of(Auditor.audit(connection)), List.of(hold()));
 
     assertThat(verdict.examples()).isEmpty();
     assertThat(verdict.rows).isGreaterThan(3000);
@@ -177,7 +180,7 @@ class CheckerTest {
             new Audit(EPOCH, List.of(total, total, total + 1), Duration.ZERO),
             new Audit(EPOCH, List.of(1L, 1L, 1L), Duration.ZERO));
     List<Sighting> sightings = List.of(new Sighting(OFFSETS, 0, 0, 0));
-    assertThat(Checker.check(MARKETPLACE, sightings, List.of(), audits, List.of()).wrong())
+    assertThat(Checker.check(MARKETPLACE, sightings, Succession.WITHOUT_LOGS, List.of(), audits, List.of()).wrong())
         .isEqualTo(2);
   }
 
@@ -198,10 +201,48 @@ class CheckerTest {
             new Answer(leaderboard, 205, 210, old),
             new Answer(leaderboard, 280, 310, old));
 
-    Verdict verdict = Checker.check(MARKETPLACE, sightings, answers, List.of(), List.of());
+    Verdict verdict = Checker.check(MARKETPLACE, sightings, Succession.WITHOUT_LOGS, answers, List.of(), List.of());
     assertThat(verdict.answers).isEqualTo(1);
     assertThat(verdict.examples()).singleElement().asString().contains("at epochs 2 to 2");
     assertThat(verdict.undecidedAnswers).isEqualTo(1);
+  }
+
+  @Test
+  void anAnswerFromARolledBackEpochIsWrongAlthoughTheRecoverySkipsNumbers(@TempDir Path dir)
+      throws IOException, SQLException {
+    Path log = dir.resolve("node.log");
+    String line = "Leader: Generation 2 commits its first epoch, %d, after epoch %d%n";
+
+    Files.writeString(log, line.formatted(90_000, 2));
+    assertThat(checkRolledBackAnswer(Succession.read(List.of(log))).examples())
+        .singleElement()
+        .asString()
+        .contains("at epochs 2 to 90000");
+
+    for (String withAnEpochNotSeen : List.of(line.formatted(90_000, 3), line.formatted(89_999, 2))) {
+      Files.writeString(log, withAnEpochNotSeen);
+      Verdict verdict = checkRolledBackAnswer(Succession.read(List.of(log)));
+      assertThat(verdict.wrong()).isZero();
+      assertThat(verdict.undecidedAnswers).isOne();
+    }
+  }
+
+  @Test
+  void withoutLogsSuchAnAnswerLeavesTheCheckIncomplete() throws SQLException {
+    assertThat(checkRolledBackAnswer(Succession.WITHOUT_LOGS).unchecked()).hasSize(1);
+  }
+
+  /** Checks an answer whose events lie between those of epochs 2 and 90,000. */
+  private static Verdict checkRolledBackAnswer(Succession succession) throws SQLException {
+    Query leaderboard = new Query(Query.Kind.LEADERBOARD, new int[0], false);
+    Model model = new Model(MARKETPLACE, SCHEDULE.startMillis(), false);
+    model.advance(offsetsAt(3, 25));
+    List<Sighting> sightings =
+        List.of(
+            new Sighting(offsetsAt(2, 20), 0, 200, 290),
+            new Sighting(offsetsAt(90_000, 30), 0, 300, 390));
+    Answer answer = new Answer(leaderboard, 280, 310, model.answer(leaderboard));
+    return Checker.check(MARKETPLACE, sightings, succession, List.of(answer), List.of(), List.of());
   }
 
   /** Checks while a changed copy stands in for the table. */
@@ -210,7 +251,7 @@ class CheckerTest {
     execute("CREATE TABLE %s AS TABLE original".formatted(table));
     try {
       execute(change.formatted(table));
-      return Checker.check(MARKETPLACE, List.of(), List.of(), List.of(), List.of(hold()))
+      return Checker.check(MARKETPLACE, List.of(), Succession.WITHOUT_LOGS, List.of(), List.of(), List.of(hold()))
           .examples();
     } finally {
       execute("DROP TABLE %1$s; ALTER TABLE original RENAME TO %1$s".formatted(table));
