@@ -344,7 +344,11 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             gateways.holds(history, epoch.epoch()),
             written));
     if (proposed.generation() != epoch.stamp().generation()) {
-      LOG.info("Generation {} commits its first epoch, {}, after epoch {}", epoch.stamp().generation(), epoch.epoch(), predecessor.epoch());
+      LOG.info(
+          "Generation {} commits its first epoch, {}, after epoch {}",
+          epoch.stamp().generation(),
+          epoch.epoch(),
+          predecessor.epoch());
     }
     proposed = epoch.stamp();
     meter.observe();

@@ -1,6 +1,5 @@
 package io.tidemark.bench.check;
 
-import java.util.function.BiPredicate;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.Query;
 import io.tidemark.bench.watch.Auditor.Audit;
@@ -18,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 
 /**
  * Replays the events epoch by epoch, and compares what clients were told with what was true.
@@ -37,8 +37,9 @@ public final class Checker {
   private final List<Bracket> open = new ArrayList<>();
   private final Verdict verdict;
 
-  private Checker(Marketplace marketplace, List<Sighting> sightings, Succession succession, Verdict verdict) {
- this.succession = succession;
+  private Checker(
+      Marketplace marketplace, List<Sighting> sightings, Succession succession, Verdict verdict) {
+    this.succession = succession;
     this.verdict = verdict;
     this.marketplace = marketplace;
     this.sightings = sightings;
@@ -67,7 +68,8 @@ public final class Checker {
   public static void checkTables(
       Marketplace marketplace, List<HeldEpoch> held, boolean hasDashboards, Verdict verdict)
       throws SQLException {
-    new Checker(marketplace, List.of(), Succession.WITHOUT_LOGS, verdict).replay(List.of(), List.of(), held, hasDashboards);
+    new Checker(marketplace, List.of(), Succession.WITHOUT_LOGS, verdict)
+        .replay(List.of(), List.of(), held, hasDashboards);
   }
 
   private void replay(
@@ -173,7 +175,9 @@ public final class Checker {
   private boolean anyStep(Bracket bracket, BiPredicate<Long, Long> test) {
     Offsets previous = null;
     for (Offsets next : epochs.subMap(bracket.first(), true, bracket.last(), true).values()) {
-      if (previous != null && !previous.includes(next) && test.test(previous.epoch(), next.epoch())) {
+      if (previous != null
+          && !previous.includes(next)
+          && test.test(previous.epoch(), next.epoch())) {
         return true;
       }
       previous = next;

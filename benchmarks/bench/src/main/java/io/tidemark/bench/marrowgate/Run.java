@@ -1,12 +1,12 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.bench.check.Succession;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.backup.Backup;
 import io.tidemark.bench.backup.Transfers;
 import io.tidemark.bench.check.Checker;
 import io.tidemark.bench.check.HeldEpoch;
+import io.tidemark.bench.check.Succession;
 import io.tidemark.bench.check.Verdict;
 import io.tidemark.bench.load.Answer;
 import io.tidemark.bench.load.EventJson;
@@ -223,7 +223,7 @@ final class Run {
         found -> {
           holdLast(found);
           Succession succession = Succession.read(testbed.logs());
- found.add(Checker.check(marketplace, sightings, succession, answers, allAudits, held));
+          found.add(Checker.check(marketplace, sightings, succession, answers, allAudits, held));
         });
     checks.run("the scenario's check", found -> scenario.check(sightings, found));
     if (backup.isPresent() && !options.drill) {

@@ -179,7 +179,9 @@ public final class Testbed implements AutoCloseable {
 
   /** Returns the nodes' logs, if the cluster was started here. */
   List<Path> logs() {
-    return cluster == null ? List.of() : cluster.members().stream().map(LocalCluster.Member::logFile).toList();
+    return cluster == null
+        ? List.of()
+        : cluster.members().stream().map(LocalCluster.Member::logFile).toList();
   }
 
   Optional<LocalCluster> cluster() {

@@ -1,8 +1,5 @@
 package io.tidemark.bench.check;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bench.load.Answer;
@@ -24,6 +21,8 @@ import io.tidemark.connectors.marketplace.Schedule;
 import io.tidemark.testkit.PostgresServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -37,6 +36,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * PostgreSQL stands in for the engine: the checker must agree with it until it is tampered with.
@@ -114,7 +114,12 @@ class CheckerTest {
     }
     Verdict verdict =
         Checker.check(
-            MARKETPLACE, sightings, Succession.WITHOUT_LOGS, answers, List.of(Auditor.audit(connection)), List.of(hold()));
+            MARKETPLACE,
+            sightings,
+            Succession.WITHOUT_LOGS,
+            answers,
+            List.of(Auditor.audit(connection)),
+            List.of(hold()));
 
     assertThat(verdict.examples()).isEmpty();
     assertThat(verdict.rows).isGreaterThan(3000);
@@ -180,7 +185,10 @@ class CheckerTest {
             new Audit(EPOCH, List.of(total, total, total + 1), Duration.ZERO),
             new Audit(EPOCH, List.of(1L, 1L, 1L), Duration.ZERO));
     List<Sighting> sightings = List.of(new Sighting(OFFSETS, 0, 0, 0));
-    assertThat(Checker.check(MARKETPLACE, sightings, Succession.WITHOUT_LOGS, List.of(), audits, List.of()).wrong())
+    assertThat(
+            Checker.check(
+                    MARKETPLACE, sightings, Succession.WITHOUT_LOGS, List.of(), audits, List.of())
+                .wrong())
         .isEqualTo(2);
   }
 
@@ -201,7 +209,9 @@ class CheckerTest {
             new Answer(leaderboard, 205, 210, old),
             new Answer(leaderboard, 280, 310, old));
 
-    Verdict verdict = Checker.check(MARKETPLACE, sightings, Succession.WITHOUT_LOGS, answers, List.of(), List.of());
+    Verdict verdict =
+        Checker.check(
+            MARKETPLACE, sightings, Succession.WITHOUT_LOGS, answers, List.of(), List.of());
     assertThat(verdict.answers).isEqualTo(1);
     assertThat(verdict.examples()).singleElement().asString().contains("at epochs 2 to 2");
     assertThat(verdict.undecidedAnswers).isEqualTo(1);
@@ -219,7 +229,8 @@ class CheckerTest {
         .asString()
         .contains("at epochs 2 to 90000");
 
-    for (String withAnEpochNotSeen : List.of(line.formatted(90_000, 3), line.formatted(89_999, 2))) {
+    for (String withAnEpochNotSeen :
+        List.of(line.formatted(90_000, 3), line.formatted(89_999, 2))) {
       Files.writeString(log, withAnEpochNotSeen);
       Verdict verdict = checkRolledBackAnswer(Succession.read(List.of(log)));
       assertThat(verdict.wrong()).isZero();
@@ -251,7 +262,13 @@ class CheckerTest {
     execute("CREATE TABLE %s AS TABLE original".formatted(table));
     try {
       execute(change.formatted(table));
-      return Checker.check(MARKETPLACE, List.of(), Succession.WITHOUT_LOGS, List.of(), List.of(), List.of(hold()))
+      return Checker.check(
+              MARKETPLACE,
+              List.of(),
+              Succession.WITHOUT_LOGS,
+              List.of(),
+              List.of(),
+              List.of(hold()))
           .examples();
     } finally {
       execute("DROP TABLE %1$s; ALTER TABLE original RENAME TO %1$s".formatted(table));
