@@ -38,6 +38,26 @@ The jump cannot be told from a correction, but its end can: the epoch's time is 
 
 **Test.** `ClockTest.whatDependsOnATimeThatIsAheadOfTheClocksIsRefusedUntilTheyReachIt` was written first, and got a time that was three minutes ahead. Writes and a backup were tried on a real node under libfaketime.
 
-**Cost, and what is left.** The refusals last as long as the jump was large, and no command ends them. So the row stays, as a long wait. Answers during the jump itself go by the wrong clock.
+**Cost.** The refusals lasted as long as the jump was large, and pins waited for the refused views. Answers during the jump itself go by the wrong clock.
 
 A tester of this change found that `COPY` was refused for a `DEFAULT now()` although it gave that column itself. It no longer asks for the time then (`DefaultsTest`).
+
+## A way on
+
+After a jump of a year, nothing ended the refusals. The standing time also kept idle partitions from counting as idle, and reservations of tables from lapsing.
+
+| Option | Why, or why not |
+| --- | --- |
+| Let the time fall by itself | A clock that is wrongly set back looks the same. Views would be given up for a mistake that a minute's wait mends. |
+| Let it fall, and only mark the views | Their filters would go on, and retract rows a second time that had expired in the jump. `ACCEPT STATE` would then serve that. |
+| Stop those views as a whole | Loses the totals below the filter, which are right and may have no history left. |
+| **An administrator lets it fall, and only the filters stop** | Chosen. |
+
+**Fix.** `ALTER CLUSTER RESET TIME` counts up a number in the catalog, and suspends each view at its `now()` filters (`TimeResets`). The first epoch with that catalog takes the
+clocks' time (`EpochTime`), so a failover or a backup has both or neither. A write names the count of its deadline, and is late under any other. Times that large writes, bursts and quiet
+partitions have noted are cut to the new time. Until the reset, the views count as failing, so pins are granted.
+
+**Test.** `ClockTest.aResetEndsTheRefusalsAndNoViewServesTheRowsOfTheLaterTime`, and a case in `WriteSequencerTest`. A real node under libfaketime jumped by a year, with an index, a sink, a pin
+and a restart. A view that filtered groups kept its totals, although Kafka had lost their events.
+
+**Cost.** A view that filters events needs their history again, or `history = 'discard'`. The command is refused while such a view is being built.

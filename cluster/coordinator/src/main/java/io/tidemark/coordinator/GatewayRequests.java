@@ -1,5 +1,7 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.types.SqlState;
+import io.tidemark.plan.Statement;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -96,10 +98,7 @@ record GatewayRequests(
         && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {
       network.send(gateway, Channel.GATEWAY, new ToGateway.Settled(id, refusal));
     } else if (receipts.isNew(id)) {
-      Outcome.Failed refusal =
-          Finalization.isAskedBy(command)
-              ? Finalization.refusal(reporter.report(state, leader, register, announcer).nodes())
-              : null;
+      Outcome.Failed refusal = refusal(command, state, leader);
       if (refusal == null) {
         leader.submit(new CommitLogRecord.Submitted(gateway, id, command));
       } else {
@@ -107,6 +106,19 @@ record GatewayRequests(
         leader.append(new CommitLogRecord.Administered(gateway, id, null, refusal));
       }
     }
+  }
+
+  private Outcome.@Nullable Failed refusal(Command command, ClusterState state, Leader leader) {
+    if (Finalization.isAskedBy(command)) {
+      return Finalization.refusal(reporter.report(state, leader, register, announcer).nodes());
+    }
+    if (command instanceof Command.Define(Statement.Ddl ddl, _)
+        && ddl.parts().stream().anyMatch(Statement.ResetTime.class::isInstance)
+        && !state.history().latest().isTimeAhead()) {
+      return new Outcome.Failed(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the time needs no reset, since now() is not ahead of the clocks");
+    }
+    return null;
   }
 
   private void answer(NodeId gateway, RequestId id, Object report) {

@@ -29,6 +29,7 @@ public sealed interface ShardRequest {
    * @param deadlineMicros it does not run in an epoch with a later timestamp, so that one that was
    *     held up on its way cannot overwrite what its client has written since
    * @param awaitedMicros the time of an epoch at which its client still waited, or else 0
+   * @param timeResets as in that epoch's catalog. After a further one, neither time means anything.
    * @param isRepeat whether it has been sent before
    */
   record Write(
@@ -37,11 +38,12 @@ public sealed interface ShardRequest {
       @Nullable RelationId build,
       long deadlineMicros,
       long awaitedMicros,
+      int timeResets,
       boolean isRepeat)
       implements ShardRequest {
     /** Asks for the outcome of a write that was sent before, and makes it fail if it has none. */
     public static Write withdrawal(RequestId id) {
-      return new Write(id, new byte[0], null, Long.MAX_VALUE, 0, true);
+      return new Write(id, new byte[0], null, Long.MAX_VALUE, 0, 0, true);
     }
 
     public boolean isWithdrawal() {

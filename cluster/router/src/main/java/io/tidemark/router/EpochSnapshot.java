@@ -44,7 +44,7 @@ final class EpochSnapshot implements Snapshot {
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
   private final List<ViewError> errors;
-  private final boolean isTimeAhead;
+  private final boolean isPinned;
   private final int shardCount;
   private final long heardNanos;
   private final @Nullable ShardReader[] readers;
@@ -59,7 +59,7 @@ final class EpochSnapshot implements Snapshot {
         heard,
         shardCount,
         heard.epoch().readErrors(heard.catalog()),
-        heard.epoch().isTimeAhead());
+        false);
   }
 
   private EpochSnapshot(
@@ -67,8 +67,8 @@ final class EpochSnapshot implements Snapshot {
       EpochFeed.Heard heard,
       int shardCount,
       List<ViewError> errors,
-      boolean isTimeAhead) {
-    this.isTimeAhead = isTimeAhead;
+      boolean isPinned) {
+    this.isPinned = isPinned;
     this.client = client;
     this.heard = heard;
     this.stamp = heard.epoch().stamp();
@@ -121,34 +121,25 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public boolean isTimeAhead() {
-    return isTimeAhead;
+    return heard.epoch().isTimeAhead();
   }
 
   @Override
   public void checkTime() {
-    if (isTimeAhead) {
-      throw new SqlException(SqlState.CANNOT_CONNECT_NOW, heard.epoch().describeLead());
+    if (isTimeAhead()) {
+      String lead = heard.epoch().describeLead();
+      throw isPinned
+          ? new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "at the pinned epoch, " + lead)
+          : new SqlException(SqlState.CANNOT_CONNECT_NOW, lead);
     }
-  }
-
-  @Override
-  public Snapshot atItsOwnTime() {
-    if (!isTimeAhead) {
-      return this;
-    }
-    CommittedEpoch timely = heard.epoch().comparedWith(timeMicros() / 1000);
-    return new EpochSnapshot(client, heard, shardCount, timely.readErrors(catalog()), false);
   }
 
   @Override
   public Snapshot underPin() {
-    if (isTimeAhead) {
-      return atItsOwnTime().underPin();
-    }
-    return errors.stream().noneMatch(ViewError::passes)
+    return errors.stream().noneMatch(ViewError::passes) && !isTimeAhead()
         ? this
         : new EpochSnapshot(
-            client, heard, shardCount, errors.stream().map(ViewError::underPin).toList(), false);
+            client, heard, shardCount, errors.stream().map(ViewError::underPin).toList(), true);
   }
 
   @Override

@@ -30,11 +30,6 @@ public interface Snapshot extends ShardAccess {
     return false;
   }
 
-  /** Returns the same epoch for those who want it as it was, whatever the clocks say. */
-  default Snapshot atItsOwnTime() {
-    return this;
-  }
-
   Catalog catalog();
 
   /** Returns the failures of views that exist at this epoch. Usually there are none. */

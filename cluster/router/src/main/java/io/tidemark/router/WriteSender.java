@@ -54,7 +54,8 @@ final class WriteSender implements Consumer<RequestId> {
   public void accept(RequestId id) {
     Placement placement = feed.placement();
     // This comes before the look at the cancel, so no deadline is set after a client has given up.
-    long nowMicros = requireNonNull(feed.newest()).timeMicros();
+    EpochSnapshot newest = requireNonNull(feed.newest());
+    long nowMicros = newest.timeMicros();
     long deadlineMicros =
         offer.validity == null
             ? Long.MAX_VALUE
@@ -80,6 +81,7 @@ final class WriteSender implements Consumer<RequestId> {
                 offer.build,
                 deadlineMicros,
                 isAwaited ? nowMicros : 0,
+ newest.catalog().timeResets(),
                 isRepeat));
   }
 }

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierVersions for each relation that has replaced another, the ids of its earlier
  *     versions, the latest first
  * @param clusterVersion says which formats nodes may use; see {@link ClusterVersion}
+ * @param timeResets how often the time of epochs has been let go back. It never falls between two epochs with the same count.
  */
 public record Catalog(
     long version,
@@ -50,7 +51,8 @@ public record Catalog(
     SortedMap<RelationId, List<Integer>> heldOperators,
     SortedMap<RelationId, List<RelationId>> earlierVersions,
     int clusterVersion,
-    List<BackupDefinition> backups) {
+    List<BackupDefinition> backups,
+    int timeResets) {
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 
@@ -80,7 +82,8 @@ public record Catalog(
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         0,
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Begins the next version. */

@@ -17,6 +17,7 @@ public final class CatalogBuilder {
   private VersionHistory history;
   private int clusterVersion;
   private List<BackupDefinition> backups;
+  private int timeResets;
 
   CatalogBuilder(Catalog from) {
     version = from.version() + 1;
@@ -29,6 +30,7 @@ public final class CatalogBuilder {
     history = new VersionHistory(from.earlierVersions());
     clusterVersion = from.clusterVersion();
     backups = from.backups();
+    timeResets = from.timeResets();
   }
 
   public CatalogBuilder version(long other) {
@@ -71,6 +73,11 @@ public final class CatalogBuilder {
     return this;
   }
 
+  CatalogBuilder timeResets(int other) {
+    timeResets = other;
+    return this;
+  }
+
   CatalogBuilder backups(List<BackupDefinition> other) {
     backups = other;
     return this;
@@ -97,6 +104,7 @@ public final class CatalogBuilder {
         suspensions.held(),
         history.earlierVersions(),
         clusterVersion,
-        backups);
+        backups,
+        timeResets);
   }
 }

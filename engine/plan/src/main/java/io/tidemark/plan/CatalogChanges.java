@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.Statement.ObjectKind;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.RelationId;
@@ -36,6 +37,7 @@ public final class CatalogChanges {
       case Statement.SetPriority change -> setPriority(catalog, change);
       case Statement.FinalizeUpgrade _ ->
           catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
+      case Statement.ResetTime reset -> TimeResets.apply(catalog, reset);
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ChangeBackup change -> BackupChanges.apply(catalog, change);
       case Statement.AlterSink alter -> SinkChanges.alter(catalog, alter);
@@ -186,12 +188,17 @@ public final class CatalogChanges {
   /** The state of a view that was suspended meanwhile is out of date. */
   private static Catalog withLiveState(Catalog catalog) {
     for (RelationId suspended : catalog.suspended().keySet()) {
-      if (!catalog.runsOperatorsOf(suspended)
-          && catalog.views().anyMatch(view -> view.follows(suspended))) {
+      if (catalog.views().anyMatch(view -> view.follows(suspended) && keepsStoppedOperator(view, suspended, catalog))) {
         throw changedMeanwhile(catalog.get(suspended));
       }
     }
     return catalog;
+  }
+
+  private static boolean keepsStoppedOperator(Relation.View heir, RelationId old, Catalog catalog) {
+    List<Integer> failed = catalog.failedOperators().get(old);
+    return failed == null
+        || requireNonNull(heir.inheritance()).kept().stream().anyMatch(kept -> failed.contains(kept.earlierOperator() + 1));
   }
 
   /** What came to depend on such a relation would lose it at the switch. */

@@ -14,10 +14,7 @@ public enum RelationState {
   /** A burst has lasted so long that the view gets no more input. */
   OVERLOADED,
 
-  /**
-   * Some of its sources have gone on for their other readers, while one has a backlog. Or it goes
-   * by a time that is ahead of the clocks.
-   */
+  /** Some of its sources have gone on for their other readers, while one has a backlog. */
   UNALIGNED,
 
   /** Input that it had no time for is stored. */
@@ -27,6 +24,9 @@ public enum RelationState {
   OVER_QUOTA,
   /** A table is in the middle of a large write. */
   LOCKED,
+
+  /** It goes by a time that is ahead of the clocks, which may last for years. */
+  AHEAD_OF_TIME,
   /** Rows fail in a view's formulas. That ends when they are retracted. */
   FAILING_ROWS,
   /** It may still count a row that has gone, until it is built again or its state is accepted. */
@@ -58,7 +58,7 @@ public enum RelationState {
     return switch (this) {
       case LIVE -> "live";
       case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA, LOCKED -> "behind";
-      case FAILING_ROWS, DOUBTED, BROKEN -> "failing";
+      case AHEAD_OF_TIME, FAILING_ROWS, DOUBTED, BROKEN -> "failing";
       case SUSPENDED, BLOCKED -> "suspended";
     };
   }

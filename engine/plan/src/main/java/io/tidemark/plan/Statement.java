@@ -54,7 +54,7 @@ public sealed interface Statement {
         case ReconnectSource change -> List.of(change.source().name());
         case ChangeRights change ->
             change.scope() == ChangeRights.Scope.RELATIONS ? change.names() : List.of();
-        case Create _, Replace _, ChangeUser _, ChangeBackup _, FinalizeUpgrade _, Steps _ ->
+        case Create _, Replace _, ChangeUser _, ChangeBackup _, FinalizeUpgrade _, ResetTime _, Steps _ ->
             List.of();
       };
     }
@@ -341,6 +341,13 @@ public sealed interface Statement {
 
   /** ALTER CLUSTER FINALIZE UPGRADE. */
   record FinalizeUpgrade() implements Ddl {}
+
+  /**
+   * ALTER CLUSTER RESET TIME.
+   *
+   * @param timedOperators for each view that uses {@code now()}, the positions of the operators that go by it, counted from 1
+   */
+  record ResetTime(SortedMap<RelationId, List<Integer>> timedOperators) implements Ddl {}
 
   /** ALTER with RENAME TO. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
   record Rename(ObjectKind kind, String name, boolean ifExists, String newName) implements Ddl {}

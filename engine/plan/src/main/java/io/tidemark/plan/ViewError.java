@@ -164,7 +164,7 @@ public record ViewError(
 
   private static ViewError of(RelationId view, RelationState kind, String message, long count) {
     SqlState code =
-        kind.isBehind() && kind != RelationState.LOADING
+        (kind.isBehind() && kind != RelationState.LOADING) || kind == RelationState.AHEAD_OF_TIME
             ? SqlState.CANNOT_CONNECT_NOW
             : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
     return new ViewError(view, code, message, "", count, 0, false, kind);
@@ -211,7 +211,7 @@ public record ViewError(
 
   /** Says that a view has the rows of a time that the clocks have yet to reach. */
   public static ViewError aheadOfTime(RelationId view, String message) {
-    return of(view, RelationState.UNALIGNED, message, 1);
+    return of(view, RelationState.AHEAD_OF_TIME, message, 1);
   }
 
   /** Says that a view of release 0.1.0 has forgotten rows that it may need. */
@@ -331,7 +331,7 @@ public record ViewError(
 
   /** Returns the error as a read under a pin gets it, which no retry can help. */
   public ViewError underPin() {
-    return passes()
+    return passes() || kind == RelationState.AHEAD_OF_TIME
         ? new ViewError(
             view,
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -368,7 +368,7 @@ public record ViewError(
     return switch (kind()) {
       case LIVE, BLOCKED -> message;
       case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
-      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA ->
+      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA, AHEAD_OF_TIME ->
           "%s in \"%s\"".formatted(message, name);
       case SUSPENDED ->
           "materialized view \"%s\" is suspended: %s; resume, replace or drop it"

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import io.tidemark.plan.ViewError;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
@@ -117,6 +119,44 @@ class ClockTest {
     payments.simulation.runFor(Duration.ofMinutes(3));
     assertThat(payments.query("SELECT count, now() > '2026-01-01' FROM above"))
         .containsExactly("0 t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aResetEndsTheRefusalsAndNoViewServesTheRowsOfTheLaterTime(int nodes) {
+    Payments payments = new Payments(SimulatedCluster.Shape.small(nodes).withCoordinators(nodes));
+    String visit = "INSERT INTO visits VALUES ($1, now())";
+    payments.runAndWait("CREATE TABLE visits (id BIGINT, at timestamptz)");
+    payments.runAndWait(
+        "CREATE MATERIALIZED VIEW recent AS SELECT id FROM visits WHERE at > now() - interval '1 hour'");
+    payments.runAndWait("CREATE MATERIALIZED VIEW above AS SELECT count(*) FROM recent");
+    payments.runAndWait(visit);
+    assertThatThrownBy(() -> payments.runAndWait("ALTER CLUSTER RESET TIME"))
+        .hasMessageContaining("needs no reset");
+
+    jumpAndReturn(payments, Duration.ofDays(365));
+    Session session = payments.session(0);
+    Snapshot ahead = payments.outcome(session.latest()).orElseThrow();
+    assertThat(ahead.whyUnfinished()).as("what a pin would wait for").isEmpty();
+    assertThatThrownBy(ahead.underPin()::checkTime)
+        .hasFieldOrPropertyWithValue("state", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+    assertThat(ahead.underPin().errors()).extracting(ViewError::state)
+        .containsExactly(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
+
+    payments.runAndWait("ALTER CLUSTER RESET TIME");
+    payments.kill(0);
+    payments.start(0);
+    payments.simulation.runFor(Duration.ofSeconds(10));
+    payments.runAndWait(visit);
+    assertThat(payments.query("SELECT count(*) FROM visits WHERE at > now() - interval '1 hour'"))
+        .containsExactly("2");
+    Session later = payments.session(0);
+    CompletableFuture<?> read = later.latest().thenCompose(at -> later.query("TABLE above", at));
+    assertThat(payments.outcome(read)).isEmpty();
+    assertThat(read.exceptionNow()).hasMessageContaining("the cluster's time was reset");
+
+    payments.runAndWait("ALTER MATERIALIZED VIEW recent RESUME");
+    assertThat(payments.query("TABLE above")).containsExactly("2");
   }
 
   private static void jumpAndReturn(Payments payments, Duration jump) {

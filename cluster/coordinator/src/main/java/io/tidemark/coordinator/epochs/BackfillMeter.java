@@ -63,7 +63,7 @@ public final class BackfillMeter {
                   epoch.timeMicros(),
                   events(catalog, epoch, progress),
                   new Work(shards, state.placement().shards().size() - shards)));
-          while (epoch.timeMicros() - recent.getFirst().timeMicros > WINDOW_MICROS) {
+          while (Math.abs(epoch.timeMicros() - recent.getFirst().timeMicros) > WINDOW_MICROS) {
             recent.removeFirst();
           }
         });

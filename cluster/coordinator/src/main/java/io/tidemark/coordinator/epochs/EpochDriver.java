@@ -76,7 +76,7 @@ public final class EpochDriver {
 
   private CommittedEpoch proposed;
   private long firstNumber;
-  private long timeMicros;
+  private final EpochTime time;
   private long proposedNanos;
   private long resentNanos;
   private long wantedEpoch;
@@ -126,7 +126,7 @@ public final class EpochDriver {
     generation = state.placement().generation();
     proposed = state.history().latest();
     priorVersions = new PriorVersions(proposed, state.history().catalogOf(proposed));
-    timeMicros = proposed.timeMicros();
+    time = new EpochTime(proposed, state.history().catalogOf(proposed));
     proposedNanos = clock.nanos();
     resentNanos = proposedNanos;
   }
@@ -335,8 +335,8 @@ public final class EpochDriver {
   }
 
   private void sendBarrier() {
-    timeMicros = Math.max(timeMicros + 1, commits.agreedWallMillis() * 1000);
     UncommittedEpoch closing = epochs.peekLast();
+    long timeMicros = time.atBarrier(closing, commits.agreedWallMillis());
     if (closing != null) {
       closing.closedNanos = clock.nanos();
       closing.timeMicros = timeMicros;

@@ -67,7 +67,7 @@ record WatermarkSummary(
         IntStream.range(0, offsets.length)
             .mapToLong(p ->
                 p < before.quietSinceMicros().length && isQuiet(p, offsets[p])
-                    ? before.quietSinceMicros()[p]
+                    ? Math.min(timeMicros, before.quietSinceMicros()[p])
                     : timeMicros)
             .toArray();
     // A look at the log proves nothing about the time since.

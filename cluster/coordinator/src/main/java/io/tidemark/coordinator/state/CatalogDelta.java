@@ -64,7 +64,7 @@ public record CatalogDelta(
             later.heldOperators(),
             versions,
             later.clusterVersion(),
-            later.backups()),
+            later.backups(), later.timeResets()),
         relationRuns,
         buildRuns,
         userRuns,
@@ -96,7 +96,7 @@ public record CatalogDelta(
         own.heldOperators(),
         versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions,
         own.clusterVersion(),
-        own.backups());
+        own.backups(), own.timeResets());
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

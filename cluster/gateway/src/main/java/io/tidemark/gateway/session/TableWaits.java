@@ -62,7 +62,7 @@ public final class TableWaits {
    */
   public static Optional<SqlException> whyNoPin(Plan plan, Snapshot snapshot) {
     return calls(plan, SessionCall.Kind.BACKUP_ORIGIN)
-        ? snapshot.atItsOwnTime().whyUnfinished(snapshot.catalog()::isCritical)
+        ? snapshot.whyUnfinished(snapshot.catalog()::isCritical)
         : snapshot.whyUnfinished();
   }
 

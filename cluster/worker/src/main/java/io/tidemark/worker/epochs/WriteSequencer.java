@@ -267,7 +267,8 @@ final class WriteSequencer {
         return new Outcome.Failed(
             SqlState.QUERY_CANCELED, "the statement was cancelled and had no effect");
       }
-      if (target.timeMicros() > write.deadlineMicros()) {
+      boolean isBeforeReset = write.timeResets() != target.catalog().timeResets();
+      if ((isBeforeReset ? Long.MAX_VALUE : target.timeMicros()) > write.deadlineMicros()) {
         return new Outcome.Done(WriteResult.LATE.toBytes());
       }
       RelationId build = write.build();
@@ -276,7 +277,7 @@ final class WriteSequencer {
             SqlState.CANNOT_CONNECT_NOW,
             "the transaction was given up before its writes came, and had no effect; try again");
       }
-      awaitedMicros = write.awaitedMicros();
+      awaitedMicros = isBeforeReset ? 0 : write.awaitedMicros();
       try {
         return new Outcome.Done(
             requests.write(write.request(), build, target, room.forNextWrite()));

@@ -1,5 +1,8 @@
 package io.tidemark.dataflow.compiler;
 
+import java.util.stream.IntStream;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.plan.Rels;
 import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.plan.Catalog;
@@ -77,8 +80,21 @@ public final class NewViews {
         known.put(source.id(), source);
         yield ddl;
       }
+      case Statement.ResetTime _ -> new Statement.ResetTime(timedOperators());
       default -> ddl;
     };
+  }
+
+  private SortedMap<RelationId, List<Integer>> timedOperators() {
+    ViewGraphs graphs = new ViewGraphs(catalog, shardCount);
+    SortedMap<RelationId, List<Integer>> positions = new TreeMap<>();
+    for (Relation.View view : catalog.views().filter(each -> Rels.usesNow(each.plan())).toList()) {
+      List<OperatorNode> nodes = graphs.physical(view).nodes();
+      positions.put(
+          view.id(),
+          IntStream.rangeClosed(1, nodes.size()).filter(position -> nodes.get(position - 1) instanceof OperatorNode.Expiring).boxed().toList());
+    }
+    return positions;
   }
 
   private Relation add(Relation relation, SortedMap<RelationId, Relation> known) {

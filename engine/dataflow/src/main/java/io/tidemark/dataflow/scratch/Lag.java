@@ -46,7 +46,7 @@ public final class Lag {
       return;
     }
     long before = read(table, state);
-    long since = before == 0 ? Math.max(1, nowMicros) : before >> 1;
+    long since = Math.max(1, before == 0 ? nowMicros : Math.min(nowMicros, before >> 1));
     long after = isBehind ? 2 * since + (nowMicros - since >= PATIENCE_MICROS ? 1 : 0) : 0;
     if (after != before) {
       BytesVector value = new BytesVector();

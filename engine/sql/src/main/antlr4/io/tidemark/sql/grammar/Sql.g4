@@ -50,6 +50,7 @@ definition
       (verb='pause' | verb='resume' | verb='set' '(' option (',' option)* ')') # alterBackup
   | 'drop' 'backup' ('if' exists='exists')? name                              # dropBackup
   | 'alter' 'cluster' 'finalize' 'upgrade'                                    # finalizeUpgrade
+  | 'alter' 'cluster' 'reset' 'time'                                          # resetTime
   | 'alter' (kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index'
       | kind='sink')
       ('if' exists='exists')? 'only'? qualifiedName 'rename' 'to' name        # rename

@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import java.util.TreeMap;
+import io.tidemark.sql.grammar.SqlParser.ResetTimeContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.EventOffset;
@@ -145,6 +147,7 @@ final class DefinitionBinder {
           new Statement.AcceptState(
               kindOf(accept.kind), existingName(accept.qualifiedName(), binding.catalog()));
       case FinalizeUpgradeContext _ -> new Statement.FinalizeUpgrade();
+      case ResetTimeContext _ -> new Statement.ResetTime(new TreeMap<>());
       case DefineUserContext user -> UserBinder.bind(user);
       case ChangeRightsContext rights -> RightsBinder.bind(rights);
       case DropUserContext user -> UserBinder.bind(user);
