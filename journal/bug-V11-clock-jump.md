@@ -60,4 +60,4 @@ partitions have noted are cut to the new time. Until the reset, the views count 
 **Test.** `ClockTest.aResetEndsTheRefusalsAndNoViewServesTheRowsOfTheLaterTime`, and a case in `WriteSequencerTest`. A real node under libfaketime jumped by a year, with an index, a sink, a pin
 and a restart. A view that filtered groups kept its totals, although Kafka had lost their events.
 
-**Cost.** A view that filters events needs their history again, or `history = 'discard'`. The command is refused while such a view is being built.
+**Cost.** A view that filters events needs their history again, or `history = 'discard'`. Sinks over such views stop, and must be created again. The command is refused while such a view is being built.
