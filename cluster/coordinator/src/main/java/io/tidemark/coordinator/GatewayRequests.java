@@ -1,7 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.types.SqlState;
-import io.tidemark.plan.Statement;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -10,6 +8,7 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinLimits;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Receipts;
@@ -21,6 +20,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.NodeId;
+import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +116,8 @@ record GatewayRequests(
         && ddl.parts().stream().anyMatch(Statement.ResetTime.class::isInstance)
         && !state.history().latest().isTimeAhead()) {
       return new Outcome.Failed(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the time needs no reset, since now() is not ahead of the clocks");
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the time needs no reset, since now() is not ahead of the clocks");
     }
     return null;
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the commit record of an epoch says about it.
  *
- * @param timeMicros falls only by a reset, so it stays ahead after a clock that jumped has come back
+ * @param timeMicros falls only by a reset, so it stays ahead after a clock that jumped has come
+ *     back
  * @param wallMillis the leader's time of day at the commit, to compare the sources' progress with
  * @param lagMillis how far the published views trail the sources that this epoch read from, by the
  *     leader's clock alone. {@link Timings#isBehind} judges it.
@@ -244,7 +245,8 @@ public record CommittedEpoch(
 
   /** Returns why what depends on {@code now()} is refused, if its time is ahead. */
   public String describeLead() {
-    return "a clock has gone back, and until %s or ALTER CLUSTER RESET TIME, now() is ahead of the clock".formatted(Instant.ofEpochSecond(timeMicros / 1_000_000));
+    return "a clock has gone back, and until %s or ALTER CLUSTER RESET TIME, now() is ahead of the clock"
+        .formatted(Instant.ofEpochSecond(timeMicros / 1_000_000));
   }
 
   public long epoch() {

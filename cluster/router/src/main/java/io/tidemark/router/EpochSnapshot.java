@@ -54,12 +54,7 @@ final class EpochSnapshot implements Snapshot {
   private volatile long heardMillis;
 
   EpochSnapshot(ClusterClient client, EpochFeed.Heard heard, int shardCount) {
-    this(
-        client,
-        heard,
-        shardCount,
-        heard.epoch().readErrors(heard.catalog()),
-        false);
+    this(client, heard, shardCount, heard.epoch().readErrors(heard.catalog()), false);
   }
 
   private EpochSnapshot(
@@ -129,7 +124,8 @@ final class EpochSnapshot implements Snapshot {
     if (isTimeAhead()) {
       String lead = heard.epoch().describeLead();
       throw isPinned
-          ? new SqlException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "at the pinned epoch, " + lead)
+          ? new SqlException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "at the pinned epoch, " + lead)
           : new SqlException(SqlState.CANNOT_CONNECT_NOW, lead);
     }
   }

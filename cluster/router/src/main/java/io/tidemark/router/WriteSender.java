@@ -81,7 +81,7 @@ final class WriteSender implements Consumer<RequestId> {
                 offer.build,
                 deadlineMicros,
                 isAwaited ? nowMicros : 0,
- newest.catalog().timeResets(),
+                newest.catalog().timeResets(),
                 isRepeat));
   }
 }

@@ -101,7 +101,8 @@ public interface Dataflow {
    *
    * @param number tells whether a shard's last run was in the epoch before; 0 if that is not known
    * @param previous the number of the epoch before
-   * @param timeMicros the epoch's timestamp. It falls only by a reset, which stops the operators that go by it.
+   * @param timeMicros the epoch's timestamp. It falls only by a reset, which stops the operators
+   *     that go by it.
    * @param sinks as of the last commit before the epoch was opened
    */
   record EpochContext(

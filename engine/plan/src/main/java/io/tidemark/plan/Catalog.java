@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param earlierVersions for each relation that has replaced another, the ids of its earlier
  *     versions, the latest first
  * @param clusterVersion says which formats nodes may use; see {@link ClusterVersion}
- * @param timeResets how often the time of epochs has been let go back. It never falls between two epochs with the same count.
+ * @param timeResets how often the time of epochs has been let go back. It never falls between two
+ *     epochs with the same count.
  */
 public record Catalog(
     long version,

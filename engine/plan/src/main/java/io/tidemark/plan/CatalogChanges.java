@@ -1,6 +1,7 @@
 package io.tidemark.plan;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.Statement.ObjectKind;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.RelationId;
@@ -188,7 +189,10 @@ public final class CatalogChanges {
   /** The state of a view that was suspended meanwhile is out of date. */
   private static Catalog withLiveState(Catalog catalog) {
     for (RelationId suspended : catalog.suspended().keySet()) {
-      if (catalog.views().anyMatch(view -> view.follows(suspended) && keepsStoppedOperator(view, suspended, catalog))) {
+      if (catalog
+          .views()
+          .anyMatch(
+              view -> view.follows(suspended) && keepsStoppedOperator(view, suspended, catalog))) {
         throw changedMeanwhile(catalog.get(suspended));
       }
     }
@@ -198,7 +202,8 @@ public final class CatalogChanges {
   private static boolean keepsStoppedOperator(Relation.View heir, RelationId old, Catalog catalog) {
     List<Integer> failed = catalog.failedOperators().get(old);
     return failed == null
-        || requireNonNull(heir.inheritance()).kept().stream().anyMatch(kept -> failed.contains(kept.earlierOperator() + 1));
+        || requireNonNull(heir.inheritance()).kept().stream()
+            .anyMatch(kept -> failed.contains(kept.earlierOperator() + 1));
   }
 
   /** What came to depend on such a relation would lose it at the switch. */

@@ -54,7 +54,13 @@ public sealed interface Statement {
         case ReconnectSource change -> List.of(change.source().name());
         case ChangeRights change ->
             change.scope() == ChangeRights.Scope.RELATIONS ? change.names() : List.of();
-        case Create _, Replace _, ChangeUser _, ChangeBackup _, FinalizeUpgrade _, ResetTime _, Steps _ ->
+        case Create _,
+            Replace _,
+            ChangeUser _,
+            ChangeBackup _,
+            FinalizeUpgrade _,
+            ResetTime _,
+            Steps _ ->
             List.of();
       };
     }
@@ -345,7 +351,8 @@ public sealed interface Statement {
   /**
    * ALTER CLUSTER RESET TIME.
    *
-   * @param timedOperators for each view that uses {@code now()}, the positions of the operators that go by it, counted from 1
+   * @param timedOperators for each view that uses {@code now()}, the positions of the operators
+   *     that go by it, counted from 1
    */
   record ResetTime(SortedMap<RelationId, List<Integer>> timedOperators) implements Ddl {}
 

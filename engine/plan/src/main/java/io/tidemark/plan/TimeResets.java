@@ -9,7 +9,8 @@ import java.util.List;
  * the rows that had expired by the later time, so the same catalog stops them for good.
  */
 final class TimeResets {
-  private static final String REASON = "the cluster's time was reset, so its rows must be computed again";
+  private static final String REASON =
+      "the cluster's time was reset, so its rows must be computed again";
 
   private TimeResets() {}
 
@@ -27,10 +28,12 @@ final class TimeResets {
 
   private static void refuseIfInBuild(Catalog catalog, Relation.View view) {
     for (Relation each : catalog.withDependents(view.id())) {
-      if (each.building() || catalog.builds().stream().anyMatch(build -> build.replaces().contains(each.id()))) {
+      if (each.building()
+          || catalog.builds().stream().anyMatch(build -> build.replaces().contains(each.id()))) {
         throw new SqlException(
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "the time cannot be reset while \"%s\", which depends on now(), is being built; wait for that, or cancel it".formatted(each.name()));
+            "the time cannot be reset while \"%s\", which depends on now(), is being built; wait for that, or cancel it"
+                .formatted(each.name()));
       }
     }
   }

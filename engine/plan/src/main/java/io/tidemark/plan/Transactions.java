@@ -61,7 +61,9 @@ public final class Transactions {
   static Catalog stage(Catalog catalog, Statement.Steps transaction, List<ViewError> errors) {
     transaction.requireUsers(catalog);
     // The nodes were checked just now, and a larger transaction may take effect much later.
-    if (transaction.parts().stream().anyMatch(part -> part instanceof Statement.FinalizeUpgrade || part instanceof Statement.ResetTime)
+    if (transaction.parts().stream()
+            .anyMatch(part ->
+                part instanceof Statement.FinalizeUpgrade || part instanceof Statement.ResetTime)
         && (transaction.writes() || transaction.steps().size() > 1)) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,

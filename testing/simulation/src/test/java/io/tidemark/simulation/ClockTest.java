@@ -1,11 +1,11 @@
 package io.tidemark.simulation;
 
-import io.tidemark.plan.ViewError;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
+import io.tidemark.plan.ViewError;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -140,7 +140,8 @@ class ClockTest {
     assertThat(ahead.whyUnfinished()).as("what a pin would wait for").isEmpty();
     assertThatThrownBy(ahead.underPin()::checkTime)
         .hasFieldOrPropertyWithValue("state", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
-    assertThat(ahead.underPin().errors()).extracting(ViewError::state)
+    assertThat(ahead.underPin().errors())
+        .extracting(ViewError::state)
         .containsExactly(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
 
     payments.runAndWait("ALTER CLUSTER RESET TIME");

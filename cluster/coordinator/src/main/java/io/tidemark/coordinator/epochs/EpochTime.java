@@ -4,7 +4,9 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import org.jspecify.annotations.Nullable;
 
-/** The time of a generation's epochs. It rises, except in the first epoch whose catalog resets it. */
+/**
+ * The time of a generation's epochs. It rises, except in the first epoch whose catalog resets it.
+ */
 final class EpochTime {
   private long micros;
   private int resets;

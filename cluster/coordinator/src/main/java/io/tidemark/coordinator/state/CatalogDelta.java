@@ -64,7 +64,8 @@ public record CatalogDelta(
             later.heldOperators(),
             versions,
             later.clusterVersion(),
-            later.backups(), later.timeResets()),
+            later.backups(),
+            later.timeResets()),
         relationRuns,
         buildRuns,
         userRuns,
@@ -96,7 +97,8 @@ public record CatalogDelta(
         own.heldOperators(),
         versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions,
         own.clusterVersion(),
-        own.backups(), own.timeResets());
+        own.backups(),
+        own.timeResets());
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

@@ -35,7 +35,8 @@ import org.junit.jupiter.api.Test;
 class WriteSequencerTest implements ShardRequests {
   private static final NodeId GATEWAY = new NodeId("gateway");
   private static final RequestId ID = new RequestId(1, 1, 1);
-  private static final Write SALE = new Write(ID, new byte[] {1}, null, Long.MAX_VALUE, 0, 0, false);
+  private static final Write SALE =
+      new Write(ID, new byte[] {1}, null, Long.MAX_VALUE, 0, 0, false);
 
   private final Simulation simulation = new Simulation(1);
   private final SimulatedNode worker = simulation.addNode(new NodeId("worker"), _ -> {});
@@ -123,7 +124,13 @@ class WriteSequencerTest implements ShardRequests {
     run(
         1,
         new Write(
-            ID, new byte[] {1}, new RelationId(Catalog.FIRST_USER_ID), Long.MAX_VALUE, 0, 0, false));
+            ID,
+            new byte[] {1},
+            new RelationId(Catalog.FIRST_USER_ID),
+            Long.MAX_VALUE,
+            0,
+            0,
+            false));
     commit(1);
 
     assertThat(runs).isZero();

@@ -1,18 +1,18 @@
 package io.tidemark.dataflow.compiler;
 
-import java.util.stream.IntStream;
-import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.plan.Rels;
 import io.tidemark.dataflow.graph.GraphCodec;
+import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.Statement;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Gives the views of a statement their graphs, before it goes to the coordinators. */
 public final class NewViews {
@@ -92,7 +92,10 @@ public final class NewViews {
       List<OperatorNode> nodes = graphs.physical(view).nodes();
       positions.put(
           view.id(),
-          IntStream.rangeClosed(1, nodes.size()).filter(position -> nodes.get(position - 1) instanceof OperatorNode.Expiring).boxed().toList());
+          IntStream.rangeClosed(1, nodes.size())
+              .filter(position -> nodes.get(position - 1) instanceof OperatorNode.Expiring)
+              .boxed()
+              .toList());
     }
     return positions;
   }

@@ -43,7 +43,8 @@ final class StagedWrites {
     this.admission = admission;
     this.area = area;
     // The time may have been reset.
-    area.writes().forEach(write -> write.touchedMicros = Math.min(write.touchedMicros, target.timeMicros()));
+    area.writes()
+        .forEach(write -> write.touchedMicros = Math.min(write.touchedMicros, target.timeMicros()));
   }
 
   /** Keeps some pieces, for the write with a number or for a new one. */

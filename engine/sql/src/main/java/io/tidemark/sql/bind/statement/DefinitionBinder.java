@@ -1,7 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import java.util.TreeMap;
-import io.tidemark.sql.grammar.SqlParser.ResetTimeContext;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.EventOffset;
@@ -38,6 +36,7 @@ import io.tidemark.sql.grammar.SqlParser.FinalizeUpgradeContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
 import io.tidemark.sql.grammar.SqlParser.RenameContext;
+import io.tidemark.sql.grammar.SqlParser.ResetTimeContext;
 import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.sql.grammar.SqlParser.WidenColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
@@ -48,6 +47,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.antlr.v4.runtime.Token;
