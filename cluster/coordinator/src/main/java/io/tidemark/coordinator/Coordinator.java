@@ -63,6 +63,7 @@ public final class Coordinator {
   private final Migration migration;
   private final Loop loop;
   private final LoopPool backupPool;
+  private final LoopPool comparers;
   private final Ticker ticker;
   private final WorkerHeartbeats workers;
   private final GatewayLeases gateways;
@@ -106,6 +107,7 @@ public final class Coordinator {
     this.migration = migration;
     loop = platform.newLoop("coordinator", Channel.COORDINATOR);
     backupPool = new LoopPool(platform, "backup-leader");
+    comparers = new LoopPool(platform, "key-comparison");
     ticker = new Ticker(loop, platform.clock(), this::tick);
     workers = new WorkerHeartbeats(platform.clock(), network);
     gateways = new GatewayLeases(platform.clock());
@@ -270,7 +272,8 @@ public final class Coordinator {
               formation,
               isFormed() ? Optional.empty() : origins.any(),
               migration,
-              new BackupSupervisor(platform, state, workers, register(), loop, backupPool));
+              new BackupSupervisor(platform, state, workers, register(), loop, backupPool),
+ comparers);
       ticker.within(TICK);
     }
   }
@@ -316,6 +319,11 @@ public final class Coordinator {
       case ToCoordinator.Unreached answer -> {
         if (leader != null) {
           leader.surveyed(from, answer);
+        }
+      }
+      case ToCoordinator.KeyPage page -> {
+        if (leader != null) {
+          leader.gapReviews.receive(page);
         }
       }
       case ToCoordinator.ViewFailed report -> {

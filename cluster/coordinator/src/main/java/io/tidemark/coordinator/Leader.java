@@ -1,5 +1,7 @@
 package io.tidemark.coordinator;
 
+import java.util.concurrent.Executor;
+import io.tidemark.coordinator.epochs.GapReviews;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -97,6 +99,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final SourceWatch watch;
   private final BackfillMeter meter;
   private final Resumptions resumptions;
+  final GapReviews gapReviews;
   private final SinkSupervisor sinks;
   private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
@@ -131,7 +134,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       PlacementManager.Formation formation,
       Optional<RestorePoint> origin,
       Migration migration,
-      BackupSupervisor backups) {
+      BackupSupervisor backups,
+      Executor comparers) {
     this.backups = backups;
     this.migration = migration;
     this.platform = platform;
@@ -165,6 +169,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch = new SourceWatch(clock, connectors);
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
+    gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
     author = platform.newRandom().nextLong();
     sinks = new SinkSupervisor(platform, state, workers, author);
     sinkChecks =
@@ -274,6 +279,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       writeTimers.lapsed(state, gateways).forEach(this::append);
       watch.noteSettings();
       resumptions.step();
+      if (gapReviews.step()) {
+        stir();
+      }
       sinkChecks.step();
       if (state.format() == StateFormat.RUNNABLE) {
         migration.finish(state).ifPresent(this::append);
@@ -377,6 +385,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   @Override
   public void close() {
+    gapReviews.close();
     watch.close();
   }
 

@@ -54,6 +54,6 @@ record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats wo
                 .flatMap(id -> catalog.find(id).stream())
                 .map(Relation::name)
                 .collect(Collectors.joining(", "))
-        : null;
+        : watch.gaps(source.id()).whyHeld(source);
   }
 }

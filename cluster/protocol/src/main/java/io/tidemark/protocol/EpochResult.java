@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SourceFailure;
@@ -77,12 +78,13 @@ public record EpochResult(
       RejectedOffsets.Tally owed,
       RejectedOffsets.Tally unmet,
       LogHoles holes,
+      GapReport gaps,
       WatermarkProgress.@Nullable Report watermark,
       List<RelationId> others) {
     /** Returns the same for other views. */
     public Reading of(@Nullable RelationId first, List<RelationId> rest) {
       return new Reading(
-          source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes,
+          source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes, gaps,
           watermark, rest);
     }
   }

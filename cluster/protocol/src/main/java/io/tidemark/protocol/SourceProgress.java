@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * @param readingChange null if its options list no former way of reading values
  * @param watermark null if the source has none
  * @param tailDoubts the partitions whose logs may have lost what was read, as of that sighting
+ * @param keysChecked false if an upsert source may have passed a gap without a comparison of its
+ *     keys with the topic's, as releases before 0.5.0 did, and has had none since
  */
 public record SourceProgress(
     String identity,
@@ -44,7 +46,8 @@ public record SourceProgress(
     @Nullable LogHoles holes,
     @Nullable ReadingChange readingChange,
     @Nullable WatermarkProgress watermark,
-    SortedMap<Integer, TailDoubt> tailDoubts) {
+    SortedMap<Integer, TailDoubt> tailDoubts,
+    boolean keysChecked) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
       String identity,
@@ -70,7 +73,8 @@ public record SourceProgress(
         null,
         null,
         null,
-        new TreeMap<>());
+        new TreeMap<>(),
+        false);
   }
 
   /** Returns whether any of its readers has passed over records that compaction had removed. */

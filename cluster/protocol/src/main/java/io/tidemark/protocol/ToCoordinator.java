@@ -91,6 +91,19 @@ public sealed interface ToCoordinator {
     }
   }
 
+  /**
+   * The answer to {@link ToWorker.ListKeys}.
+   *
+   * @param prints see {@link io.tidemark.plan.KeyPrints}
+   * @param names one for each print, if they were asked for
+   * @param last the key to go on after, or null at the shard's end
+   */
+  record KeyPage(long id, RelationId source, long[] prints, List<NamedKey> names, byte @Nullable [] last)
+      implements ToCoordinator {
+    /** A key as text, and the partition of its row's record. */
+    public record NamedKey(int partition, String key) {}
+  }
+
   /** The outcome of a {@link ToWorker.RollCall}. */
   record Unreached(long id, List<NodeId> workers) implements ToCoordinator {}
 

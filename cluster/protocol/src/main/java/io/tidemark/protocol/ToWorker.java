@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.Relation;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.BackupDefinition;
 import io.tidemark.plan.Sink;
@@ -66,6 +67,17 @@ public sealed interface ToWorker {
    *     or the first to finish would get all the work.
    */
   record WarmUpPipelines(EpochPlan plan, boolean early) implements ToWorker {}
+
+  /**
+   * Asks for a page of the keys that an upsert source has from some partitions. A worker that
+   * cannot tell does not answer.
+   *
+   * @param after the last key of the page before
+   * @param named whether the keys are also wanted as text
+   */
+  record ListKeys(
+      long id, Stamp stamp, int shard, Relation.Source source, List<Integer> partitions, byte @Nullable [] after, boolean named)
+      implements ToWorker {}
 
   /** Changes of the placement that are in the log. */
   record Assign(List<PlacementChange> changes) implements ToWorker {}

@@ -115,7 +115,7 @@ final class OldCluster {
             null,
             null,
             null,
-            new TreeMap<>()));
+            new TreeMap<>(), false));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

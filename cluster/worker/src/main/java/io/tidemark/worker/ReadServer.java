@@ -1,5 +1,7 @@
 package io.tidemark.worker;
 
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
@@ -127,6 +129,27 @@ public final class ReadServer {
         new ShardResponse.Answers(
             reads.id(), answers, isOverdrawn(nanos), utilisation.lanesPercent()));
     spend(nanos, clock.nanos());
+  }
+
+  /** Gives the leader a page of keys. It asks again, or elsewhere, if none comes. */
+  void receive(NodeId leader, ToWorker.ListKeys order) {
+    Runnable job =
+        () -> {
+          try {
+            ShardReader reader = replicas.snapshots.apply(order.shard(), order.stamp());
+            ToCoordinator page = reader == null ? null : KeyPages.of(order, reader);
+            if (page != null) {
+              network.send(leader, Channel.COORDINATOR, page);
+            }
+          } catch (EpochGone e) {
+            LOG.debug("A list of the keys in shard {} came too late", order.shard());
+          } catch (StorageFailure e) {
+            replicas.onFailure.accept(e);
+          } catch (RuntimeException e) {
+            LOG.error("The keys in shard {} could not be listed", order.shard(), e);
+          }
+        };
+    var _ = scans.offer(job, false);
   }
 
   private void spend(long startNanos, long endNanos) {

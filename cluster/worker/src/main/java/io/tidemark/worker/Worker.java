@@ -92,6 +92,7 @@ public final class Worker {
   private final StatusReports reports;
   private final WorkTotals totals = new WorkTotals();
   private final Shippers shippers;
+  private final ReadServer reads;
   private final RollCalls rollCalls;
   private final BackupUploads backups;
   private final Feeds feeds;
@@ -141,6 +142,13 @@ public final class Worker {
                     workerSources,
                     overruns))
             .toList();
+    reads =
+        new ReadServer(
+            platform,
+            requests,
+            new ReadServer.Replicas(this::snapshot, this::isCollected, this::reportFailure),
+            utilisation,
+            lanes.size());
     rollCalls = new RollCalls(platform.network(), control);
     shippers =
         new Shippers(
@@ -224,13 +232,6 @@ public final class Worker {
   }
 
   private void listen() {
-    ReadServer reads =
-        new ReadServer(
-            platform,
-            requests,
-            new ReadServer.Replicas(this::snapshot, this::isCollected, this::reportFailure),
-            utilisation,
-            lanes.size());
     network.listen(Channel.WORKER, ToWorker.class, control, this::receive);
     network.listen(Channel.FEED, FeedMessage.class, control, feeds::receive);
     network.listen(
@@ -285,6 +286,7 @@ public final class Worker {
         reports.changed();
       }
       case ToWorker.RollCall order -> rollCalls.start(from, order);
+      case ToWorker.ListKeys order -> reads.receive(from, order);
       case ToWorker.Hail hail -> rollCalls.receive(from, hail);
       case ToWorker.Assign(var changes) -> place(PlacementChange.apply(placement, changes));
       case ToWorker.WarmUpPipelines(EpochPlan plan, boolean early) -> warmUp(plan, early);

@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
@@ -69,6 +70,10 @@ public interface SourceReader extends AutoCloseable {
   /** Returns the holes that it was told of or has found. */
   default LogHoles holes() {
     return LogHoles.NONE;
+  }
+
+  default GapReport gaps() {
+    return GapReport.NONE;
   }
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */

@@ -1,5 +1,6 @@
 package io.tidemark.plan;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /**
@@ -16,6 +17,7 @@ import java.util.List;
  * @param allEvents whether every event is needed, so that no time excuses a gap
  * @param unwatchedMillis when the latest time ended in which nobody saw the log's settings, or 0.
  *     The log may have been compacted then, even if it has yet to be seen so.
+ * @param cleared the questions that the leader has answered, or null if nobody would answer any
  */
 public record NeededRecords(
     long nowMillis,
@@ -24,7 +26,8 @@ public record NeededRecords(
     long[] firstOffsets,
     List<SourceGaps.Gap> waived,
     boolean allEvents,
-    long unwatchedMillis) {
+    long unwatchedMillis,
+    @Nullable List<GapReport.Question> cleared) {
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
@@ -35,13 +38,13 @@ public record NeededRecords(
       long goneBeforeMillis,
       long[] firstOffsets,
       List<SourceGaps.Gap> waived) {
-    this(nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0);
+    this(nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0, null);
   }
 
   /** Describes the needs of a source that only appends, which has none until it has a view. */
   public static NeededRecords events(
       boolean needed, long goneBeforeMillis, List<SourceGaps.Gap> waived) {
-    return new NeededRecords(0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0);
+    return new NeededRecords(0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0, null);
   }
 
   /** Returns what holds for a replay, which is told its needs by other means. */
@@ -58,7 +61,14 @@ public record NeededRecords(
         firstOffsets,
         waived,
         allEvents,
-        Math.min(millis, nowMillis));
+        Math.min(millis, nowMillis),
+        cleared);
+  }
+
+  /** Returns the same needs, for a reader whose questions the leader answers. */
+  public NeededRecords clearing(List<GapReport.Question> questions) {
+    return new NeededRecords(
+        nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, allEvents, unwatchedMillis, questions);
   }
 
   public boolean isAnyNeeded() {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.Upserts;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -257,7 +258,8 @@ public final class Resumptions {
     if (resume.skipsGaps() && (failure == null || missesRecords(failure))) {
       return skipGaps(source, progress, found);
     }
-    return failure == null
+    // A trial knows only the settings, while the source will compare its keys at that gap.
+    return failure == null || (missesRecords(failure) && Upserts.feed(source) && found.cleanup().known() && progress.deletesGoneMillis() != 0)
         ? GO_ON
         : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));
   }

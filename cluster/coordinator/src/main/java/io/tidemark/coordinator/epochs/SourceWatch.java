@@ -72,7 +72,8 @@ public final class SourceWatch implements AutoCloseable {
       long sinceNanos,
       LogEnds ends,
       SettingsWatch settings,
-      WatermarkCeiling ceiling) {}
+      WatermarkCeiling ceiling,
+      OpenGaps gaps) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
@@ -107,7 +108,8 @@ public final class SourceWatch implements AutoCloseable {
                   clock.nanos(),
                   new LogEnds(),
                   new SettingsWatch(),
-                  new WatermarkCeiling(clock)));
+                  new WatermarkCeiling(clock),
+ new OpenGaps()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
 
@@ -188,6 +190,11 @@ public final class SourceWatch implements AutoCloseable {
   WatermarkCeiling ceiling(RelationId source) {
     Watched entry = watched.get(source);
     return entry == null ? new WatermarkCeiling(clock) : entry.ceiling;
+  }
+
+  public OpenGaps gaps(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? new OpenGaps() : entry.gaps;
   }
 
   @Nullable LogEnds ends(RelationId source) {

@@ -64,7 +64,7 @@ class ReplayAuditTest {
             null,
             null,
             null,
-            new TreeMap<>());
+            new TreeMap<>(), false);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

@@ -43,7 +43,7 @@ class ViewCutsTest {
             null,
             null,
             null,
-            new TreeMap<>()),
+            new TreeMap<>(), false),
         START);
   }
 

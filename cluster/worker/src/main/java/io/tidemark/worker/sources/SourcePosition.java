@@ -3,6 +3,7 @@ package io.tidemark.worker.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
@@ -92,7 +93,7 @@ final class SourcePosition implements AutoCloseable {
 
   /**
    * Goes on from the same positions with other columns, or options such as a new password. A reader
-   * that has failed tries again after any change, since a RESUME can follow the stop so closely
+   * that has failed, or waits at a gap, tries again after any change, since a RESUME can follow the stop so closely
    * that no epoch lies between them.
    */
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of all options.
@@ -102,7 +103,7 @@ final class SourcePosition implements AutoCloseable {
     }
     if (!current.options().equals(source.options())
         || !current.columns().equals(source.columns())
-        || (failure() != null && !current.equals(source))) {
+        || ((failure() != null || !gaps().questions().isEmpty()) && !current.equals(source))) {
       close();
     }
     source = current;
@@ -158,6 +159,10 @@ final class SourcePosition implements AutoCloseable {
   synchronized LogHoles holes() {
     LogHoles found = reader != null ? reader.holes() : requireNonNullElse(holes, LogHoles.NONE);
     return found.plus(ofClosedReaders);
+  }
+
+  synchronized GapReport gaps() {
+    return reader == null ? GapReport.NONE : reader.gaps();
   }
 
   /** See {@link SourceReader#needsAllBefore}. A reader that has failed for less goes on. */

@@ -2,6 +2,7 @@ package io.tidemark.worker.sources;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
@@ -349,6 +350,7 @@ final class SourceReading implements AutoCloseable {
         RejectedOffsets.Tally.ZERO,
         RejectedOffsets.Tally.ZERO,
         live.holes(),
+        live.gaps(),
         lateness == null ? null : lateness.reportLive(),
         List.of());
   }
@@ -383,6 +385,7 @@ final class SourceReading implements AutoCloseable {
               ledger.owedBy(view),
               ledger.unmetBy(view),
               replays.earlierHoles().plus(cursor.holes()),
+              GapReport.NONE,
               lateness == null ? null : lateness.reportReplay(view),
               alike));
     }

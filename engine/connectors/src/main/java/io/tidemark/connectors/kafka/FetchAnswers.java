@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.function.Function;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
@@ -21,6 +22,9 @@ final class FetchAnswers {
 
   /** How often to ask again a broker that knows of fewer leaders than the records read show. */
   private static final int MAX_OUTDATED_FETCHES = 200;
+
+  /** How often in a row compaction may remove further deletes while a partition waits. */
+  private static final int MAX_CLEARANCES = 5;
 
   /** What to do after an answer. */
   enum Next {
@@ -195,7 +199,9 @@ final class FetchAnswers {
       survey.giveUp();
     }
     if (survey.isOver()) {
-      holes.note(survey);
+      if (partition.clearance == null || !partition.clearance.note(survey)) {
+ holes.note(survey);
+}
       partition.survey = null;
     }
     return Next.GO_ON;
@@ -232,6 +238,11 @@ final class FetchAnswers {
           gapRule.upToEndOfWaiver(
               partition.index, asked.offset(), FetchedBatches.of(data, granted));
       brought = holes.upToEndOfPart(partition.index, asked.offset(), brought);
+      Clearance clearance;
+      synchronized (partitions) {
+        clearance = partition.clearanceAt(leader.id());
+      }
+      brought = clearance == null ? brought : clearance.cut(asked.offset(), brought);
       FetchedBatches fetched =
           partition.lossAfter == asked.offset()
               ? brought
@@ -253,7 +264,8 @@ final class FetchAnswers {
       try {
         if (survey == null
             && !holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
-            && !gapRule.allow(asked, fetched)) {
+            && gapRule.hasGap(asked, fetched)
+ && !passesGap(asked, fetched, clearance, request -> new Clearance(request, leader.id(), data.highWatermark(), sent, clearance))) {
           return Next.GO_ON;
         }
       } catch (UnreadableLog loss) {
@@ -293,6 +305,46 @@ final class FetchAnswers {
       if (granted > 0) {
         budget.fetched.giveBack(granted);
       }
+    }
+  }
+
+  /**
+   * Returns whether batches with a gap may be read. If not, they are fetched again later. A reader
+   * that stays behind meets new gaps all the time. It waits at the first, and passes the others on
+   * trust if the settings excuse them. The leader compares the keys again once it has caught up.
+   */
+  private boolean passesGap(
+      Asked asked,
+      FetchedBatches fetched,
+      @Nullable Clearance clearance,
+      Function<Clearance.Request, Clearance> begin)
+      throws UnreadableLog {
+    PartitionBuffer partition = asked.partition();
+    GapSurvey survey = clearance == null ? null : clearance.surveyFor(asked.offset());
+    if (survey != null) {
+      synchronized (partitions) {
+        partition.survey = survey;
+      }
+      return false;
+    } else if (clearance != null && clearance.covers(asked.offset(), fetched)) {
+      return true;
+    }
+    GapRule.Verdict verdict = gapRule.judge(asked, fetched, clearance);
+    if (!(verdict instanceof Clearance.Request request)) {
+      return verdict == GapRule.Plain.PASS;
+    }
+    String doubt = request.question().doubt();
+    synchronized (partitions) {
+      if (clearance != null && doubt == null) {
+        partition.trustedBefore = fetched.all().getLast().nextOffset();
+        return true;
+      }
+      Clearance next = begin.apply(request);
+      if (next.attempt > MAX_CLEARANCES) {
+        throw GapRule.loss(asked, "deletes: " + doubt);
+      }
+      partition.await(next, fetched.all().getLast().nextOffset());
+      return false;
     }
   }
 

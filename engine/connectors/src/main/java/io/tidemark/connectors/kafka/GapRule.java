@@ -1,5 +1,10 @@
 package io.tidemark.connectors.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Arrays;
+import java.time.Duration;
+import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.NeededRecords;
@@ -20,12 +25,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>That is known of the offsets that transactions take for themselves. An upsert source needs
  * only deletes, since a record that compaction removed has a successor. Kafka keeps a delete for at
- * least {@code delete.retention.ms}, so only a reader that trails by more can miss one.
+ * least {@code delete.retention.ms}, so only a reader that trails by more can miss one. But that
+ * setting may change unseen, so a gap also needs a {@link Clearance}.
  */
 final class GapRule {
   private static final long SETTING_LASTS_NANOS = Cleanup.LASTS.toNanos();
   private static final String NEVER_COMPACTED =
       "the topic was never seen compacted, so the broker may also have lost them";
+
+  /** For how long a gap that the settings excuse may hold its partition up. */
+  private static final long LONGEST_WAIT_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /** What becomes of a fetch. */
+  sealed interface Verdict permits Plain, Clearance.Request {}
+
+  enum Plain implements Verdict {
+    PASS,
+    /** The topic's settings have to be asked for first. */
+    FETCH_AGAIN
+  }
 
   /** What the leader has said, and when that was heard. */
   private record Needed(NeededRecords deletes, Moment heard) {}
@@ -115,20 +133,28 @@ final class GapRule {
     return cleanup;
   }
 
-  /**
-   * Returns whether the batches may be read. If not, the topic's setting is not known yet, and they
-   * have to be fetched again.
-   */
-  boolean allow(FetchAnswers.Asked asked, FetchedBatches fetched) throws UnreadableLog {
+  /** Returns the questions that the leader has answered. */
+  List<GapReport.Question> cleared() {
+    return requireNonNullElse(needed.deletes.cleared(), List.of());
+  }
+
+  /** Returns whether the batches lack a record that may be needed. */
+  boolean hasGap(FetchAnswers.Asked asked, FetchedBatches fetched) {
+    NeededRecords deletes = needed.deletes;
+    return deletes.isAnyNeeded()
+        && !isFirst(asked)
+        && fetched.hasGapFrom(
+            deletes.firstNeeded(
+                asked.partition().index, asked.partition().continuity.firstUnread(asked.offset())));
+  }
+
+  /** Judges the batches by the topic's settings, and throws if nothing else could excuse a gap. */
+  Verdict judge(FetchAnswers.Asked asked, FetchedBatches fetched, @Nullable Clearance clearance)
+      throws UnreadableLog {
     Needed latest = needed;
     NeededRecords deletes = latest.deletes;
-    if (!deletes.isAnyNeeded()
-        || isFirst(asked)
-        || !fetched.hasGapFrom(
-            deletes.firstNeeded(
-                asked.partition().index,
-                asked.partition().continuity.firstUnread(asked.offset())))) {
-      return true;
+    if (!hasGap(asked, fetched)) {
+      return Plain.PASS;
     }
     if (deletes.allEvents()) {
       throw loss(
@@ -137,50 +163,62 @@ final class GapRule {
     }
     Cleanup settings = settings();
     if (settings == null) {
-      return false;
+      return Plain.FETCH_AGAIN;
     }
     long leaderMillis = deletes.nowMillis() + latest.heard.ageMillis(clock);
     long sinceMillis = deletes.sinceMillis();
     // The leader's word may have been long on its way, which only this node's clock can show.
-    long behindMillis = Math.max(leaderMillis, clock.wallMillis()) - sinceMillis;
-    if (asked.deletesKnown() != null) {
-      long ageMillis = asked.deletesKnown().ageMillis(clock);
-      behindMillis = Math.min(behindMillis, ageMillis);
-      sinceMillis = Math.max(sinceMillis, leaderMillis - ageMillis);
+    long nowMillis = Math.max(leaderMillis, clock.wallMillis());
+    long behindMillis = nowMillis - sinceMillis;
+    Moment surveyed = clearance == null ? null : clearance.deletesKnown(asked.offset(), nowMillis);
+    for (Moment known : Arrays.asList(asked.deletesKnown(), surveyed)) {
+      if (known != null) {
+        long ageMillis = known.ageMillis(clock);
+        behindMillis = Math.min(behindMillis, ageMillis);
+        sinceMillis = Math.max(sinceMillis, leaderMillis - ageMillis);
+      }
     }
     boolean trails = behindMillis >= settings.deleteRetentionMillis();
     boolean compacted = settings.compacts() || deletes.wasEverCompacted();
-    if (compacted
-        && !trails
-        && sinceMillis > deletes.goneBeforeMillis()
-        && sinceMillis >= deletes.unwatchedMillis()) {
-      awaited = false;
-      rechecked = false;
-      return true;
-    }
-    if (wanted && !rechecked) {
+    boolean isExcused =
+        compacted
+            && !trails
+            && sinceMillis > deletes.goneBeforeMillis()
+            && sinceMillis >= deletes.unwatchedMillis();
+    if (!isExcused && wanted && !rechecked) {
       // A setting that is outdated may let a fetch pass, but may not stop the source.
       awaited = true;
-      return false;
+      return Plain.FETCH_AGAIN;
     }
-
-    String cause;
-    if (!settings.known()) {
-      cause = "the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms";
-    } else if (!compacted) {
-      cause = NEVER_COMPACTED;
-    } else if (trails) {
-      cause =
-          "reading trails by more than the topic's delete.retention.ms of "
-              + settings.deleteRetentionMillis();
-    } else {
-      cause =
-          "reading trailed by more than the topic's delete.retention.ms before that was raised, or while nobody could watch that setting";
+    awaited = false;
+    rechecked = false;
+    String doubt = isExcused ? null : doubt(settings, compacted, trails);
+    if (deletes.cleared() != null && compacted && settings.known()) {
+      long leftMillis = settings.deleteRetentionMillis() - Math.max(0, behindMillis);
+      return new Clearance.Request(
+          new GapReport.Question(
+              clock.nanos(), asked.partition().index, asked.offset(), Math.min(sinceMillis, leaderMillis - behindMillis), doubt),
+          isExcused ? Math.min(LONGEST_WAIT_MILLIS, leftMillis / 2) : Long.MAX_VALUE,
+          trails);
+    } else if (isExcused) {
+      return Plain.PASS;
     }
-    throw loss(asked, "deletes: " + cause);
+    throw loss(asked, "deletes: " + doubt);
   }
 
-  private static UnreadableLog loss(FetchAnswers.Asked asked, String what) {
+  private static String doubt(Cleanup settings, boolean compacted, boolean trails) {
+    if (!settings.known()) {
+      return "the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms";
+    } else if (!compacted) {
+      return NEVER_COMPACTED;
+    }
+    return trails
+        ? "reading trails by more than the topic's delete.retention.ms of "
+            + settings.deleteRetentionMillis()
+        : "reading trailed by more than the topic's delete.retention.ms before that was raised, or while nobody could watch that setting";
+  }
+
+  static UnreadableLog loss(FetchAnswers.Asked asked, String what) {
     return new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
         "compaction has removed records after offset %d, and may have removed %s; RESUME WITH (history = 'available') goes on without them"

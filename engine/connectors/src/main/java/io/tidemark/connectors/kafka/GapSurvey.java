@@ -23,6 +23,7 @@ final class GapSurvey {
   private long cleanBefore;
   private boolean looksBack;
   private boolean isOfPart;
+  private boolean hasGivenUp;
 
   /**
    * Makes the survey of a broker's replica, for a reader that is at an offset. If the read has the
@@ -35,7 +36,7 @@ final class GapSurvey {
     offset = read.deletes() == null ? readTo : Math.min(readTo, read.deletes().from());
   }
 
-  /** Makes one that only lists a part of the {@link SeenDeletes} again. */
+  /** Makes one that only lists the {@link SeenDeletes} between two offsets. */
   static GapSurvey ofPart(int broker, int partition, LogHoles.Deletes part) {
     GapSurvey survey =
         new GapSurvey(
@@ -84,9 +85,14 @@ final class GapSurvey {
 
   /** Ends it without proof for any gap, as when the log has lost what was to be looked at. */
   void giveUp() {
+    hasGivenUp = true;
     cleanBefore = 0;
     looksBack = true;
     offset = readTo;
+  }
+
+  boolean hasGivenUp() {
+    return hasGivenUp;
   }
 
   boolean isOver() {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
@@ -50,6 +51,7 @@ final class KafkaReader implements SourceReader {
   private final FetchBudget budget;
   private final Supplier<RecordDecoder> decoders;
   private final ErrorPolicy errors;
+  private volatile long[] committedOffsets = {};
 
   /** By lane, so that a slicer's arrays stay in one core's cache. */
   private final Map<Thread, Slicer> slicers = new ConcurrentHashMap<>();
@@ -92,11 +94,20 @@ final class KafkaReader implements SourceReader {
   @Override
   public void needs(NeededRecords deletes) {
     fetcher.needs(deletes);
+    if (deletes.cleared() != null && !deletes.cleared().isEmpty()) {
+      link.wakeUp();
+    }
   }
 
   @Override
   public void watch(LogHoles known, long[] committed) {
     fetcher.holes().watch(known, committed);
+    committedOffsets = committed;
+  }
+
+  @Override
+  public GapReport gaps() {
+    return partitions.gaps(committedOffsets);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.List;
+import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import java.util.ArrayDeque;
@@ -63,6 +65,12 @@ final class PartitionBuffer {
 
   /** The offset of a fetch whose gaps have turned out not to be all fences, or -1. */
   volatile long lossAfter = -1;
+
+  /** The latest one, until the partition has caught up and that is spent. */
+  @Nullable Clearance clearance;
+
+  /** The end of the last fetch whose gaps only the topic's settings have excused, or 0. */
+  long trustedBefore;
 
   final Continuity continuity = new Continuity();
 
@@ -180,12 +188,42 @@ final class PartitionBuffer {
 
   /** Returns whether reading cannot go on without a fetch. */
   boolean isStarved(long horizonMillis) {
-    return undecided || (batches.isEmpty() && !isHeldBack(horizonMillis));
+    return undecided || (batches.isEmpty() && !isHeldBack(horizonMillis) && question() == null);
   }
 
   boolean wantsMore(long chunkBytes, long horizonMillis) {
     return searchOffset() < 0
+        && question() == null
         && (parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided);
+  }
+
+  /** Returns what the leader has to answer before the next fetch, or null. */
+  GapReport.@Nullable Question question() {
+    return clearance == null || clearance.offset() != fetchOffset ? null : clearance.question();
+  }
+
+  /** Takes the leader's answers, and forgets a clearance that is of no more use. */
+  void review(List<GapReport.Question> cleared, long nowNanos) {
+    if (clearance != null && clearance.endWait(cleared, nowNanos)) {
+      survey = null;
+    } else if (clearance != null && clearance.isSpent(nowNanos) && isCaughtUp() && survey == null) {
+      clearance = null;
+    }
+  }
+
+  /** Returns the clearance, unless it is of another replica, or of a later offset. */
+  @Nullable Clearance clearanceAt(int broker) {
+    if (clearance != null && (clearance.broker != broker || clearance.offset() > fetchOffset)) {
+      clearance = null;
+    }
+    return clearance;
+  }
+
+  /** Begins to wait at a gap, behind which the log goes on to an offset at least. */
+  void await(Clearance next, long end) {
+    clearance = next;
+    survey = next.surveyFor(fetchOffset);
+    stableEnd = Math.max(stableEnd, end);
   }
 
   /** Returns where to look for the gaps or markers that the last fetch waits for, or else -1. */

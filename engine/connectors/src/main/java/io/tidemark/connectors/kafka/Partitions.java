@@ -2,6 +2,7 @@ package io.tidemark.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.runtime.Clock;
@@ -292,6 +293,27 @@ final class Partitions {
   synchronized boolean isCutOff() {
     return all().stream()
         .anyMatch(partition -> partition.unanswered && isInLastingTrouble(partition));
+  }
+
+  /** A partition asks only once it has delivered all that lies before the gap. */
+  synchronized GapReport gaps(long[] committed) {
+    List<GapReport.Question> questions = new ArrayList<>();
+    boolean trusted = false;
+    for (PartitionBuffer partition : all()) {
+      GapReport.Question question = partition.question();
+      if (question != null && partition.position() == question.offset()) {
+        questions.add(question);
+      }
+      trusted |=
+          partition.trustedBefore
+              > (partition.index < committed.length ? committed[partition.index] : 0);
+    }
+    return new GapReport(questions, trusted);
+  }
+
+  /** See {@link PartitionBuffer#review}. */
+  synchronized void reviewClearances(List<GapReport.Question> cleared) {
+    all().forEach(partition -> partition.review(cleared, clock.nanos()));
   }
 
   synchronized Backlog backlog() {

@@ -200,9 +200,9 @@ class GapRuleTest {
         new PartitionBuffer(this, new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
     MemoryRecords later =
         MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
-    return gapRule.allow(
+    return gapRule.judge(
         new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
-        FetchedBatches.of(new PartitionData().setRecords(later), 0));
+        FetchedBatches.of(new PartitionData().setRecords(later), 0), null) == GapRule.Plain.PASS;
   }
 
   private void answer(long retentionMillis) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.storage.ShardReader;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.NodeInput;
@@ -85,11 +86,14 @@ final class InputQueue {
   }
 
   static boolean exists(StageSchedule.Task task, ShardWriter state) {
-    return task.canQueue()
-        && !header(ViewGraph.queueTable(task.node().ownTable()), state).isNull(0);
+    return task.canQueue() && existsBefore(task.node().ownTable(), state);
   }
 
-  private static BytesVector header(TableId table, ShardWriter state) {
+  static boolean existsBefore(TableId own, ShardReader state) {
+    return !header(ViewGraph.queueTable(own), state).isNull(0);
+  }
+
+  private static BytesVector header(TableId table, ShardReader state) {
     BytesVector key = new BytesVector();
     key.add(HEADER);
     BytesVector value = new BytesVector();

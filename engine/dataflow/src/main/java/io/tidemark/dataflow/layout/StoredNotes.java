@@ -42,7 +42,7 @@ public final class StoredNotes {
     }
   }
 
-  static @Nullable RecordNote read(BytesVector stored, int row, int end) {
+  public static @Nullable RecordNote read(BytesVector stored, int row, int end) {
     return exists(stored, row, end)
         ? RecordNote.read(stored.data, Varints.skip(stored.data, end + MARK_BYTES))
         : null;

@@ -1,0 +1,25 @@
+package io.tidemark.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an upsert source's reader says of the gaps that may hide a delete.
+ *
+ * @param passedOnTrust whether it has passed one by the topic's settings alone, at offsets that it
+ *     does not know to be committed
+ */
+public record GapReport(List<Question> questions, boolean passedOnTrust) {
+  public static final GapReport NONE = new GapReport(List.of(), false);
+
+  /**
+   * A partition waits at an offset until the leader has found that it still has the keys of its
+   * stored rows.
+   *
+   * @param id tells it from earlier ones at that offset
+   * @param sinceMillis the deletes from this time on may be unread, by the leader's clock
+   * @param doubt why the topic's settings may have let such a delete go, or null
+   */
+  public record Question(
+      long id, int partition, long offset, long sinceMillis, @Nullable String doubt) {}
+}
