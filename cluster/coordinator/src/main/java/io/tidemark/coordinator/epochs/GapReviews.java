@@ -260,7 +260,7 @@ public final class GapReviews implements AutoCloseable {
                 ? " of keys from other partitions"
                 : ", since it lacks %d of the stored keys, such as %s"
                     .formatted(lost.count, String.join(", ", lost.examples)),
-            doubt == null ? "delete.retention.ms has been too short at some time" : doubt);
+            doubt == null ? "reading must have trailed by more than the delete.retention.ms of that time" : doubt);
   }
 
   @Override

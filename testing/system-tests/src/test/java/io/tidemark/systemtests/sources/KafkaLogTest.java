@@ -184,6 +184,34 @@ class KafkaLogTest extends TwoBrokers {
     assertThat(site.source("error", "outage")).contains("delete.retention.ms");
   }
 
+  /** All three topics have the same settings before and after the outage. */
+  @Test
+  void afterAnOutageOnlyTheSourcesStopWhoseKeysHaveVanished() throws Exception {
+    for (String name : List.of("whole", "robbed", "respelled")) {
+      readTwoKeys(name, 3_600_000);
+    }
+    site.producer.send(new ProducerRecord<>("whole", "", "no JSON")).get();
+    put("respelled", "\"a\"", 3);
+    site.await("SELECT n FROM respelled_rows", "2,3");
+    site.cluster.killAll();
+    put("whole", "b", 3);
+    put("whole", "b", 4);
+    compactUntilOnlyOneIsLeft("whole", "b");
+    for (var lost : Map.of("robbed", "a", "respelled", "\"a\"").entrySet()) {
+      keepDeletes(lost.getKey(), 1);
+      put(lost.getKey(), lost.getValue(), null);
+      compactUntilGone(lost.getKey(), lost.getValue());
+      keepDeletes(lost.getKey(), 3_600_000);
+    }
+    site.restart();
+
+    site.await("SELECT k, n FROM whole_rows WHERE n > 0", "a|1,b|4");
+    for (String name : List.of("robbed", "respelled")) {
+      await(() -> site.source("state", name), "stopped");
+      assertThat(site.source("error", name)).contains("lacks 1 of the stored keys, such as (a)");
+    }
+  }
+
   @Test
   void compactionInAPauseIsHarmlessWhileDeletesAreKept() throws Exception {
     readTwoKeys("kept", 3_600_000);
@@ -261,7 +289,7 @@ class KafkaLogTest extends TwoBrokers {
   }
 
   @Test
-  void aGapStopsAnUpsertSourceIfNobodyCouldWatchForHowLongDeletesWereKept() throws Exception {
+  void anUpsertSourcePassesAHarmlessGapThoughNobodyCouldWatchForHowLongDeletesWereKept() throws Exception {
     readTwoKeys("unwatched", 3_600_000);
     move("unwatched", 2);
     pause("unwatched");
@@ -281,9 +309,6 @@ class KafkaLogTest extends TwoBrokers {
         1L);
 
     site.run("ALTER SOURCE unwatched RESUME");
-    await(() -> site.source("state", "unwatched"), "stopped");
-    assertThat(site.source("error", "unwatched")).contains("nobody could watch");
-    site.run("ALTER SOURCE unwatched RESUME WITH (history = 'available')");
     site.await("SELECT k FROM unwatched_rows", "a,b,c,filler");
   }
 
@@ -448,12 +473,4 @@ class KafkaLogTest extends TwoBrokers {
     }
   }
 
-  private static void compactUntilGone(String topic, String key) throws Exception {
-    await(
-        () -> {
-          put(topic, "filler", 0);
-          return keys(topic).contains(key);
-        },
-        false);
-  }
 }

@@ -148,6 +148,15 @@ abstract class TwoBrokers {
         .get();
   }
 
+  static void compactUntilGone(String topic, String key) throws Exception {
+    await(
+        () -> {
+          put(topic, "filler", 0);
+          return keys(topic).contains(key);
+        },
+        false);
+  }
+
   /** Leaves no gap but that of the key's earlier records. */
   static void compactUntilOnlyOneIsLeft(String topic, String key) throws Exception {
     await(

@@ -1,0 +1,143 @@
+package io.tidemark.connectors.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.WantedColumns;
+import io.tidemark.types.Batch;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import io.tidemark.plan.GapReport;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+
+/** An upsert source's reader meets gaps, and the test answers its questions as the leader would. */
+class ClearanceTest implements SourceReader.Sink {
+  private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private SourceReader reader;
+  private volatile String log = "--.-.-.-";
+  private volatile long retentionMillis = 3_600_000;
+  private long sinceMillis = System.currentTimeMillis() - 1;
+  private long unwatchedMillis;
+
+  @BeforeEach
+  void open() throws IOException {
+    var surroundings = closeLater(new RealSurroundings());
+    var broker = closeLater(new LoopbackBroker(surroundings.clock(), _ -> new byte[0]));
+    var front = closeLater(new BrokerFront(broker.address()));
+    KafkaSource source = UnusualBrokersTest.source(front, "");
+    String identity = ScriptedLog.identityOf(source, surroundings);
+    front.change =
+        (request, answer) -> {
+          if (answer instanceof DescribeConfigsResponseData settings) {
+            var both =
+                List.of(
+                    setting("cleanup.policy", "compact"),
+                    setting("delete.retention.ms", "" + retentionMillis));
+            settings.results().add(new DescribeConfigsResult().setConfigs(both));
+          } else {
+            String now = log;
+            new ScriptedLog(now, now.length(), 2).serve(request, answer);
+          }
+        };
+    reader = closeLater(source.reader(surroundings, new WantedColumns(new BitSet())));
+    reader.seek(identity, 0, 0);
+    answer(List.of());
+  }
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+  }
+
+  @Test
+  void oneAnswerClearsAllGapsUpToTheLogsEnd() {
+    answer(awaitQuestion(2));
+    readToEnd();
+    assertThat(reader.gaps()).isEqualTo(GapReport.NONE);
+  }
+
+  @Test
+  void aDeleteThatExpiresAfterTheQuestionNeedsAnother() {
+    retentionMillis = 0;
+    List<GapReport.Question> first = awaitQuestion(2);
+    log = "--.-.-..-";
+    answer(first);
+    readUntil(() -> reader.position(0) > 2);
+    assertThat(awaitQuestion(6).getFirst().doubt()).contains("delete.retention.ms of 0");
+  }
+
+  @Test
+  void afterAnOutageLaterGapsPassOnTrustWhichIsReportedUntilTheyAreCommitted() {
+    unwatchedMillis = sinceMillis + 1;
+    answer(List.of());
+    List<GapReport.Question> questions = awaitQuestion(2);
+    assertThat(questions.getFirst().doubt()).contains("nobody could watch");
+    log = "--.-.-.-" + ".-".repeat(20);
+    answer(questions);
+    readToEnd();
+    assertThat(reader.gaps()).isEqualTo(new GapReport(List.of(), true));
+
+    reader.watch(LogHoles.NONE, new long[] {log.length()});
+    assertThat(reader.gaps()).isEqualTo(GapReport.NONE);
+  }
+
+  @Test
+  void aWaitForAnExcusedGapEndsBeforeItWouldCostADelete() {
+    retentionMillis = 600_000;
+    sinceMillis -= retentionMillis - 8000;
+    answer(List.of());
+    readToEnd();
+    assertThat(reader.gaps().passedOnTrust()).isTrue();
+  }
+
+  private List<GapReport.Question> awaitQuestion(long offset) {
+    readUntil(() -> !reader.gaps().questions().isEmpty() || reader.position(0) > offset);
+    assertThat(reader.position(0)).isEqualTo(offset);
+    return reader.gaps().questions();
+  }
+
+  private void readToEnd() {
+    readUntil(() -> reader.position(0) == log.length());
+  }
+
+  private void readUntil(BooleanSupplier done) {
+    TestTopic.await(() -> reader.poll(10, SourceReader.UNLIMITED, this) == 0 && done.getAsBoolean());
+  }
+
+  private void answer(List<GapReport.Question> questions) {
+    reader.needs(
+        new NeededRecords(System.currentTimeMillis(), sinceMillis, 1, new long[0], List.of())
+            .unwatchedUntil(unwatchedMillis)
+            .clearing(questions));
+  }
+
+  private static DescribeConfigsResourceResult setting(String name, String value) {
+    return new DescribeConfigsResourceResult().setName(name).setValue(value);
+  }
+
+  private <T extends AutoCloseable> T closeLater(T resource) {
+    opened.push(resource);
+    return resource;
+  }
+
+  @Override
+  public void events(Batch batch) {}
+
+  @Override
+  public void rejected(int partition, long offset, String reason, byte[] payload) {}
+}
