@@ -273,7 +273,7 @@ public final class Coordinator {
               isFormed() ? Optional.empty() : origins.any(),
               migration,
               new BackupSupervisor(platform, state, workers, register(), loop, backupPool),
- comparers);
+              comparers);
       ticker.within(TICK);
     }
   }

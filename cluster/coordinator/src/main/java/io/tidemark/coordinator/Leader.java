@@ -1,7 +1,5 @@
 package io.tidemark.coordinator;
 
-import java.util.concurrent.Executor;
-import io.tidemark.coordinator.epochs.GapReviews;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -10,6 +8,7 @@ import io.tidemark.coordinator.epochs.Broadcast;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.epochs.EpochSizer;
+import io.tidemark.coordinator.epochs.GapReviews;
 import io.tidemark.coordinator.epochs.PartitionAssigner;
 import io.tidemark.coordinator.epochs.Resumptions;
 import io.tidemark.coordinator.epochs.SourceWatch;
@@ -52,6 +51,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

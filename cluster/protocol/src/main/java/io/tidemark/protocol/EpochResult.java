@@ -84,8 +84,8 @@ public record EpochResult(
     /** Returns the same for other views. */
     public Reading of(@Nullable RelationId first, List<RelationId> rest) {
       return new Reading(
-          source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes, gaps,
-          watermark, rest);
+          source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes,
+          gaps, watermark, rest);
     }
   }
 }

@@ -98,7 +98,8 @@ public sealed interface ToCoordinator {
    * @param names one for each print, if they were asked for
    * @param last the key to go on after, or null at the shard's end
    */
-  record KeyPage(long id, RelationId source, long[] prints, List<NamedKey> names, byte @Nullable [] last)
+  record KeyPage(
+      long id, RelationId source, long[] prints, List<NamedKey> names, byte @Nullable [] last)
       implements ToCoordinator {
     /** A key as text, and the partition of its row's record. */
     public record NamedKey(int partition, String key) {}

@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.Relation;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.Relation;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.runtime.Packed;
@@ -76,7 +76,13 @@ public sealed interface ToWorker {
    * @param named whether the keys are also wanted as text
    */
   record ListKeys(
-      long id, Stamp stamp, int shard, Relation.Source source, List<Integer> partitions, byte @Nullable [] after, boolean named)
+      long id,
+      Stamp stamp,
+      int shard,
+      Relation.Source source,
+      List<Integer> partitions,
+      byte @Nullable [] after,
+      boolean named)
       implements ToWorker {}
 
   /** Changes of the placement that are in the log. */

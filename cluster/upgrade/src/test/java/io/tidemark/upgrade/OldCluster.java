@@ -115,7 +115,8 @@ final class OldCluster {
             null,
             null,
             null,
-            new TreeMap<>(), false));
+            new TreeMap<>(),
+            false));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

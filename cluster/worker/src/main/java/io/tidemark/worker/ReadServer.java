@@ -1,10 +1,10 @@
 package io.tidemark.worker;
 
-import io.tidemark.protocol.ToCoordinator;
-import io.tidemark.protocol.ToWorker;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Clock;

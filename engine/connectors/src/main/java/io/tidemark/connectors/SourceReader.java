@@ -1,7 +1,7 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.GapReport;
 import io.tidemark.plan.EventOffset;
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;

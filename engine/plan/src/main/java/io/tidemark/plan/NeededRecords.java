@@ -1,7 +1,7 @@
 package io.tidemark.plan;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that a reader must not miss: the deletes of an upsert source, and every event of one
@@ -44,7 +44,8 @@ public record NeededRecords(
   /** Describes the needs of a source that only appends, which has none until it has a view. */
   public static NeededRecords events(
       boolean needed, long goneBeforeMillis, List<SourceGaps.Gap> waived) {
-    return new NeededRecords(0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0, null);
+    return new NeededRecords(
+        0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0, null);
   }
 
   /** Returns what holds for a replay, which is told its needs by other means. */
@@ -68,7 +69,14 @@ public record NeededRecords(
   /** Returns the same needs, for a reader whose questions the leader answers. */
   public NeededRecords clearing(List<GapReport.Question> questions) {
     return new NeededRecords(
-        nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, allEvents, unwatchedMillis, questions);
+        nowMillis,
+        sinceMillis,
+        goneBeforeMillis,
+        firstOffsets,
+        waived,
+        allEvents,
+        unwatchedMillis,
+        questions);
   }
 
   public boolean isAnyNeeded() {

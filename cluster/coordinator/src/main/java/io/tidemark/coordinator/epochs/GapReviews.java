@@ -37,7 +37,9 @@ public final class GapReviews implements AutoCloseable {
   /** Each comparison holds a 64th of the heap in prints. */
   private static final int HEAP_BYTES_PER_KEY = 64 * Long.BYTES;
 
-  /** Comparisons that no reader waits for take at most one in this many parts of a source's time. */
+  /**
+   * Comparisons that no reader waits for take at most one in this many parts of a source's time.
+   */
   private static final int REST_FACTOR = 20;
 
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -260,7 +262,9 @@ public final class GapReviews implements AutoCloseable {
                 ? " of keys from other partitions"
                 : ", since it lacks %d of the stored keys, such as %s"
                     .formatted(lost.count, String.join(", ", lost.examples)),
-            doubt == null ? "reading must have trailed by more than the delete.retention.ms of that time" : doubt);
+            doubt == null
+                ? "reading must have trailed by more than the delete.retention.ms of that time"
+                : doubt);
   }
 
   @Override

@@ -36,7 +36,9 @@ final class SettingsWatch {
     }
   }
 
-  /** Adds the values that earlier leaders have committed. The last may hold until the first look. */
+  /**
+   * Adds the values that earlier leaders have committed. The last may hold until the first look.
+   */
   void inherit(SortedMap<Long, Long> committed) {
     if (!hasInherited) {
       long lastMillis = committed.values().stream().reduce(0L, Math::max);

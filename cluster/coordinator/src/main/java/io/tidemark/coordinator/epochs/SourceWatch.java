@@ -109,7 +109,7 @@ public final class SourceWatch implements AutoCloseable {
                   new LogEnds(),
                   new SettingsWatch(),
                   new WatermarkCeiling(clock),
- new OpenGaps()));
+                  new OpenGaps()));
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
 

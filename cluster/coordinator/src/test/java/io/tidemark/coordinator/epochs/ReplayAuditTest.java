@@ -64,7 +64,8 @@ class ReplayAuditTest {
             null,
             null,
             null,
-            new TreeMap<>(), false);
+            new TreeMap<>(),
+            false);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

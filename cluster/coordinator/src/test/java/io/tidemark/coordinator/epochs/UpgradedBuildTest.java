@@ -82,7 +82,8 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             null,
             null,
             null,
-            new TreeMap<>(), false);
+            new TreeMap<>(),
+            false);
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

@@ -43,7 +43,8 @@ class ViewCutsTest {
             null,
             null,
             null,
-            new TreeMap<>(), false),
+            new TreeMap<>(),
+            false),
         START);
   }
 

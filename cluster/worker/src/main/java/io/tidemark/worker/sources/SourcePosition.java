@@ -3,10 +3,10 @@ package io.tidemark.worker.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
@@ -93,8 +93,8 @@ final class SourcePosition implements AutoCloseable {
 
   /**
    * Goes on from the same positions with other columns, or options such as a new password. A reader
-   * that has failed, or waits at a gap, tries again after any change, since a RESUME can follow the stop so closely
-   * that no epoch lies between them.
+   * that has failed, or waits at a gap, tries again after any change, since a RESUME can follow the
+   * stop so closely that no epoch lies between them.
    */
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of all options.
   synchronized void connectAs(Relation.Source current) {

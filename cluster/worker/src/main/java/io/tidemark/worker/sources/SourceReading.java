@@ -2,13 +2,13 @@ package io.tidemark.worker.sources;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.RecountedColumns;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;

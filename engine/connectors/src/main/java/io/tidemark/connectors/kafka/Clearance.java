@@ -9,10 +9,13 @@ import org.jspecify.annotations.Nullable;
  * Takes a partition of an upsert source past the gaps that lie ahead of it. A survey first notes
  * the deletes up to the log's end. The leader then looks for the keys of the stored rows in the
  * log. A delete that went before the survey has taken its key along, and one that goes later is
- * missed in a fetch. Only the link's thread changes it, and its phase only under the lock of the {@link Partitions}.
+ * missed in a fetch. Only the link's thread changes it, and its phase only under the lock of the
+ * {@link Partitions}.
  */
 final class Clearance {
-  /** A reader that keeps falling behind waits for no more than one in this many parts of its time. */
+  /**
+   * A reader that keeps falling behind waits for no more than one in this many parts of its time.
+   */
   private static final int REST_FACTOR = 20;
 
   /**
@@ -21,7 +24,8 @@ final class Clearance {
    * @param patienceMillis after this the reader goes on by the topic's settings alone
    * @param trails whether deletes that are unread may go at any time
    */
-  record Request(GapReport.Question question, long patienceMillis, boolean trails) implements GapRule.Verdict {}
+  record Request(GapReport.Question question, long patienceMillis, boolean trails)
+      implements GapRule.Verdict {}
 
   private enum Phase {
     SURVEYING,

@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.Function;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.TopicLink.Layout;
 import io.tidemark.plan.SourceFailure;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -200,8 +200,8 @@ final class FetchAnswers {
     }
     if (survey.isOver()) {
       if (partition.clearance == null || !partition.clearance.note(survey)) {
- holes.note(survey);
-}
+        holes.note(survey);
+      }
       partition.survey = null;
     }
     return Next.GO_ON;
@@ -265,7 +265,12 @@ final class FetchAnswers {
         if (survey == null
             && !holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
             && gapRule.hasGap(asked, fetched)
- && !passesGap(asked, fetched, clearance, request -> new Clearance(request, leader.id(), data.highWatermark(), sent, clearance))) {
+            && !passesGap(
+                asked,
+                fetched,
+                clearance,
+                request ->
+                    new Clearance(request, leader.id(), data.highWatermark(), sent, clearance))) {
           return Next.GO_ON;
         }
       } catch (UnreadableLog loss) {

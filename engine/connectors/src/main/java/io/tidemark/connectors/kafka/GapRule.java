@@ -2,14 +2,14 @@ package io.tidemark.connectors.kafka;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.Arrays;
-import java.time.Duration;
-import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ClientResponse;
@@ -197,7 +197,11 @@ final class GapRule {
       long leftMillis = settings.deleteRetentionMillis() - Math.max(0, behindMillis);
       return new Clearance.Request(
           new GapReport.Question(
-              clock.nanos(), asked.partition().index, asked.offset(), Math.min(sinceMillis, leaderMillis - behindMillis), doubt),
+              clock.nanos(),
+              asked.partition().index,
+              asked.offset(),
+              Math.min(sinceMillis, leaderMillis - behindMillis),
+              doubt),
           isExcused ? Math.min(LONGEST_WAIT_MILLIS, leftMillis / 2) : Long.MAX_VALUE,
           trails);
     } else if (isExcused) {

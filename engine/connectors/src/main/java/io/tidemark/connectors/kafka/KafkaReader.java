@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.EventOffset;
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Sink;

@@ -2,9 +2,9 @@ package io.tidemark.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.GapReport;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.plan.GapReport;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;

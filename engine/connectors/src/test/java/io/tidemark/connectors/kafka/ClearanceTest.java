@@ -1,27 +1,27 @@
 package io.tidemark.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayDeque;
-import java.util.Deque;
+
 import io.tidemark.connectors.RealSurroundings;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
-import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Deque;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.tidemark.plan.GapReport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 /** An upsert source's reader meets gaps, and the test answers its questions as the leader would. */
 class ClearanceTest implements SourceReader.Sink {
@@ -116,7 +116,8 @@ class ClearanceTest implements SourceReader.Sink {
   }
 
   private void readUntil(BooleanSupplier done) {
-    TestTopic.await(() -> reader.poll(10, SourceReader.UNLIMITED, this) == 0 && done.getAsBoolean());
+    TestTopic.await(
+        () -> reader.poll(10, SourceReader.UNLIMITED, this) == 0 && done.getAsBoolean());
   }
 
   private void answer(List<GapReport.Question> questions) {

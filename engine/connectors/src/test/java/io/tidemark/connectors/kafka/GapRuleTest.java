@@ -201,8 +201,10 @@ class GapRuleTest {
     MemoryRecords later =
         MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
     return gapRule.judge(
-        new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
-        FetchedBatches.of(new PartitionData().setRecords(later), 0), null) == GapRule.Plain.PASS;
+            new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
+            FetchedBatches.of(new PartitionData().setRecords(later), 0),
+            null)
+        == GapRule.Plain.PASS;
   }
 
   private void answer(long retentionMillis) {

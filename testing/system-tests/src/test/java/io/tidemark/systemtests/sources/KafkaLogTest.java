@@ -289,7 +289,8 @@ class KafkaLogTest extends TwoBrokers {
   }
 
   @Test
-  void anUpsertSourcePassesAHarmlessGapThoughNobodyCouldWatchForHowLongDeletesWereKept() throws Exception {
+  void anUpsertSourcePassesAHarmlessGapThoughNobodyCouldWatchForHowLongDeletesWereKept()
+      throws Exception {
     readTwoKeys("unwatched", 3_600_000);
     move("unwatched", 2);
     pause("unwatched");
@@ -472,5 +473,4 @@ class KafkaLogTest extends TwoBrokers {
       return consumer.endOffsets(List.of(partition)).get(partition);
     }
   }
-
 }
