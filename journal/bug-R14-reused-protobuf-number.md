@@ -12,7 +12,12 @@
 
 **A type that only has the same encoding.** A last field `int64 discount` that became `bool flagged` was still taken for a rename. The source now stops there and asks too.
 
-**What cannot be seen.** `{id = 1, int64 amount = 2}` becomes `{id = 1, int64 cents = 2}` in two situations. Either the field, or a table's column, was renamed. Or a converter met a table that had lost its last column and gained another.
-The first is the ordinary rename that the manual offers, and Protobuf defines it as one field, so the source does not ask.
+**A converter's last column.** A converter writes the same schema if a table's last column is renamed, and if it is dropped and another is added. Its numbers promise nothing, so the source stops and asks.
+It knows such a row by its name, as Debezium's `Value`, or by a last field such as `__deleted`. A key's message is exempt, as is a column before one that stays.
 
-**Test.** `protobuf-renames.case`, and `protobuf-renames-beside-other-changes.case`, which was seen to fail first. `testing/known-bugs/sources/replaced-last-field-fills-its-column.case` shows what is left.
+**Cost.** A real rename of such a column stops the source once, if a record lacks a column of the other name. If 0.4.0 has followed one, that column is [marked](bug-K52-misread-state-is-unmarked.md).
+
+**What cannot be seen.** In any other message, `{id = 1, int64 amount = 2}` that becomes `{id = 1, int64 cents = 2}` is the ordinary rename that the manual offers, and Protobuf defines it as one field.
+A person who gives a removed field's number away writes the same bytes. To ask would stop every rename.
+
+**Test.** `protobuf-renames.case`, and `protobuf-renames-beside-other-changes.case`, which was seen to fail first, as was `protobuf-converters-last-column.case`. `testing/known-bugs/sources/replaced-last-field-fills-its-column.case` shows what is left.

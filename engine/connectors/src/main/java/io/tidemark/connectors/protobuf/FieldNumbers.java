@@ -1,5 +1,6 @@
 package io.tidemark.connectors.protobuf;
 
+import java.util.Comparator;
 import com.squareup.wire.schema.internal.parser.FieldElement;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import java.util.Collection;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param message its full name
  */
 record FieldNumbers(
-    String message, SortedMap<Integer, Numbered> byNumber, Map<String, Numbered> byName) {
+    String message, boolean ofKey, SortedMap<Integer, Numbered> byNumber, Map<String, Numbered> byName) {
   /** What Kafka Connect's converter calls the rows of Debezium, and those that have no name. */
   private static final Pattern CONVERTED = Pattern.compile("Key|Value|ConnectDefault\\d+");
 
@@ -36,6 +37,10 @@ record FieldNumbers(
         return mayStandForNamedType(own) && mayStandForNamedType(others);
       }
       return own.wireType() == others.wireType();
+    }
+
+    private boolean isDebeziums() {
+      return name.startsWith("__");
     }
 
     /** Returns what its values are, whatever their width. */
@@ -57,8 +62,8 @@ record FieldNumbers(
     }
   }
 
-  static FieldNumbers of(String name, MessageElement message) {
-    FieldNumbers numbers = new FieldNumbers(name, new TreeMap<>(), new HashMap<>());
+  static FieldNumbers of(String name, MessageElement message, boolean ofKey) {
+    FieldNumbers numbers = new FieldNumbers(name, ofKey, new TreeMap<>(), new HashMap<>());
     Stream.concat(
             message.getFields().stream(),
             message.getOneOfs().stream().flatMap(oneOf -> oneOf.getFields().stream()))
@@ -93,20 +98,34 @@ record FieldNumbers(
         : sameNumber;
   }
 
-  /** Returns whether more than its name has changed, so that its number may be another field's. */
+  /**
+   * Returns whether its number may be another field's: more than its name has changed, or a
+   * converter has numbered the last column of a table.
+   */
   private boolean mayGiveWay(Numbered field, Numbered sameNumber, FieldNumbers next) {
     return mayBeAnotherTypeThan(next)
         || (countsFromOne()
             && next.countsFromOne()
-            && !field.meaning().equals(sameNumber.meaning())
+            && (!field.meaning().equals(sameNumber.meaning()) || isConvertedRow())
             // Had a converter dropped the column, the later ones would have moved.
             && byNumber.tailMap(field.number).values().stream()
-                .noneMatch(each -> next.byName.containsKey(each.name)));
+                .filter(each -> each.equals(field) || !each.isDebeziums()).noneMatch(each -> next.byName.containsKey(each.name)));
   }
 
   /** Returns whether the fields change together with the message's name or package. */
   boolean mayBeAnotherTypeThan(FieldNumbers other) {
-    return !message.equals(other.message) && !byName.equals(other.byName);
+    return !message.equals(other.message) && !hasFieldsOf(other);
+  }
+
+  boolean hasFieldsOf(FieldNumbers other) {
+    return byName.equals(other.byName);
+  }
+
+  /** Orders other messages by how likely they are to be versions of this one. */
+  Comparator<FieldNumbers> byLikeness() {
+    return Comparator.comparing(this::hasNameOf)
+        .thenComparing(this::hasFieldsOf)
+        .thenComparingLong(other -> fields().stream().filter(other.byNumber::containsValue).count());
   }
 
   /** Returns whether two messages differ at most in their package. */
@@ -143,8 +162,15 @@ record FieldNumbers(
 
   /** No person gives new numbers to the fields that Debezium adds. */
   private boolean isConvertedLike(FieldNumbers next) {
-    return CONVERTED.matcher(simple(message)).matches()
-        || fields().stream().anyMatch(each -> each.name.startsWith("__") && next.hasMoved(each));
+    return hasConvertersName() || fields().stream().anyMatch(each -> each.isDebeziums() && next.hasMoved(each));
+  }
+
+  private boolean isConvertedRow() {
+    return !ofKey && (hasConvertersName() || byNumber.sequencedValues().getLast().isDebeziums());
+  }
+
+  private boolean hasConvertersName() {
+    return CONVERTED.matcher(simple(message)).matches();
   }
 
   private boolean hasMoved(Numbered earlier) {

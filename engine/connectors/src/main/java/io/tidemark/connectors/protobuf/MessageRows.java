@@ -270,7 +270,7 @@ public final class MessageRows {
       if (!wasCounted || !parser.excusesCounted(name)) {
         throw new UnreadableRecord("column \"" + name + "\": " + e.getMessage());
       }
-      parser.noteDefaultFor(e);
+      parser.noteDefaultFor(columns.get(column).type(), e);
       addDefault(column);
     }
   }

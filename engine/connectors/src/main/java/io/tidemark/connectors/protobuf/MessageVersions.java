@@ -1,5 +1,7 @@
 package io.tidemark.connectors.protobuf;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import com.squareup.wire.schema.internal.parser.MessageElement;
@@ -28,7 +30,14 @@ final class MessageVersions {
   /** The types that are fields of other messages, without their scopes. */
   private final Set<String> parts = new HashSet<>();
 
+  private final boolean ofKey;
+
   MessageVersions(List<String> texts) {
+    this(texts, false);
+  }
+
+  MessageVersions(List<String> texts, boolean ofKey) {
+    this.ofKey = ofKey;
     for (String text : texts) {
       try {
         ProtoFileElement file = ProtoSchema.parse(text);
@@ -43,44 +52,69 @@ final class MessageVersions {
   }
 
   private List<FieldNumbers> versionsOf(String message) {
-    List<FieldNumbers> versions = new ArrayList<>();
-    for (String name :
-        Stream.of(renamesOf(message, -1).reversed(), List.of(message), renamesOf(message, 1))
-            .flatMap(List::stream)
-            .toList()) {
-      files.forEach(file -> Stream.ofNullable(file.get(name)).forEach(versions::add));
-    }
-    return versions;
+    return Stream.concat(chainOf(message, -1).reversed().stream(), chainOf(message, 1).stream().skip(1))
+        .flatMap(this::versionsNamed)
+        .toList();
   }
 
-  /** Returns a message's later or earlier names. Each is first used where the one before ends. */
-  private List<String> renamesOf(String message, int step) {
+  private Stream<FieldNumbers> versionsNamed(String message) {
+    return files.stream().flatMap(file -> Stream.ofNullable(file.get(message)));
+  }
+
+  /** Returns a message's name and its later or earlier ones, as far as each has just one heir. */
+  private List<String> chainOf(String message, int step) {
     List<String> names = new ArrayList<>();
-    for (String name = heirOf(message, step); name != null; name = heirOf(name, step)) {
-      names.add(name);
+    for (List<String> next = List.of(message); next.size() == 1; next = heirsOf(next.getFirst(), step)) {
+      names.addAll(next);
     }
     return names;
   }
 
-  private @Nullable String heirOf(String message, int step) {
+  /** Returns the messages that are most like one, of those that are first used where it ends. */
+  private List<String> heirsOf(String message, int step) {
     int last = endOf(message, step);
     int next = last + step;
     if (next < 0 || next >= files.size()) {
-      return null;
+      return List.of();
     }
     FieldNumbers own = requireNonNull(files.get(last).get(message));
-    List<FieldNumbers> fresh =
-        files.get(next).values().stream()
-            .filter(each -> endOf(each.message(), -step) == next)
+    List<FieldNumbers> ended = endingIn(last, step);
+    List<FieldNumbers> heirs =
+        endingIn(next, -step).stream()
+            .filter(each ->
+                own.hasNameOf(each)
+                    || own.hasFieldsOf(each)
+                    || (isOutermost(message) == isOutermost(each.message()) && own.resembles(each)))
+            .filter(each -> ended.stream().noneMatch(rival -> each.byLikeness().compare(rival, own) > 0))
             .toList();
-    List<FieldNumbers> heirs = fresh.stream().filter(own::hasNameOf).toList();
-    if (heirs.isEmpty() && isOutermost(message)) {
-      heirs =
-          fresh.stream()
-              .filter(each -> isOutermost(each.message()) && own.resembles(each))
-              .toList();
+    return heirs.stream()
+        .filter(each -> heirs.stream().noneMatch(rival -> own.byLikeness().compare(rival, each) > 0))
+        .map(FieldNumbers::message)
+        .toList();
+  }
+
+  private List<FieldNumbers> endingIn(int version, int step) {
+    return files.get(version).values().stream().filter(each -> endOf(each.message(), step) == version).toList();
+  }
+
+  /**
+   * Returns, for each of several messages that one may have become or been, the versions that
+   * follow in that direction.
+   */
+  private List<List<FieldNumbers>> forksOf(String message, int step) {
+    List<List<FieldNumbers>> forks = new ArrayList<>();
+    Set<String> met = new HashSet<>();
+    Deque<String> open = new ArrayDeque<>(heirsOf(chainOf(message, step).getLast(), step));
+    while (!open.isEmpty()) {
+      String heir = open.remove();
+      if (met.add(heir)) {
+        List<String> names = chainOf(heir, step);
+        List<FieldNumbers> versions = (step > 0 ? names : names.reversed()).stream().flatMap(this::versionsNamed).toList();
+        forks.add(step > 0 ? versions : versions.reversed());
+        open.addAll(heirsOf(names.getLast(), step));
+      }
     }
-    return heirs.size() == 1 ? heirs.getFirst().message() : null;
+    return forks;
   }
 
   /** Returns the last version that has a message, or for a step back the first. */
@@ -95,7 +129,7 @@ final class MessageVersions {
   private void collect(String scope, List<TypeElement> types) {
     for (TypeElement type : types) {
       if (type instanceof MessageElement message) {
-        FieldNumbers numbers = FieldNumbers.of(scope + type.getName(), message);
+        FieldNumbers numbers = FieldNumbers.of(scope + type.getName(), message, ofKey);
         files.getLast().put(numbers.message(), numbers);
         numbers.fields().stream()
             .map(field -> field.type().replaceAll("^map<.*, *|>$", ""))
@@ -134,9 +168,7 @@ final class MessageVersions {
     return outermost()
         .flatMap(message -> {
           List<FieldNumbers> namesakes =
-              files.stream()
-                  .flatMap(file -> Stream.ofNullable(file.get(message)))
-                  .distinct()
+              versionsNamed(message).distinct()
                   .toList();
           return namesakes.stream().map(own -> oldRowOf(own, namesakes));
         });
@@ -158,21 +190,39 @@ final class MessageVersions {
   }
 
   /** Returns a message's fields by number. One that no version has counts as the newest. */
-  Map<Integer, FieldHistory> fieldsOf(FieldNumbers own) {
+  Map<Integer, FieldHistory> fieldsOf(String name, MessageElement message) {
+    return fieldsOf(FieldNumbers.of(name, message, ofKey));
+  }
+
+  private Map<Integer, FieldHistory> fieldsOf(FieldNumbers own) {
     List<FieldNumbers> versions = byMessage.getOrDefault(own.message(), List.of());
     int at = versions.contains(own) ? versions.indexOf(own) : versions.size();
     Map<Integer, FieldHistory> fields = new LinkedHashMap<>();
+    List<FieldNumbers> before = versions.subList(0, at).reversed();
+    List<FieldNumbers> after = versions.subList(at, versions.size());
+    List<List<FieldNumbers>> origins = versions.isEmpty() ? List.of() : forksOf(own.message(), -1);
+    List<List<FieldNumbers>> fates = versions.isEmpty() ? List.of() : forksOf(own.message(), 1);
     for (Numbered field : own.fields()) {
       List<String> doubtful = new ArrayList<>();
-      List<String> earlier =
-          namesOf(field, own, versions.subList(0, at).reversed(), false, doubtful);
-      List<String> later =
-          namesOf(field, own, versions.subList(at, versions.size()), true, doubtful);
+      List<String> earlier = namesAlong(field, own, before, origins, false, doubtful);
+      List<String> later = namesAlong(field, own, after, fates, true, doubtful);
       fields.put(
           field.number(),
           new FieldHistory(field.name(), earlier, List.of(), true, later, doubtful));
     }
     return fields;
+  }
+
+  /** Returns a field's names in the sure versions. Those that it has only in a fork are doubtful. */
+  private static List<String> namesAlong(
+      Numbered field, FieldNumbers own, List<FieldNumbers> sure, List<List<FieldNumbers>> forks, boolean areLater, List<String> doubtful) {
+    List<String> names = namesOf(field, own, sure, areLater, doubtful);
+    for (List<FieldNumbers> fork : forks) {
+      namesOf(field, own, Stream.concat(sure.stream(), fork.stream()).toList(), areLater, doubtful).stream()
+          .filter(name -> !names.contains(name))
+          .forEach(doubtful::add);
+    }
+    return names;
   }
 
   /**

@@ -127,7 +127,7 @@ public final class ProtoSchema {
     }
     List<Field> fields = new ArrayList<>();
     List<GroupElement> groups = new ArrayList<>(message.getGroups());
-    Map<Integer, FieldHistory> names = versions.fieldsOf(FieldNumbers.of(type.name, message));
+    Map<Integer, FieldHistory> names = versions.fieldsOf(type.name, message);
     message
         .getFields()
         .forEach(field -> fields.add(fieldOf(type.name, field, names, -1, isProto3)));

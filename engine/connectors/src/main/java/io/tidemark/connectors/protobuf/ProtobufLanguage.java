@@ -18,7 +18,7 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
   @Override
   public Subject<ProtoSchema> subject(Versions versions, boolean ofKey) {
     MessageVersions messages =
-        new MessageVersions(versions.texts().stream().map(List::getLast).toList());
+        new MessageVersions(versions.texts().stream().map(List::getLast).toList(), ofKey);
     return new Subject<>() {
       @Override
       public ProtoSchema parse(List<String> texts) {
