@@ -26,5 +26,5 @@
 | A, B, A without positions, or a change after a record that left none | A replay has begun. | The value was set back. |
 | A change and a bare tombstone | The replay begins at an earlier delete. | The row was deleted. |
 | A change and a snapshot's row | That row was sent twice. | The database was restored, and the snapshot is new. |
-| A, B, A, B at one shared position | The value was set back, and a replay begins at B. | A replay of A and B has ended. |
+| A, B, A, B at one shared position, where [the envelopes' times](bug-R80-real-changes-withheld.md) decide nothing | The value was set back, and a replay begins at B. | A replay of A and B has ended. |
 | A delete of one of two documents that share a key, from another partition than the row's | The document has come back since. | The replay ends there. |

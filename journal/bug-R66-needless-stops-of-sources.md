@@ -12,6 +12,15 @@ So is the first unit. Without one, the only number that a timestamp takes is a d
 
 An added column was also unknown if its hash was that of an earlier column. Their names are now compared.
 
-**What is left.** Sources of earlier releases have no such note, and an added column may have given a number its default. Kafka does not say what compaction removed. The hashes of fields without a column are stored in every row, in place of their names.
+An added column's first unit is harmless too, unless a backfill has given it its default for a value. Readers note that in the same bit.
+New rows keep 31 bits of each other field's hash, and not 15. That costs two more bytes for each such field, and two for the row.
 
-**Test.** `avro-renames.case`. `first-timestamp-unit.case` and `AddedColumnsOfUpsertsTest` were seen to fail first, though the move in that case was added later.
+**What is left.** Lifting any of these could give a wrong answer.
+
+| Refusal | Without it |
+| --- | --- |
+| The first unit of an earlier release's source, which has no such note | `20270104` is a day of 2027 in one view, and of 1970 in the next. |
+| A move after compaction. Kafka does not say what it removed. | The new source lacks values that only the removed records had. |
+| A short hash in a row of 0.4.0, which has no names | The column is NULL where the record had a value. |
+
+**Test.** `avro-renames.case`. `first-timestamp-unit.case` and `AddedColumnsOfUpsertsTest` were seen to fail first, though the move in that case was added later. `field-with-the-hash-of-an-added-column.case` failed first too. `RecordNoteTest` reads bytes that 0.4.0 wrote.

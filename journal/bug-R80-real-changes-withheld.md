@@ -22,7 +22,11 @@ The operator could tell an insert from an update by whether the key has a row. B
 
 **Tried and undone.** A repeat needs a restart of Debezium, so be9620b6 took A, B, A at one position for a value that was set back if Kafka's record times lay within 2 s. The same went for a second primary's change.
 A tester showed that a repeat then turned the row back in silence, as when a mirror dates a backlog anew. That commit had also added a pause to `debezium-repeats-within-a-transaction.case`, whose input is now restored and was seen to fail.
-An envelope's own `ts_ms` would survive a mirror, and has not been tried.
+
+**The envelope's own time** survives a mirror. A copy of a record keeps it, and a replay has one from after the restart. So a change at the latest's position is now applied if Debezium read it less than 0.1 s after that.
+An equal time counts only if no earlier change has it. A change that equals the latest and comes late does not move the key's time, or the rest of its replay would pass for new.
+A replay that begins in the middle of A, B, A is then withheld, where it used to show B. `debezium-value-set-back-at-one-position.case` was seen to fail first. The time takes 8 bytes a key.
+It would mislead if Debezium moved to a machine whose clock is behind by just the length of the outage, to within 0.1 s.
 
 **The same tester** found two more faults. Each test was seen to fail without its fix.
 
@@ -39,7 +43,7 @@ The second fix needs both documents in one partition, since a replay of two may 
 
 | The input | One situation | The other |
 | --- | --- | --- |
-| A, B, A at one position | Debezium has restarted. | The value was set back. |
+| A, B, A at one position, with no such times, with one for all, or with a pause | Debezium has restarted. | The value was set back. |
 | An older change with a known time | A repeat from another server | A primary with a slow clock |
 | A tombstone and then the key's known changes, if the source began later than the topic | The tombstone is new, and will come again. | It repeats one from before the source's start. |
 | A flattened row without `__op` that has a null array | An insert | An update that left a large array out |

@@ -187,10 +187,10 @@ class AddedColumnsOfUpsertsTest {
 
   @Test
   void anEarlierColumnWithTheSameHashHasTakenNoField() {
-    assertThat(OtherFields.hashOf("c15944")).isEqualTo(OtherFields.hashOf("stock"));
+    assertThat(OtherFields.hashOf("c10538")).isEqualTo(OtherFields.hashOf("c43518"));
     send(event("1,a", 0, 0)).commit();
-    engine.replace("ALTER SOURCE items ADD COLUMN stock int");
-    engine.replace("ALTER SOURCE items ADD COLUMN c15944 int");
+    engine.replace("ALTER SOURCE items ADD COLUMN c10538 int");
+    engine.replace("ALTER SOURCE items ADD COLUMN c43518 int");
     assertThat(engine.lookUp("items", "1")).containsExactly("1,a,NULL,NULL");
   }
 }

@@ -9,39 +9,41 @@ import java.util.function.Supplier;
 
 /**
  * The fields of an upsert for which its source had no column. They tell whether a column that is
- * added later would have had a value. Each takes two bytes: 15 bits of a hash of its name, and
+ * added later would have had a value. Each takes four bytes: 31 bits of a hash of its name, and
  * whether it is null. A collision therefore makes a value unknown, and never wrong.
  */
 public final class OtherFields {
-  public static final OtherFields NONE = new OtherFields(new char[0]);
+  public static final OtherFields NONE = new OtherFields(new int[0]);
 
   /** Those of a record that may have had any field. */
-  public static final OtherFields ANY = new OtherFields(new char[0]);
+  public static final OtherFields ANY = new OtherFields(new int[0]);
 
   /** More count as {@link #ANY}, so that their number takes one byte. */
   static final int MOST = 254;
 
   private static final int IS_NULL = 1;
 
-  final char[] entries;
+  final int[] entries;
+
+  /** Whether they have only their lower two bytes, as release 0.4.0 stored them. */
+ final boolean areShort;
 
   /** The types for which a null among these fields may stand for a value. */
   final UnsentValues unsent;
 
-  OtherFields(char[] entries) {
-    this(entries, UnsentValues.NONE);
+  OtherFields(int[] entries) { this(entries, false, UnsentValues.NONE);
   }
 
-  OtherFields(char[] entries, UnsentValues unsent) {
+  OtherFields(int[] entries, boolean areShort, UnsentValues unsent) {
+ this.areShort = areShort;
     this.entries = entries;
     this.unsent = unsent;
   }
 
   /** Returns these as the fields of a change event, which is asked only if one of them is null. */
   public OtherFields ofChange(Supplier<UnsentValues> unsentByChange) {
-    for (char entry : entries) {
-      if ((entry & IS_NULL) != 0) {
-        return new OtherFields(entries, unsentByChange.get());
+    for (int entry : entries) { if ((entry & IS_NULL) != 0) {
+        return new OtherFields(entries, areShort, unsentByChange.get());
       }
     }
     return this;
@@ -54,12 +56,12 @@ public final class OtherFields {
 
   /** Collects the fields of one record. */
   public static final class Builder {
-    private final char[] entries = new char[MOST + 1];
+    private final int[] entries = new int[MOST + 1];
     private int size;
 
     public void add(String name, boolean isNull) {
       if (size <= MOST) {
-        entries[size++] = (char) (hashOf(name) | (isNull ? IS_NULL : 0));
+        entries[size++] = hashOf(name) | (isNull ? IS_NULL : 0);
       }
     }
 
@@ -75,9 +77,9 @@ public final class OtherFields {
    * Returns one hash for all spellings that a column might match, such as {@code onHand} and {@code
    * ON_HAND}. It is stored, so it must never change.
    */
-  public static char hashOf(String name) {
+  public static int hashOf(String name) {
     byte[] bytes = folded(name).getBytes(UTF_8);
-    return (char) (Hashing.hash(bytes, 0, bytes.length) & ~IS_NULL);
+    return (int) (Hashing.hash(bytes, 0, bytes.length) & ~IS_NULL);
   }
 
   /** Returns what those spellings have in common. */
@@ -93,8 +95,9 @@ public final class OtherFields {
   }
 
   /** Returns whether there may be a field whose name has a hash, perhaps leaving nulls aside. */
-  public boolean mayInclude(char hash, boolean unlessNull) {
-    for (char entry : entries) {
+  public boolean mayInclude(int whole, boolean unlessNull) {
+ int hash = areShort ? whole & Character.MAX_VALUE : whole;
+ for (int entry : entries) {
       if (entry == hash || (!unlessNull && entry == (hash | IS_NULL))) {
         return true;
       }

@@ -29,10 +29,17 @@ public record RecordNote(
   private static final int EXPECTS_TOMBSTONE = 2;
   private static final int UNSENT_SHIFT = 2;
   private static final int ID_TYPE_SHIFT = 5;
+  // The flags of a position.
+  private static final int IS_PARTIAL = 1;
+  private static final int HAS_READ_TIME = 2;
+
+  /** Is stored with the number of added columns. Release 0.4.0 had only short hashes. */
+  private static final int HAS_LONG_HASHES = 1 << 19;
+
   private static final IdType[] ID_TYPES = IdType.values();
   private static final int ANY_FIELDS = OtherFields.MOST + 1;
   private static final int MOST_BYTES_BESIDES_FIELDS =
-      3 + 2 * Integer.BYTES + Long.BYTES + 7 * Varints.MAX_BYTES;
+      3 + 2 * Integer.BYTES + Long.BYTES + 8 * Varints.MAX_BYTES;
 
   /** Makes the note of a record that has just been read. */
   public RecordNote(
@@ -68,32 +75,38 @@ public record RecordNote(
     ByteBuffer in = ByteBuffer.wrap(data).position(at);
     int flags = in.get();
     int keyHash = in.getInt();
-    int addedColumns = (int) readNumber(in);
+    int number = (int) readNumber(in);
+ int addedColumns = number & ~HAS_LONG_HASHES;
+ boolean areShort = number == addedColumns;
     int count = Byte.toUnsignedInt(in.get());
     OtherFields fields =
         count == ANY_FIELDS
             ? OtherFields.ANY
-            : new OtherFields(new char[count], UnsentValues.ofBits(flags >> UNSENT_SHIFT));
+            : new OtherFields(new int[count], areShort, UnsentValues.ofBits(flags >> UNSENT_SHIFT));
     for (int i = 0; i < fields.entries.length; i++) {
-      fields.entries[i] = in.getChar();
+      fields.entries[i] = areShort ? in.getChar() : in.getInt();
     }
     if ((flags & HAS_POSITION) == 0) {
       return new RecordNote(keyHash, addedColumns, fields, null);
     }
-    ChangePosition position =
-        new ChangePosition(
-            in.getInt(),
-            readNumber(in),
-            readNumber(in),
-            readNumber(in),
-            readNumber(in),
-            readNumber(in),
-            in.getLong(),
-            in.get() != 0);
+    ChangePosition position = readPosition(in);
     byte[] history = new byte[(int) readNumber(in)];
     in.get(history);
     return new RecordNote(
         keyHash, addedColumns, fields, position, (flags & EXPECTS_TOMBSTONE) != 0, history);
+  }
+
+  private static ChangePosition readPosition(ByteBuffer in) {
+    int log = in.getInt();
+    long micros = readNumber(in);
+    long transaction = readNumber(in);
+    long commit = readNumber(in);
+    long change = readNumber(in);
+    long step = readNumber(in);
+    long fingerprint = in.getLong();
+    int flags = in.get();
+    long readMicros = (flags & HAS_READ_TIME) == 0 ? ChangePosition.UNKNOWN : readNumber(in);
+    return new ChangePosition(log, micros, transaction, commit, change, step, fingerprint, (flags & IS_PARTIAL) != 0, readMicros);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -104,26 +117,35 @@ public record RecordNote(
   }
 
   public byte[] toBytes() {
-    char[] fields = otherFields.entries;
+    int[] fields = otherFields.entries;
+ boolean areShort = otherFields.areShort || fields.length == 0;
     int flags =
         (position == null ? 0 : HAS_POSITION)
             | (expectsTombstone ? EXPECTS_TOMBSTONE : 0)
             | (otherFields.unsent.bits() << UNSENT_SHIFT);
     ByteBuffer out =
         ByteBuffer.allocate(
-            MOST_BYTES_BESIDES_FIELDS + Character.BYTES * fields.length + history.length);
-    writeNumber(out.put((byte) flags).putInt(keyHash), addedColumns);
+            MOST_BYTES_BESIDES_FIELDS + Integer.BYTES * fields.length + history.length);
+    writeNumber(out.put((byte) flags).putInt(keyHash), addedColumns | (areShort ? 0 : HAS_LONG_HASHES));
     out.put((byte) (otherFields.equals(OtherFields.ANY) ? ANY_FIELDS : fields.length));
-    for (char field : fields) {
-      out.putChar(field);
-    }
+    for (int field : fields) {
+ if (areShort) {
+ out.putChar((char) field);
+ } else {
+ out.putInt(field);
+ }
+ }
     if (position != null) {
       writeNumber(out.putInt(position.log()), position.micros());
       writeNumber(out, position.transaction());
       writeNumber(out, position.commit());
       writeNumber(out, position.change());
       writeNumber(out, position.step());
-      out.putLong(position.fingerprint()).put((byte) (position.isPartial() ? 1 : 0));
+      boolean hasReadTime = position.readMicros() > 0;
+      out.putLong(position.fingerprint()).put((byte) ((position.isPartial() ? IS_PARTIAL : 0) | (hasReadTime ? HAS_READ_TIME : 0)));
+      if (hasReadTime) {
+        writeNumber(out, position.readMicros());
+      }
       writeNumber(out, history.length);
       out.put(history);
     }

@@ -42,16 +42,14 @@ final class ReadingChanges {
   }
 
   /**
-   * Returns whether a column has only got its first unit, and took no number before. An added
-   * column may have given a number its default.
+   * Returns whether a column has only got its first unit, and took no number before.
    */
   static boolean isHarmless(
       ReadingOption option, Column column, Relation.Source source, DecodingNotes notes) {
     return option == ReadingOption.TIMESTAMP_UNIT
         && option.wasOnlyUnsetFor(column, source.options())
         && !notes.readNumberAsDate()
-        && Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 5
-        && source.columns().indexOf(column) < source.columns().size() - source.addedValues().size();
+        && Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 5;
   }
 
   /** Returns why a view must not read a source from some offsets on. */

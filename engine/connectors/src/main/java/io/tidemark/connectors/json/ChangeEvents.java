@@ -141,7 +141,7 @@ public final class ChangeEvents {
       before = mongo.rowOf(before);
       after = mongo.rowOf(after);
     }
-    position = positions.of(members.field("source"), op.equals("r"), members.field("after").hash());
+    position = positions.of(members.field("source"), op.equals("r"), members.field("after").hash(), readMicrosOf(members));
     return switch (op) {
       case "c", "r", "u" -> {
         if (!after.startsWith('{')) {
@@ -211,5 +211,9 @@ public final class ChangeEvents {
 
   private JsonValue plain(JsonValue row) throws UnreadableEvent {
     return typed ? row : connect.withoutSchema(row, decimalsAreText);
+  }
+
+  private static long readMicrosOf(Envelope event) {
+    return ChangePositions.microsIn(name -> event.field(name).text());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import java.util.function.UnaryOperator;
 import static io.tidemark.plan.ChangePosition.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -66,8 +67,9 @@ final class ChangePositions {
    * Returns null if the event does not say when and where its change was made.
    *
    * @param content a hash of the new row
+   * @param readMicros see {@link ChangePosition#readMicros}
    */
-  @Nullable ChangePosition of(JsonValue source, boolean ofSnapshot, long content) {
+  @Nullable ChangePosition of(JsonValue source, boolean ofSnapshot, long content, long readMicros) {
     Map<String, String> found = new HashMap<>();
     var _ =
         source.forEachField((name, value) -> {
@@ -75,18 +77,14 @@ final class ChangePositions {
             found.put(name, value.text());
           }
         });
-    ChangePosition position = of(found, ofSnapshot, content);
+    ChangePosition position = of(found, ofSnapshot, content, readMicros);
     return position == null || position.isPartial() ? null : position;
   }
 
   /** Reads any choice of the {@link #FIELDS}. Returns null if they give neither time nor place. */
-  @Nullable ChangePosition of(Map<String, String> chosen, boolean ofSnapshot, long content) {
+  @Nullable ChangePosition of(Map<String, String> chosen, boolean ofSnapshot, long content, long readMicros) {
     fields = chosen;
-    // Debezium has written microseconds only since its release 2.6.
-    long micros =
-        Math.max(
-            number(text("ts_ns")) / 1000,
-            Math.max(number(text("ts_us")), 1000 * number(text("ts_ms"))));
+    long micros = microsIn(this::text);
     int log = LOG_FIELDS.stream().map(this::text).toList().hashCode();
     if (ofSnapshot) {
       return micros == 0 ? null : ChangePosition.ofSnapshot(log, micros);
@@ -126,7 +124,14 @@ final class ChangePositions {
         place.change,
         place.step,
         Hashing.hash(identity, 0, identity.length),
-        inLog == null || micros == 0);
+        inLog == null || micros == 0, readMicros);
+  }
+
+  /** Reads a time from fields' texts, or gives 0. Debezium has had microseconds only since 2.6. */
+  static long microsIn(UnaryOperator<String> textOf) {
+    return Math.max(
+        number(textOf.apply("ts_ns")) / 1000,
+        Math.max(number(textOf.apply("ts_us")), 1000 * number(textOf.apply("ts_ms"))));
   }
 
   /** Flattened events seldom name their connector, but each has fields of its own. */

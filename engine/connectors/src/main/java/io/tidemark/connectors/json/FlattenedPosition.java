@@ -22,7 +22,8 @@ public final class FlattenedPosition {
   private static final Set<String> READING_TIMES = Set.of("__ts_ms", "__ts_us", "__ts_ns");
 
   private final Map<String, String> fields = new HashMap<>();
-  private boolean ofSnapshot;
+  private final Map<String, String> readingTimes = new HashMap<>();
+ private boolean ofSnapshot;
   private long content;
 
   public void addHeader(ByteBuffer name, @Nullable ByteBuffer value) {
@@ -55,14 +56,17 @@ public final class FlattenedPosition {
 
   /** Returns null if the record says nothing about its change's time or place. */
   public @Nullable ChangePosition position() {
-    return fields.isEmpty() ? null : new ChangePositions().of(fields, ofSnapshot, content);
+    return fields.isEmpty() ? null : new ChangePositions().of(fields, ofSnapshot, content, ChangePositions.microsIn(name -> readingTimes.getOrDefault(PREFIX + name, "null")));
   }
 
   /** Returns whether a field says where its change lies or when it was read. */
   private boolean addIfMetadata(String name, JsonValue value) {
-    if (!isRead(name)) {
-      return READING_TIMES.contains(name);
-    }
+    if (READING_TIMES.contains(name)) {
+ readingTimes.put(name, value.text());
+ return true;
+ } else if (!isRead(name)) {
+ return false;
+ }
     String text = value.text();
     switch (inSource(name)) {
       case "op" -> ofSnapshot |= text.equals("r");

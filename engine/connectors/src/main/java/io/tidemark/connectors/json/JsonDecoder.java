@@ -503,7 +503,7 @@ public final class JsonDecoder {
     // Older sources used to pass over a field of another spelling, whatever it held.
     if ((wasCounted && values.excusesCounted(columns.get(column).name()))
         || (!values.rules().rejectsAmbiguous() && texts.isRespelled(column))) {
-      values.noteDefaultFor(refusal);
+      values.noteDefaultFor(columns.get(column).type(), refusal);
       addDefaultOrNull(column, true);
     } else if (wasCounted) {
       int start = texts.starts[column];

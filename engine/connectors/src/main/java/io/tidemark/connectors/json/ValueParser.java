@@ -118,7 +118,11 @@ public record ValueParser(
   }
 
   /** Notes that an added column has got its default in the place of a value that was refused. */
-  public void noteDefaultFor(SqlException refusal) {
+  public void noteDefaultFor(SqlType type, SqlException refusal) {
+    if (type.kind() == SqlType.Kind.TIMESTAMP || type.kind() == SqlType.Kind.TIMESTAMPTZ) {
+      // It may have been a number, which a unit would make a time.
+      readNumberAsDate.set(true);
+    }
     if (refusal.state() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE
         || refusal.state() == SqlState.STRING_DATA_RIGHT_TRUNCATION) {
       droppedLargeValue.set(true);

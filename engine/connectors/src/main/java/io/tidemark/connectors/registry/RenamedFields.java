@@ -60,10 +60,10 @@ public final class RenamedFields {
   }
 
   private static List<String> namesFor(String column, List<FieldHistory> fields) {
-    char hash = OtherFields.hashOf(column);
+    String folded = OtherFields.folded(column);
     return fields.stream()
         .map(field -> Stream.concat(field.allNames(), field.doubtful().stream()).toList())
-        .filter(names -> names.stream().anyMatch(name -> OtherFields.hashOf(name) == hash))
+        .filter(names -> names.stream().anyMatch(name -> OtherFields.folded(name).equals(folded)))
         .flatMap(List::stream)
         .filter(name -> !name.equals(column))
         .distinct()

@@ -31,7 +31,9 @@ final class ChangeHistory {
     /** A delete with a position has had a tombstone, which has no entry. */
     HAS_UNLISTED_TOMBSTONES,
     /** The number of unwatched entries is stored. Release 0.4.0 had none but those. */
-    COUNTS_UNWATCHED;
+    COUNTS_UNWATCHED,
+    /** Debezium has read the latest change at a later tick of its clock than the entries. */
+    LATEST_HAS_OWN_TICK;
 
     @SuppressWarnings("EnumOrdinal")
     private int bit() {

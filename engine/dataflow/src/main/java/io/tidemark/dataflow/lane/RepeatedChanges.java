@@ -108,7 +108,12 @@ final class RepeatedChanges {
     if (known == null || next.isOfSnapshot() || isLatest(next)) {
       return Verdict.APPLY;
     } else if (history.has(next)) {
-      return next.isPartial() || next.tiesWith(known) ? Verdict.DOUBT : Verdict.REPEAT;
+      if (next.tiesWith(known)) {
+        // A copy of an earlier record has that record's time.
+        boolean sharesTick = history.is(Fact.LATEST_HAS_OWN_TICK) && next.readMicros() == known.readMicros();
+        return sharesTick || next.wasReadRightAfter(known) ? Verdict.APPLY : Verdict.DOUBT;
+      }
+      return next.isPartial() ? Verdict.DOUBT : Verdict.REPEAT;
     }
     boolean mayBeForgotten = (followsGap || history.mayHaveForgotten(next)) && next.precedes(known);
     boolean mayBeRespelled = next.mayPrecede(known) && history.hasTimeOf(next);
@@ -191,6 +196,7 @@ final class RepeatedChanges {
               && !next.isOfSnapshot()
               && (history.mayHaveForgotten(next) ? last.precedes(next) : next.mayFollow(last));
       history.add(last);
+ history.set(Fact.LATEST_HAS_OWN_TICK, next != null && next.wasReadRightAfter(last));
     }
     if (!goesOn) {
       // If this is a repeat that was not recognized, the changes after it are needed again.
@@ -199,7 +205,8 @@ final class RepeatedChanges {
     if (last == null && next != null && hasPast) {
       history.beginAfterUnknown(next);
     }
-    known = next;
+    // What a replay reads right after a change like the latest may be a repeat too.
+    known = last != null && next != null && isLatest(next) && !next.wasReadRightAfter(last) ? next.readAt(last.readMicros()) : next;
   }
 
   private static @Nullable ChangePosition positionOf(@Nullable RecordNote note) {

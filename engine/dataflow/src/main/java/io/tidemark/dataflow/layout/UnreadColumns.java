@@ -24,7 +24,7 @@ final class UnreadColumns {
    * @param hasNamesake whether an earlier column may have taken its field
    */
   private record Added(
-      int column, SqlType type, char hash, boolean defaultsToNull, boolean hasNamesake) {
+      int column, SqlType type, int hash, boolean defaultsToNull, boolean hasNamesake) {
     boolean mayBeAmong(OtherFields fields) {
       return hasNamesake || fields.mayInclude(hash, defaultsToNull && fields.nullsAreReal(type));
     }
@@ -47,7 +47,7 @@ final class UnreadColumns {
   }
 
   private static Added added(List<Column> columns, ColumnDefault each, String name) {
-    char hash = OtherFields.hashOf(name);
+    int hash = OtherFields.hashOf(name);
     return new Added(
         each.column(),
         columns.get(each.column()).type(),
