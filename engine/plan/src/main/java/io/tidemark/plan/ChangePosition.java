@@ -15,7 +15,8 @@ import java.util.Comparator;
  * @param fingerprint a hash of the position and the new row, which a repeat has too
  * @param isPartial whether the event lacks the time or the place in the log. A new change may then
  *     have the fingerprint of an old one.
- * @param readMicros when Debezium read the change. A copy of a record keeps that, and a replay does not.
+ * @param readMicros when Debezium read the change. A copy of a record keeps that, and a replay does
+ *     not.
  */
 public record ChangePosition(
     int log,
@@ -25,7 +26,8 @@ public record ChangePosition(
     long change,
     long step,
     long fingerprint,
-    boolean isPartial, long readMicros) {
+    boolean isPartial,
+    long readMicros) {
   public static final long UNKNOWN = -1;
   public static final long NO_FINGERPRINT = 0;
 
@@ -38,7 +40,15 @@ public record ChangePosition(
   private static final long LEAST_RESTART_MICROS = 100_000;
 
   /** Makes that of an event which does not say when it was read. */
-  public ChangePosition(int log, long micros, long transaction, long commit, long change, long step, long fingerprint, boolean isPartial) {
+  public ChangePosition(
+      int log,
+      long micros,
+      long transaction,
+      long commit,
+      long change,
+      long step,
+      long fingerprint,
+      boolean isPartial) {
     this(log, micros, transaction, commit, change, step, fingerprint, isPartial, UNKNOWN);
   }
 
@@ -54,16 +64,20 @@ public record ChangePosition(
   }
 
   public ChangePosition withFingerprint(long other) {
-    return new ChangePosition(log, micros, transaction, commit, change, step, other, isPartial, readMicros);
+    return new ChangePosition(
+        log, micros, transaction, commit, change, step, other, isPartial, readMicros);
   }
 
   public ChangePosition readAt(long otherMicros) {
-    return new ChangePosition(log, micros, transaction, commit, change, step, fingerprint, isPartial, otherMicros);
+    return new ChangePosition(
+        log, micros, transaction, commit, change, step, fingerprint, isPartial, otherMicros);
   }
 
   /** Returns whether Debezium has read this change after another, with no restart between them. */
   public boolean wasReadRightAfter(ChangePosition other) {
-    return other.readMicros > 0 && readMicros > other.readMicros && readMicros - other.readMicros < LEAST_RESTART_MICROS;
+    return other.readMicros > 0
+        && readMicros > other.readMicros
+        && readMicros - other.readMicros < LEAST_RESTART_MICROS;
   }
 
   public boolean isOfSnapshot() {

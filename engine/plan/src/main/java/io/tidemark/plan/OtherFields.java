@@ -26,23 +26,25 @@ public final class OtherFields {
   final int[] entries;
 
   /** Whether they have only their lower two bytes, as release 0.4.0 stored them. */
- final boolean areShort;
+  final boolean areShort;
 
   /** The types for which a null among these fields may stand for a value. */
   final UnsentValues unsent;
 
-  OtherFields(int[] entries) { this(entries, false, UnsentValues.NONE);
+  OtherFields(int[] entries) {
+    this(entries, false, UnsentValues.NONE);
   }
 
   OtherFields(int[] entries, boolean areShort, UnsentValues unsent) {
- this.areShort = areShort;
+    this.areShort = areShort;
     this.entries = entries;
     this.unsent = unsent;
   }
 
   /** Returns these as the fields of a change event, which is asked only if one of them is null. */
   public OtherFields ofChange(Supplier<UnsentValues> unsentByChange) {
-    for (int entry : entries) { if ((entry & IS_NULL) != 0) {
+    for (int entry : entries) {
+      if ((entry & IS_NULL) != 0) {
         return new OtherFields(entries, areShort, unsentByChange.get());
       }
     }
@@ -96,8 +98,8 @@ public final class OtherFields {
 
   /** Returns whether there may be a field whose name has a hash, perhaps leaving nulls aside. */
   public boolean mayInclude(int whole, boolean unlessNull) {
- int hash = areShort ? whole & Character.MAX_VALUE : whole;
- for (int entry : entries) {
+    int hash = areShort ? whole & Character.MAX_VALUE : whole;
+    for (int entry : entries) {
       if (entry == hash || (!unlessNull && entry == (hash | IS_NULL))) {
         return true;
       }

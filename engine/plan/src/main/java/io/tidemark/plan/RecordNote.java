@@ -76,8 +76,8 @@ public record RecordNote(
     int flags = in.get();
     int keyHash = in.getInt();
     int number = (int) readNumber(in);
- int addedColumns = number & ~HAS_LONG_HASHES;
- boolean areShort = number == addedColumns;
+    int addedColumns = number & ~HAS_LONG_HASHES;
+    boolean areShort = number == addedColumns;
     int count = Byte.toUnsignedInt(in.get());
     OtherFields fields =
         count == ANY_FIELDS
@@ -106,7 +106,16 @@ public record RecordNote(
     long fingerprint = in.getLong();
     int flags = in.get();
     long readMicros = (flags & HAS_READ_TIME) == 0 ? ChangePosition.UNKNOWN : readNumber(in);
-    return new ChangePosition(log, micros, transaction, commit, change, step, fingerprint, (flags & IS_PARTIAL) != 0, readMicros);
+    return new ChangePosition(
+        log,
+        micros,
+        transaction,
+        commit,
+        change,
+        step,
+        fingerprint,
+        (flags & IS_PARTIAL) != 0,
+        readMicros);
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -118,7 +127,7 @@ public record RecordNote(
 
   public byte[] toBytes() {
     int[] fields = otherFields.entries;
- boolean areShort = otherFields.areShort || fields.length == 0;
+    boolean areShort = otherFields.areShort || fields.length == 0;
     int flags =
         (position == null ? 0 : HAS_POSITION)
             | (expectsTombstone ? EXPECTS_TOMBSTONE : 0)
@@ -126,15 +135,16 @@ public record RecordNote(
     ByteBuffer out =
         ByteBuffer.allocate(
             MOST_BYTES_BESIDES_FIELDS + Integer.BYTES * fields.length + history.length);
-    writeNumber(out.put((byte) flags).putInt(keyHash), addedColumns | (areShort ? 0 : HAS_LONG_HASHES));
+    writeNumber(
+        out.put((byte) flags).putInt(keyHash), addedColumns | (areShort ? 0 : HAS_LONG_HASHES));
     out.put((byte) (otherFields.equals(OtherFields.ANY) ? ANY_FIELDS : fields.length));
     for (int field : fields) {
- if (areShort) {
- out.putChar((char) field);
- } else {
- out.putInt(field);
- }
- }
+      if (areShort) {
+        out.putChar((char) field);
+      } else {
+        out.putInt(field);
+      }
+    }
     if (position != null) {
       writeNumber(out.putInt(position.log()), position.micros());
       writeNumber(out, position.transaction());
@@ -142,7 +152,9 @@ public record RecordNote(
       writeNumber(out, position.change());
       writeNumber(out, position.step());
       boolean hasReadTime = position.readMicros() > 0;
-      out.putLong(position.fingerprint()).put((byte) ((position.isPartial() ? IS_PARTIAL : 0) | (hasReadTime ? HAS_READ_TIME : 0)));
+      out.putLong(position.fingerprint())
+          .put(
+              (byte) ((position.isPartial() ? IS_PARTIAL : 0) | (hasReadTime ? HAS_READ_TIME : 0)));
       if (hasReadTime) {
         writeNumber(out, position.readMicros());
       }

@@ -41,9 +41,7 @@ final class ReadingChanges {
     return Offsets.total(progress.offsets()) - Offsets.total(progress.origins()) != rejected;
   }
 
-  /**
-   * Returns whether a column has only got its first unit, and took no number before.
-   */
+  /** Returns whether a column has only got its first unit, and took no number before. */
   static boolean isHarmless(
       ReadingOption option, Column column, Relation.Source source, DecodingNotes notes) {
     return option == ReadingOption.TIMESTAMP_UNIT

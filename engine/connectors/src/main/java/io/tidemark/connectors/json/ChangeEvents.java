@@ -141,7 +141,12 @@ public final class ChangeEvents {
       before = mongo.rowOf(before);
       after = mongo.rowOf(after);
     }
-    position = positions.of(members.field("source"), op.equals("r"), members.field("after").hash(), readMicrosOf(members));
+    position =
+        positions.of(
+            members.field("source"),
+            op.equals("r"),
+            members.field("after").hash(),
+            readMicrosOf(members));
     return switch (op) {
       case "c", "r", "u" -> {
         if (!after.startsWith('{')) {

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.json;
 
-import java.util.function.UnaryOperator;
 import static io.tidemark.plan.ChangePosition.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -82,7 +82,8 @@ final class ChangePositions {
   }
 
   /** Reads any choice of the {@link #FIELDS}. Returns null if they give neither time nor place. */
-  @Nullable ChangePosition of(Map<String, String> chosen, boolean ofSnapshot, long content, long readMicros) {
+  @Nullable ChangePosition of(
+      Map<String, String> chosen, boolean ofSnapshot, long content, long readMicros) {
     fields = chosen;
     long micros = microsIn(this::text);
     int log = LOG_FIELDS.stream().map(this::text).toList().hashCode();
@@ -124,7 +125,8 @@ final class ChangePositions {
         place.change,
         place.step,
         Hashing.hash(identity, 0, identity.length),
-        inLog == null || micros == 0, readMicros);
+        inLog == null || micros == 0,
+        readMicros);
   }
 
   /** Reads a time from fields' texts, or gives 0. Debezium has had microseconds only since 2.6. */

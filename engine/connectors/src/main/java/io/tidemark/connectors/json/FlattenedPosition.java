@@ -23,7 +23,7 @@ public final class FlattenedPosition {
 
   private final Map<String, String> fields = new HashMap<>();
   private final Map<String, String> readingTimes = new HashMap<>();
- private boolean ofSnapshot;
+  private boolean ofSnapshot;
   private long content;
 
   public void addHeader(ByteBuffer name, @Nullable ByteBuffer value) {
@@ -56,17 +56,24 @@ public final class FlattenedPosition {
 
   /** Returns null if the record says nothing about its change's time or place. */
   public @Nullable ChangePosition position() {
-    return fields.isEmpty() ? null : new ChangePositions().of(fields, ofSnapshot, content, ChangePositions.microsIn(name -> readingTimes.getOrDefault(PREFIX + name, "null")));
+    return fields.isEmpty()
+        ? null
+        : new ChangePositions()
+            .of(
+                fields,
+                ofSnapshot,
+                content,
+                ChangePositions.microsIn(name -> readingTimes.getOrDefault(PREFIX + name, "null")));
   }
 
   /** Returns whether a field says where its change lies or when it was read. */
   private boolean addIfMetadata(String name, JsonValue value) {
     if (READING_TIMES.contains(name)) {
- readingTimes.put(name, value.text());
- return true;
- } else if (!isRead(name)) {
- return false;
- }
+      readingTimes.put(name, value.text());
+      return true;
+    } else if (!isRead(name)) {
+      return false;
+    }
     String text = value.text();
     switch (inSource(name)) {
       case "op" -> ofSnapshot |= text.equals("r");

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.protobuf;
 
-import java.util.Comparator;
 import com.squareup.wire.schema.internal.parser.FieldElement;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param message its full name
  */
 record FieldNumbers(
-    String message, boolean ofKey, SortedMap<Integer, Numbered> byNumber, Map<String, Numbered> byName) {
+    String message,
+    boolean ofKey,
+    SortedMap<Integer, Numbered> byNumber,
+    Map<String, Numbered> byName) {
   /** What Kafka Connect's converter calls the rows of Debezium, and those that have no name. */
   private static final Pattern CONVERTED = Pattern.compile("Key|Value|ConnectDefault\\d+");
 
@@ -109,7 +112,8 @@ record FieldNumbers(
             && (!field.meaning().equals(sameNumber.meaning()) || isConvertedRow())
             // Had a converter dropped the column, the later ones would have moved.
             && byNumber.tailMap(field.number).values().stream()
-                .filter(each -> each.equals(field) || !each.isDebeziums()).noneMatch(each -> next.byName.containsKey(each.name)));
+                .filter(each -> each.equals(field) || !each.isDebeziums())
+                .noneMatch(each -> next.byName.containsKey(each.name)));
   }
 
   /** Returns whether the fields change together with the message's name or package. */
@@ -125,7 +129,8 @@ record FieldNumbers(
   Comparator<FieldNumbers> byLikeness() {
     return Comparator.comparing(this::hasNameOf)
         .thenComparing(this::hasFieldsOf)
-        .thenComparingLong(other -> fields().stream().filter(other.byNumber::containsValue).count());
+        .thenComparingLong(
+            other -> fields().stream().filter(other.byNumber::containsValue).count());
   }
 
   /** Returns whether two messages differ at most in their package. */
@@ -162,7 +167,8 @@ record FieldNumbers(
 
   /** No person gives new numbers to the fields that Debezium adds. */
   private boolean isConvertedLike(FieldNumbers next) {
-    return hasConvertersName() || fields().stream().anyMatch(each -> each.isDebeziums() && next.hasMoved(each));
+    return hasConvertersName()
+        || fields().stream().anyMatch(each -> each.isDebeziums() && next.hasMoved(each));
   }
 
   private boolean isConvertedRow() {

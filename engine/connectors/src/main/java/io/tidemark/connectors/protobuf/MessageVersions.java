@@ -1,7 +1,5 @@
 package io.tidemark.connectors.protobuf;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import static java.util.Objects.requireNonNull;
 
 import com.squareup.wire.schema.internal.parser.MessageElement;
@@ -10,7 +8,9 @@ import com.squareup.wire.schema.internal.parser.TypeElement;
 import io.tidemark.connectors.protobuf.FieldNumbers.Numbered;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.OldReadings.OldField;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,7 +52,8 @@ final class MessageVersions {
   }
 
   private List<FieldNumbers> versionsOf(String message) {
-    return Stream.concat(chainOf(message, -1).reversed().stream(), chainOf(message, 1).stream().skip(1))
+    return Stream.concat(
+            chainOf(message, -1).reversed().stream(), chainOf(message, 1).stream().skip(1))
         .flatMap(this::versionsNamed)
         .toList();
   }
@@ -64,7 +65,9 @@ final class MessageVersions {
   /** Returns a message's name and its later or earlier ones, as far as each has just one heir. */
   private List<String> chainOf(String message, int step) {
     List<String> names = new ArrayList<>();
-    for (List<String> next = List.of(message); next.size() == 1; next = heirsOf(next.getFirst(), step)) {
+    for (List<String> next = List.of(message);
+        next.size() == 1;
+        next = heirsOf(next.getFirst(), step)) {
       names.addAll(next);
     }
     return names;
@@ -85,16 +88,20 @@ final class MessageVersions {
                 own.hasNameOf(each)
                     || own.hasFieldsOf(each)
                     || (isOutermost(message) == isOutermost(each.message()) && own.resembles(each)))
-            .filter(each -> ended.stream().noneMatch(rival -> each.byLikeness().compare(rival, own) > 0))
+            .filter(each ->
+                ended.stream().noneMatch(rival -> each.byLikeness().compare(rival, own) > 0))
             .toList();
     return heirs.stream()
-        .filter(each -> heirs.stream().noneMatch(rival -> own.byLikeness().compare(rival, each) > 0))
+        .filter(
+            each -> heirs.stream().noneMatch(rival -> own.byLikeness().compare(rival, each) > 0))
         .map(FieldNumbers::message)
         .toList();
   }
 
   private List<FieldNumbers> endingIn(int version, int step) {
-    return files.get(version).values().stream().filter(each -> endOf(each.message(), step) == version).toList();
+    return files.get(version).values().stream()
+        .filter(each -> endOf(each.message(), step) == version)
+        .toList();
   }
 
   /**
@@ -109,7 +116,8 @@ final class MessageVersions {
       String heir = open.remove();
       if (met.add(heir)) {
         List<String> names = chainOf(heir, step);
-        List<FieldNumbers> versions = (step > 0 ? names : names.reversed()).stream().flatMap(this::versionsNamed).toList();
+        List<FieldNumbers> versions =
+            (step > 0 ? names : names.reversed()).stream().flatMap(this::versionsNamed).toList();
         forks.add(step > 0 ? versions : versions.reversed());
         open.addAll(heirsOf(names.getLast(), step));
       }
@@ -167,9 +175,7 @@ final class MessageVersions {
   Stream<List<OldField>> oldRows() {
     return outermost()
         .flatMap(message -> {
-          List<FieldNumbers> namesakes =
-              versionsNamed(message).distinct()
-                  .toList();
+          List<FieldNumbers> namesakes = versionsNamed(message).distinct().toList();
           return namesakes.stream().map(own -> oldRowOf(own, namesakes));
         });
   }
@@ -213,12 +219,20 @@ final class MessageVersions {
     return fields;
   }
 
-  /** Returns a field's names in the sure versions. Those that it has only in a fork are doubtful. */
+  /**
+   * Returns a field's names in the sure versions. Those that it has only in a fork are doubtful.
+   */
   private static List<String> namesAlong(
-      Numbered field, FieldNumbers own, List<FieldNumbers> sure, List<List<FieldNumbers>> forks, boolean areLater, List<String> doubtful) {
+      Numbered field,
+      FieldNumbers own,
+      List<FieldNumbers> sure,
+      List<List<FieldNumbers>> forks,
+      boolean areLater,
+      List<String> doubtful) {
     List<String> names = namesOf(field, own, sure, areLater, doubtful);
     for (List<FieldNumbers> fork : forks) {
-      namesOf(field, own, Stream.concat(sure.stream(), fork.stream()).toList(), areLater, doubtful).stream()
+      namesOf(field, own, Stream.concat(sure.stream(), fork.stream()).toList(), areLater, doubtful)
+          .stream()
           .filter(name -> !names.contains(name))
           .forEach(doubtful::add);
     }

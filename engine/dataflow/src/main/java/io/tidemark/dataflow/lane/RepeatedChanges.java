@@ -110,7 +110,8 @@ final class RepeatedChanges {
     } else if (history.has(next)) {
       if (next.tiesWith(known)) {
         // A copy of an earlier record has that record's time.
-        boolean sharesTick = history.is(Fact.LATEST_HAS_OWN_TICK) && next.readMicros() == known.readMicros();
+        boolean sharesTick =
+            history.is(Fact.LATEST_HAS_OWN_TICK) && next.readMicros() == known.readMicros();
         return sharesTick || next.wasReadRightAfter(known) ? Verdict.APPLY : Verdict.DOUBT;
       }
       return next.isPartial() ? Verdict.DOUBT : Verdict.REPEAT;
@@ -196,7 +197,7 @@ final class RepeatedChanges {
               && !next.isOfSnapshot()
               && (history.mayHaveForgotten(next) ? last.precedes(next) : next.mayFollow(last));
       history.add(last);
- history.set(Fact.LATEST_HAS_OWN_TICK, next != null && next.wasReadRightAfter(last));
+      history.set(Fact.LATEST_HAS_OWN_TICK, next != null && next.wasReadRightAfter(last));
     }
     if (!goesOn) {
       // If this is a repeat that was not recognized, the changes after it are needed again.
@@ -206,7 +207,10 @@ final class RepeatedChanges {
       history.beginAfterUnknown(next);
     }
     // What a replay reads right after a change like the latest may be a repeat too.
-    known = last != null && next != null && isLatest(next) && !next.wasReadRightAfter(last) ? next.readAt(last.readMicros()) : next;
+    known =
+        last != null && next != null && isLatest(next) && !next.wasReadRightAfter(last)
+            ? next.readAt(last.readMicros())
+            : next;
   }
 
   private static @Nullable ChangePosition positionOf(@Nullable RecordNote note) {
