@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 /** Aggregates are charged for what they really hold, before they allocate it. */
 class AggregateMemoryTest {
   private static final int MEGABYTE = 1 << 20;
+  private static final String COUNT_OF_TEXTS =
+        "SELECT count(DISTINCT (a * 500 + b / 2)::text) FROM generate_series(1, %d) a, generate_series(0, 999) b";
 
   private final Client client =
       new Client(
@@ -78,23 +80,31 @@ class AggregateMemoryTest {
   @Test
   void aSetOfShortValuesTakesLittleForEach() {
     client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
-    String count =
-        "SELECT count(DISTINCT (a * 500 + b / 2)::text) FROM generate_series(1, %d) a, generate_series(0, 999) b";
 
-    assertThat(client.query(count.formatted(240))).containsExactly("120000");
-    assertRefused(count.formatted(1000));
+    assertThat(client.query(COUNT_OF_TEXTS.formatted(240))).containsExactly("120000");
+    assertRefused(COUNT_OF_TEXTS.formatted(1000));
+  }
+
+  @Test
+  void aQuarterOfAMillionShortValuesNeedNoDisk() {
+    client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
+    SimulatedDisk full = new SimulatedDisk(1);
+    full.setCapacity(0);
+    // As on a node, a part is a 32nd of the pool.
+    client.spillTo(new SpillDisk(full.root()), MEGABYTE / 2);
+
+    assertThat(client.query(COUNT_OF_TEXTS.formatted(500))).containsExactly("250000");
+    assertThat(Client.failureOf(() -> client.query(COUNT_OF_TEXTS.formatted(1000)))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
   }
 
   @Test
   void aSetOfValuesIsChargedAndSpillsWhereItCan() {
     client.memory = new QueryMemory(8 * MEGABYTE, 16 * MEGABYTE);
-    String count =
-        "SELECT count(DISTINCT (a * 500 + b / 2)::text) FROM generate_series(1, %d) a, generate_series(0, 999) b";
 
-    assertRefused(count.formatted(1000));
+    assertRefused(COUNT_OF_TEXTS.formatted(1000));
     client.spillTo(new SpillDisk(new SimulatedDisk(1).root()), MEGABYTE / 2);
-    assertThat(client.query(count.formatted(500))).containsExactly("250000");
-    assertThat(client.query(count.formatted(1000))).containsExactly("500000");
+    assertThat(client.query(COUNT_OF_TEXTS.formatted(500))).containsExactly("250000");
+    assertThat(client.query(COUNT_OF_TEXTS.formatted(1000))).containsExactly("500000");
   }
 
   @Test
