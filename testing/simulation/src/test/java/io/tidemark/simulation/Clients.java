@@ -186,15 +186,17 @@ final class Clients {
 
   private void pin(Session session) {
     referee.allowOnly(
-        session
-            .latest()
-            .thenCompose(
-                snapshot -> session.pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))
+excusingFullDisk(session.latest().thenCompose(
+                snapshot -> session.pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))),
+        CANNOT_CONNECT_NOW);
+  }
+
+  <T> CompletableFuture<T> excusingFullDisk(CompletableFuture<T> operation) {
+    return operation
             .exceptionallyCompose(failure ->
                 isRefusalForFullDisk(failure)
                     ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(failure)),
-        CANNOT_CONNECT_NOW);
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private boolean isRefusalForFullDisk(Throwable failure) {
@@ -225,13 +227,8 @@ final class Clients {
 
   private void migrate(Session session) {
     referee.allowOnly(
-        referee
-            .migrations
-            .migrate(session, simulation.random().nextInt(4) == 0, perhapsCancel())
-            .exceptionallyCompose(failure ->
-                isRefusalForFullDisk(failure)
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(failure)),
+excusingFullDisk(referee.migrations
+            .migrate(session, simulation.random().nextInt(4) == 0, perhapsCancel())),
         CANNOT_CONNECT_NOW,
         STATEMENT_COMPLETION_UNKNOWN,
         QUERY_CANCELED,
@@ -263,7 +260,7 @@ final class Clients {
     return Instant.parse("2026-01-01T00:00:00Z").plus(simulation.now()).toEpochMilli();
   }
 
-  private void withSession(int meanMillis, Consumer<Session> action) {
+  void withSession(int meanMillis, Consumer<Session> action) {
     every(meanMillis, () -> Optional.ofNullable(cluster.anySession()).ifPresent(action));
   }
 

@@ -47,6 +47,11 @@ class ClusterSimulationTest {
     check(Math.ceilDiv(SEEDS, 16), Run::withServingNodes);
   }
 
+  @Test
+  void pinsHoldBesideAViewThatFallsBehind() {
+    assertThat(check(Math.ceilDiv(SEEDS, 32), Run::besideALaggard)).anyMatch(run -> run.pinsReadWhileBehind() > 0);
+  }
+
   @CanIgnoreReturnValue
   private static List<Run.Summary> check(int seeds, LongFunction<Run.Summary> play) {
     SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());

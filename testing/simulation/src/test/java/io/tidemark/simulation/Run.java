@@ -31,6 +31,7 @@ final class Run {
   private final Clients clients;
   private final Nemesis nemesis;
   private Optional<Backups> backups = Optional.empty();
+  private Optional<Laggard> laggard = Optional.empty();
 
   /** What a run did, which the seed alone decides. */
   record Summary(
@@ -40,6 +41,7 @@ final class Run {
       int stepsServed,
       int nodeChanges,
       int diskTurns,
+ int pinsReadWhileBehind,
       List<String> faults,
       Duration took) {}
 
@@ -108,6 +110,13 @@ final class Run {
     return backups.verify();
   }
 
+  /** Adds a view that falls behind again and again, and pins beside it. */
+  static Summary besideALaggard(long seed) {
+    Run run = new Run(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
+    run.laggard = Optional.of(new Laggard(run.clients, run.referee, run.bank, run.simulation.random()));
+    return play(run);
+  }
+
   private static Summary of(long seed, SimulatedCluster.Shape shape) {
     return play(new Run(seed, shape));
   }
@@ -127,6 +136,11 @@ final class Run {
     eventually("the first epoch", Session::latest);
     Bank.SCHEMA.forEach(sql -> await(sql, session().define(sql)));
     await("the counter's row", session().write("INSERT INTO counter VALUES ($1, 0)", 1));
+    laggard.ifPresent(own -> {
+      Laggard.SCHEMA.forEach(sql -> await(sql, session().define(sql)));
+      Laggard.ROWS.forEach(sql -> await(sql, session().write(sql, 0)));
+      own.start();
+    });
     CompletableFuture<Snapshot> ready = session().latest();
     await("the first read", ready);
     clients.start(ready.join().epoch());
@@ -179,6 +193,7 @@ final class Run {
     }
     List.copyOf(clients.pins())
         .forEach(epoch -> await("pinned epoch " + epoch, clients.readPin(session(), epoch)));
+    laggard.ifPresent(own -> own.pins().forEach(pin -> await(pin.toString(), own.read(session(), pin))));
     return new Summary(
         referee.epochsChecked(),
         referee.notesConfirmed(),
@@ -186,6 +201,7 @@ final class Run {
         referee.migrations.servedCount(),
         nemesis.changesDone(),
         nemesis.turns(),
+ laggard.map(Laggard::readsWhileBehind).orElse(0),
         nemesis.history(),
         simulation.now());
   }
