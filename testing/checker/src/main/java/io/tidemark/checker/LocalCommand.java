@@ -1,5 +1,6 @@
 package io.tidemark.checker;
 
+import io.tidemark.checker.workload.BackupDrill;
 import io.tidemark.checker.faults.Cluster;
 import io.tidemark.checker.faults.FaultKind;
 import io.tidemark.checker.faults.Injector;
@@ -49,6 +50,9 @@ final class LocalCommand implements Callable<Integer> {
       description = "Fixes the faults' order and choices. Default: a new one.")
   private long seed = new Random().nextInt(Integer.MAX_VALUE);
 
+  @Option(names = "--restore", description = "Keeps a continuous backup, and at the end checks a cluster that is restored from it.")
+  private boolean restore;
+
   @Mixin private Layout layout = new Layout();
   @Mixin private Load load = new Load();
 
@@ -61,12 +65,17 @@ final class LocalCommand implements Callable<Integer> {
     try (cluster;
         HistoryFile history = new HistoryFile(file)) {
       Injector injector = new Injector(cluster, seed, history);
+      BackupDrill drill = new BackupDrill(cluster.gateways().getFirst(), cluster.backupUrl(), history);
+      Runnable injection = () -> injector.inject(kinds, faults);
       Workload.run(
           cluster.gateways(),
           cluster.broker().address(),
           load,
           history,
-          () -> injector.inject(kinds, faults));
+          restore ? () -> drill.backUpDuring(injection) : injection);
+      if (restore) {
+        drill.readCopy(cluster.restore(), load);
+      }
     }
     int status = VerifyCommand.report(HistoryFile.read(List.of(file)));
     if (status == 0) {

@@ -60,8 +60,7 @@ final class Errors {
   /** A healthy cluster that has the processors for its load refuses nothing as overloaded. */
   static void refusals(History history, Finding finding) {
     for (Request request : history.all(Request.class).toList()) {
-      if (history.faultsDuring(request.call()).findAny().isEmpty()
-          && !Progress.isWarmingUp(request.call(), history)) {
+      if (Progress.isCalm(request.call(), history)) {
         finding.expect(!request.call().failedWith("53000"), "refused with no fault", request);
       }
     }
@@ -106,6 +105,7 @@ final class Errors {
       case "57P03" ->
           history.faultsDuring(call).findAny().isPresent()
               || Progress.isWarmingUp(call, history)
+              || Priorities.explainsRefusal(request, history)
               || tookEpochDuringLargeWrite(request, history);
       case "23505" -> request instanceof Entry.LargeWrite write && write.how() == Reload.DUPLICATE;
       case Call.NO_RIGHT -> request instanceof Entry.Access;

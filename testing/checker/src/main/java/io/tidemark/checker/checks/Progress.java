@@ -27,6 +27,11 @@ final class Progress {
     return call.start() < history.start().time() + WARM_UP;
   }
 
+  /** Returns whether the warm-up was over, and there was no fault. */
+  static boolean isCalm(Call call, History history) {
+    return history.faultsDuring(call).findAny().isEmpty() && !isWarmingUp(call, history);
+  }
+
   /** A healthy cluster's tables trail Kafka by less than 2 s. */
   static void freshness(History history, Finding finding) {
     KafkaLog log = new KafkaLog(history);

@@ -28,8 +28,7 @@ final class Subscriptions {
         finding.expect(call.duration() >= LEAST_PATIENCE, "the stream gave up early", read);
       }
       if (call.succeeded()
-          && history.faultsDuring(call).findAny().isEmpty()
-          && !Progress.isWarmingUp(call, history)
+          && Progress.isCalm(call, history)
           && !LargeWrites.mayHoldUp(read, history)) {
         finding.expect(call.duration() < LONGEST_SILENCE, "the stream fell silent", read);
         history

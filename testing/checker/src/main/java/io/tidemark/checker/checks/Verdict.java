@@ -1,5 +1,6 @@
 package io.tidemark.checker.checks;
 
+import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.History;
 import java.util.ArrayList;
@@ -37,6 +38,16 @@ public record Verdict(List<Finding> findings) {
     }
     if (history.all(Entry.SinksDrained.class).findAny().isPresent()) {
       findings.add(check("Sinks", history, Sinks::exactlyOnce));
+    }
+    if (history.all(Entry.Lag.class).findAny().isPresent()) {
+      findings.add(check("Critical views", history, Priorities::critical));
+      findings.add(check("Views behind", history, Priorities::behind));
+    }
+    if (history.all(Entry.Read.class).anyMatch(read -> read.query() == Query.CLOSED)) {
+      findings.add(check("Closed rows", history, ClosedRows::exact));
+    }
+    if (history.all(Entry.Restored.class).findAny().isPresent()) {
+      findings.add(check("Restore", history, Restores::exact));
     }
     if (history.faults().stream().anyMatch(Entry.Fault::planned)) {
       findings.add(

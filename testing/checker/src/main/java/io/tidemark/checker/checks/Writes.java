@@ -96,7 +96,7 @@ final class Writes {
   }
 
   /** Returns the second column of the row with this key, or -1. */
-  private static long valueOf(Read read, long key) {
+  static long valueOf(Read read, long key) {
     int at =
         Arrays.binarySearch(read.rows(), new long[] {key}, Comparator.comparingLong(row -> row[0]));
     return at < 0 ? -1 : read.rows()[at][1];

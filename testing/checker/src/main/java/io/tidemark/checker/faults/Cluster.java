@@ -1,5 +1,10 @@
 package io.tidemark.checker.faults;
 
+import com.google.common.collect.Iterables;
+import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.nio.file.Files;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
@@ -21,6 +26,8 @@ public final class Cluster implements AutoCloseable {
 
   private static final String HOST = "127.0.0.1:";
   private static final int PORTS_PER_NODE = 3;
+  private static final String BACKUP = "backup";
+  private static final Pattern RESTORED_EPOCH = Pattern.compile("Restoring epoch (\\d+)");
 
   private final Layout layout;
   private final Path dir;
@@ -29,8 +36,9 @@ public final class Cluster implements AutoCloseable {
   private final Network network = new Network(() -> nodes.stream().map(Node::pid).toList());
   private final Thread killAtExit = new Thread(() -> Node.kill(nodes));
   private final KafkaBroker broker;
-  private final String clusterId = UUID.randomUUID().toString();
+  private final List<Node> lostNodes = new ArrayList<>();
   private final @Nullable Path faketime;
+  private String clusterId = UUID.randomUUID().toString();
   private int spares;
 
   private Cluster(Path dir, Layout layout, @Nullable Path faketime) {
@@ -79,6 +87,21 @@ public final class Cluster implements AutoCloseable {
     return broker;
   }
 
+  public String backupUrl() {
+    return "file://" + dir.resolve(BACKUP);
+  }
+
+  /** Kills all nodes, starts new ones from the backup on their ports, and returns its epoch. */
+  public long restore() throws IOException {
+    Node.kill(nodes);
+    lostNodes.addAll(nodes);
+    nodes.clear();
+    clusterId = UUID.randomUUID().toString();
+    startNodes(worker -> List.of("--restore=" + backupUrl(), "--share=" + (worker + 1) + "/" + layout.nodes));
+    Matcher epoch = RESTORED_EPOCH.matcher(Files.readString(nodes.getFirst().log()));
+    return Long.parseLong(epoch.results().findFirst().orElseThrow().group(1));
+  }
+
   List<Node> nodes() {
     return nodes;
   }
@@ -124,7 +147,8 @@ public final class Cluster implements AutoCloseable {
   /** Frees the space of a closed cluster. Its logs stay. */
   public void deleteData() throws IOException {
     Disk.delete(broker.logDir());
-    for (Node node : nodes) {
+    Disk.delete(dir.resolve(BACKUP));
+    for (Node node : Iterables.concat(lostNodes, nodes)) {
       Disk.delete(node.disk().data());
       Disk.delete(node.disk().copy());
     }
@@ -154,24 +178,32 @@ public final class Cluster implements AutoCloseable {
     return arguments;
   }
 
-  private void createNodes() throws IOException {
+  /** Starts the nodes of a new cluster, and gives each worker some further arguments. */
+  private void startNodes(IntFunction<List<String>> ofWorker) throws IOException {
     for (int node = 0; node < layout.nodes; node++) {
       nodes.add(newNode(node, name(node), arguments(node, "--sql=" + sqlPort(node))));
     }
-    int spare = layout.allNodes();
-    for (int node = layout.nodes; node < spare; node++) {
+    for (int node = layout.nodes; node < layout.allNodes(); node++) {
       List<String> arguments = arguments(node, "--roles=serving");
       arguments.add("--sql=" + sqlPort(node));
       nodes.add(newNode(node, name(node), arguments));
     }
-    network.forward(spare, advertisedPort(spare), listeningPort(spare));
-    for (int node = 0; node < spare; node++) {
-      network.forward(node, advertisedPort(node), listeningPort(node));
-      nodes
-          .get(node)
-          .start(node < COORDINATORS ? new String[] {"--create-cluster"} : new String[0]);
+    for (int node = 0; node < layout.allNodes(); node++) {
+      List<String> further = new ArrayList<>(node < layout.nodes ? ofWorker.apply(node) : List.of());
+      if (node < COORDINATORS) {
+        further.add("--create-cluster");
+      }
+      nodes.get(node).start(further.toArray(String[]::new));
     }
     awaitStart();
+  }
+
+  private void createNodes() throws IOException {
+    // The last is for a spare node.
+    for (int node = 0; node <= layout.allNodes(); node++) {
+      network.forward(node, advertisedPort(node), listeningPort(node));
+    }
+    startNodes(_ -> List.of());
     // Only now, since a cluster that the later build had formed would be finalized.
     if (layout.nextRelease != null) {
       Node.kill(List.of(nodes.get(1)));
@@ -181,7 +213,8 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Node newNode(int node, String name, List<String> arguments) throws IOException {
-    return new Node(name, dir, arguments, faketime, start -> layout.build(node, start));
+    Path folder = lostNodes.isEmpty() ? dir : Files.createDirectories(dir.resolve("restored"));
+    return new Node(name, folder, arguments, faketime, start -> layout.build(node, start));
   }
 
   private void awaitStart() {

@@ -47,6 +47,10 @@ final class Node {
     return name;
   }
 
+  Path log() {
+ return log;
+ }
+
   Disk disk() {
     return disk;
   }

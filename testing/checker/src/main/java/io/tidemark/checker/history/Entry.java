@@ -98,11 +98,20 @@ public sealed interface Entry {
   /** A transaction that swaps a table and its view for new ones. */
   record Swap(Call call, int version) implements NewVersion {}
 
-  /** Other DDL, which is judged by its effect on other requests. */
+  /** Another statement, which is judged by its effect on other requests. */
   record Define(Call call, String sql) implements Request {}
 
   /** A query by a user whose GRANT, or else whose REVOKE, has been confirmed. */
   record Access(Call call, String view, boolean granted) implements Request {}
+
+  /** The time from a view's first costly write until it could be read again, or the wait ended. */
+  record Lag(long start, long end, boolean leftBehind, boolean caughtUp) implements Entry {}
+
+  /** A backup that called itself running named this epoch as its newest. */
+  record BackupPoint(long time, long epoch) implements Entry {}
+
+  /** The epoch that a restore named, and the reads of the new cluster. */
+  record Restored(long epoch, List<Read> reads) implements Entry {}
 
   record Release(Call call, long epoch) implements Request {}
 

@@ -1,5 +1,7 @@
 package io.tidemark.checker.model;
 
+import java.util.stream.Stream;
+import io.tidemark.checker.schema.Lagging;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.schema.Query;
@@ -73,12 +75,15 @@ public final class Replay {
               (key, version) -> (key + version) % Schema.BUCKETS == argument);
       case PRICED_GROUPS -> priced(epoch, versions, EventTotals::groups, (_, _) -> true);
       case CURRENT_GROUPS -> priced(epoch, swaps, EventTotals::groups, (_, _) -> true);
+      case CRITICAL -> groupsAndDials(epoch, Lagging.DIALS);
+      case LAGGING -> groupsAndDials(epoch, (long) Lagging.DIALS * Lagging.NOTCHES);
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
       case OFFSETS,
           OFFSETS_OF_VIEW,
           COUNTER,
           COUNTERS,
           PIN,
+ CLOSED,
           BULK,
           BULK_BY_KEYS,
           BULK_BY_INDEX,
@@ -105,6 +110,12 @@ public final class Replay {
                 .filter(row -> wanted.test(row[0], version))
                 .map(row -> new long[] {version, row[0], row[1], row[2] * version})
                 .toList());
+  }
+
+  private Optional<List<long[]>> groupsAndDials(long epoch, long count) {
+    long[] dials = {Lagging.DIALS_GROUP, count, 0};
+    return eventsAt(epoch)
+        .map(totals -> Stream.concat(Stream.of(dials), totals.groups().stream()).toList());
   }
 
   private List<long[]> joined() {

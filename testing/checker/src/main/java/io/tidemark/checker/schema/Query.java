@@ -49,6 +49,9 @@ public enum Query {
       "c.version, added, m.version, count(*) FROM check_current c, check_current_mark m"
           + " GROUP BY c.version, added, m.version"),
   CURRENT_GROUPS("version, g, n, total FROM check_current_groups"),
+  CRITICAL(Lagging.columns("check_critical", 1)),
+  LAGGING(Lagging.columns(Lagging.VIEW, Lagging.NOTCHES)),
+  CLOSED(Windows.COLUMNS),
   PIN("");
 
   private final String rest;

@@ -24,7 +24,7 @@ public final class Schema {
   public static final int COUNTERS = 4;
   public static final int ROWS_PER_WRITE = 3;
 
-  private static final String EVENTS =
+  static final String EVENTS =
       "(SELECT serial, k, amount FROM check_plain"
           + " UNION ALL SELECT serial, k, amount FROM check_transactional) AS events";
   private static final String GROUPS_FROM_EVENTS =

@@ -1,5 +1,6 @@
 package io.tidemark.checker.workload;
 
+import io.tidemark.checker.schema.Windows;
 import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.schema.Events;
@@ -37,11 +38,12 @@ final class EventProducer {
   private final boolean transactional;
   private final int eventsPerSecond;
   private final int keys;
+  private final boolean hasTimes;
   private final long start = Clock.now();
   private long rounds;
   private long bursts;
 
-  EventProducer(Topics topics, Kind kind, int eventsPerSecond, int keys) {
+  EventProducer(Topics topics, Kind kind, int eventsPerSecond, Load load) {
     this.topics = topics;
     firstLog =
         switch (kind) {
@@ -51,7 +53,8 @@ final class EventProducer {
         };
     transactional = kind == Kind.TRANSACTIONAL;
     this.eventsPerSecond = eventsPerSecond;
-    this.keys = keys;
+    keys = load.keys;
+ hasTimes = load.windows;
   }
 
   void runWhile(BooleanSupplier running) {
@@ -110,11 +113,8 @@ final class EventProducer {
 
   private ProducerRecord<byte[], String> event(TopicPartition to, long serial) {
     if (firstLog != Schema.FIRST_UPSERT_LOG) {
-      return new ProducerRecord<>(
-          to.topic(),
-          to.partition(),
-          Longs.toByteArray(serial),
-          Events.json(serial, Events.key(serial, keys)));
+String json = Events.json(serial, Events.key(serial, keys));
+return new ProducerRecord<>(to.topic(), to.partition(), Longs.toByteArray(serial), hasTimes ? Windows.withTime(json, serial) : json);
     }
     int key = Events.upsertKey(serial, keys);
     ProducerRecord<byte[], String> upsert =

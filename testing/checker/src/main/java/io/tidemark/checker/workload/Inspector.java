@@ -7,7 +7,7 @@ import io.tidemark.checker.schema.Query;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Reads what is reloaded or swapped: in lone queries, in a transaction and under a pin. */
+/** Reads what an option adds to the load: in lone queries, in a transaction and under a pin. */
 final class Inspector extends Client {
   private final Session session;
   private final List<Session> pinnedSessions = sessions();

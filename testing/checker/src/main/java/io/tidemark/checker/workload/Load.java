@@ -1,5 +1,8 @@
 package io.tidemark.checker.workload;
 
+import java.util.stream.Stream;
+import java.util.List;
+import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
 import picocli.CommandLine.Option;
 
@@ -33,6 +36,19 @@ public final class Load {
 
   @Option(names = "--sinks", description = "Adds sinks from views, a replaced view and a table.")
   boolean sinks;
+
+  @Option(names = "--behind", description = "Adds a view that falls behind, and a critical one with the same input.")
+  boolean behind;
+
+  @Option(names = "--windows", description = "Adds late events, and a view whose rows close.")
+  boolean windows;
+
+  /** Returns the queries for the views that {@link #behind} and {@link #windows} add. */
+  List<Query> furtherViews() {
+    return Stream.of(Query.CLOSED, Query.CRITICAL, Query.LAGGING)
+        .filter(query -> query == Query.CLOSED ? windows : behind)
+        .toList();
+  }
 
   void validate() {
     if (eventsPerSecond < 100 || writersPerGateway < 1 || keys < Schema.ACCOUNTS) {

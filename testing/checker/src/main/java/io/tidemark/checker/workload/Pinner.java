@@ -1,5 +1,6 @@
 package io.tidemark.checker.workload;
 
+import java.util.function.Function;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.Entry.Read;
@@ -19,10 +20,20 @@ final class Pinner extends Client {
   private final List<Session> pinnedSessions = sessions();
   private final List<Pin> pins = new ArrayList<>();
   private final AtomicInteger newestView;
+  private final List<Query> furtherViews;
 
-  Pinner(List<String> gateways, Consumer<Entry> history, AtomicInteger newestView) {
+  Pinner(List<String> gateways, Consumer<Entry> history, AtomicInteger newestView, List<Query> furtherViews) {
     super(gateways, history);
     this.newestView = newestView;
+this.furtherViews = furtherViews;
+  }
+
+  /** Reads the standing tables and views under a pin, and returns whether all answered. */
+  static boolean readAll(Session session, Read grant, List<Query> furtherViews) {
+    Function<Query, Read> reader = query -> session.readPinned(grant, query, 0);
+    return reader.apply(Query.OFFSETS).call().succeeded()
+        && Auditor.readAll(reader, 0)
+        && furtherViews.stream().allMatch(query -> reader.apply(query).call().succeeded());
   }
 
   @Override
@@ -43,8 +54,7 @@ final class Pinner extends Client {
 
   private void read(Pin pin) {
     Session session = anyOf(pinnedSessions);
-    if (session.readPinned(pin.grant(), Query.OFFSETS, 0).call().succeeded()
-        && Auditor.readAll(query -> session.readPinned(pin.grant(), query, 0), 0)) {
+    if (readAll(session, pin.grant(), furtherViews)) {
       session.readPinned(pin.grant(), Query.NEW_VIEW, pin.view());
     }
   }

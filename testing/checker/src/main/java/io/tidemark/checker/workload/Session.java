@@ -1,5 +1,6 @@
 package io.tidemark.checker.workload;
 
+import java.util.OptionalLong;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -89,6 +90,13 @@ final class Session implements AutoCloseable {
       Clock.sleepMillis(PAUSE_AFTER_FAILURE_MILLIS);
       return failed;
     }
+  }
+
+  /** Returns the number that a query gives, if it gives one. Nothing is recorded. */
+  OptionalLong number(String sql) {
+    List<long[]> rows = new ArrayList<>();
+    var _ = call(open -> rows.addAll(fetchText(open, sql, 0)));
+    return rows.stream().mapToLong(row -> row[0]).findFirst();
   }
 
   Read read(Query query, int argument) {

@@ -1,5 +1,7 @@
 package io.tidemark.checker.workload;
 
+import io.tidemark.checker.schema.Windows;
+import io.tidemark.checker.schema.Lagging;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -19,7 +21,7 @@ import java.util.function.Consumer;
 /** Runs all clients against a cluster, and records them. */
 public final class Workload {
 
-  private static final long DRAIN_MILLIS = 3000;
+  static final long DRAIN_MILLIS = 3000;
   private static final Executor OWN_THREAD = task -> Thread.ofPlatform().daemon().start(task);
 
   private final List<String> gateways;
@@ -54,6 +56,12 @@ public final class Workload {
     if (load.changes) {
       List.of(Reload.setUp(), Migration.setUp(), Revoker.setUp()).forEach(workload::setUp);
     }
+    if (load.behind) {
+      workload.setUp(Lagging.setUp());
+    }
+    if (load.windows) {
+      workload.setUp(Windows.setUp(topics.brokers(), topics.names().getFirst()));
+    }
     SinkReader sinks = new SinkReader(topics, history);
     if (load.sinks) {
       workload.setUp(sinks.setUp());
@@ -62,12 +70,13 @@ public final class Workload {
     try {
       workload.startEvents(topics, load);
       workload.startClients(load);
+ workload.startFurtherViews(load);
       if (load.changes) {
         workload.startChanges();
       }
       meanwhile.run();
     } finally {
-      workload.finish();
+      workload.finish(load);
     }
     if (load.sinks) {
       sinks.readAll(gateways);
@@ -91,10 +100,10 @@ public final class Workload {
     for (EventProducer producer :
         List.of(
             new EventProducer(
-                topics, EventProducer.Kind.PLAIN, load.eventsPerSecond - inTransactions, load.keys),
-            new EventProducer(topics, EventProducer.Kind.TRANSACTIONAL, inTransactions, load.keys),
+                topics, EventProducer.Kind.PLAIN, load.eventsPerSecond - inTransactions, load),
+            new EventProducer(topics, EventProducer.Kind.TRANSACTIONAL, inTransactions, load),
             new EventProducer(
-                topics, EventProducer.Kind.UPSERTS, load.eventsPerSecond / 8, load.keys))) {
+                topics, EventProducer.Kind.UPSERTS, load.eventsPerSecond / 8, load))) {
       producers.add(spawn(() -> producer.runWhile(this::isProducing)));
     }
     LogReader reader = new LogReader(topics, history);
@@ -119,7 +128,18 @@ public final class Workload {
     }
     writers.add(repeat(new ViewBuilder(gateways, history, newestView), () -> writing));
     writers.add(repeat(new Replacer(gateways, history, load.changes ? 5 : 2), () -> writing));
-    readers.add(repeat(new Pinner(gateways, history, newestView), () -> reading));
+    readers.add(repeat(new Pinner(gateways, history, newestView, load.furtherViews()), () -> reading));
+  }
+
+  private void startFurtherViews(Load load) {
+    Query[] queries = load.furtherViews().toArray(Query[]::new);
+    for (int gateway = 0; queries.length > 0 && gateway < gateways.size(); gateway++) {
+      readers.add(repeat(new Inspector(gateways, history, gateway, queries), () -> reading));
+    }
+    if (load.behind) {
+      writers.add(repeat(new Laggard(gateways, history), () -> writing));
+      readers.add(repeat(new Watcher(gateways, history), () -> reading));
+    }
   }
 
   private void startChanges() {
@@ -142,7 +162,7 @@ public final class Workload {
             () -> reading));
   }
 
-  private void finish() {
+  private void finish(Load load) {
     lulls.end();
     writing = false;
     try {
@@ -154,6 +174,9 @@ public final class Workload {
         try (Auditor auditor = new Auditor(gateways, history, gateway, newestView)) {
           auditor.audit(0);
         }
+      }
+      try (Session session = new Session(0, gateways.getFirst(), history)) {
+        load.furtherViews().forEach(query -> session.read(query, 0));
       }
       // Long enough to see that epochs advance with no input.
       Clock.sleepMillis(2000);

@@ -46,6 +46,11 @@ class FaultsUnderLoadTest {
     check(dir, 3, "--kinds=kill-leader,pause,isolate", "--rate=1000", "--keys=2000", "--changes");
   }
 
+  @Test
+  void viewsThatFallBehindOrCloseKeepThemAndSoDoesARestore(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    check(dir, 2, "--kinds=kill-leader,pause", "--rate=1000", "--keys=2000", "--behind", "--windows", "--restore");
+  }
+
   private static void check(Path dir, int faults, String... options) {
     ProcessBuilder check =
         Commands.tidemark(
