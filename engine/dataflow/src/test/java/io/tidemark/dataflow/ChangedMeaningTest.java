@@ -1,7 +1,5 @@
 package io.tidemark.dataflow;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,8 @@ import io.tidemark.types.text.JdkZones;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A view that may no longer take a row back as it got it says so, until it is replaced. */
 class ChangedMeaningTest {
@@ -49,8 +49,10 @@ class ChangedMeaningTest {
           false; t a JOIN t b ON a.id = b.id AND length(repeat('*', a.n + b.n)) > 0
           true; t a JOIN t b ON a.id = b.id AND length(repeat('*', a.n + b.n)) > 0
           """)
-  void suchAnOperatorNoticesThatACostlyRowGoesAlthoughItsViewSkipsRows(boolean isUpdate, String from) {
-    engine.create("CREATE MATERIALIZED VIEW v WITH (on_error = 'skip') AS SELECT count(*) FROM " + from);
+  void suchAnOperatorNoticesThatACostlyRowGoesAlthoughItsViewSkipsRows(
+      boolean isUpdate, String from) {
+    engine.create(
+        "CREATE MATERIALIZED VIEW v WITH (on_error = 'skip') AS SELECT count(*) FROM " + from);
     Relation.View view = (Relation.View) engine.relation("v");
     engine.adopt(engine.catalog().updating(view.withOldOperators(List.of(1))));
     String costly = "2,0," + "a".repeat(3000) + ",100000";
@@ -62,7 +64,8 @@ class ChangedMeaningTest {
       engine.insert("t", "2,0," + "a".repeat(3001) + ",100001");
     }
 
-    assertThatThrownBy(() -> engine.commit().read("v")).hasMessageContaining("a row that now costs too much has gone");
+    assertThatThrownBy(() -> engine.commit().read("v"))
+        .hasMessageContaining("a row that now costs too much has gone");
   }
 
   @Test

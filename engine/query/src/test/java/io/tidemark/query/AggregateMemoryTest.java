@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class AggregateMemoryTest {
   private static final int MEGABYTE = 1 << 20;
   private static final String COUNT_OF_TEXTS =
-        "SELECT count(DISTINCT (a * 500 + b / 2)::text) FROM generate_series(1, %d) a, generate_series(0, 999) b";
+      "SELECT count(DISTINCT (a * 500 + b / 2)::text) FROM generate_series(1, %d) a, generate_series(0, 999) b";
 
   private final Client client =
       new Client(
@@ -94,7 +94,8 @@ class AggregateMemoryTest {
     client.spillTo(new SpillDisk(full.root()), MEGABYTE / 2);
 
     assertThat(client.query(COUNT_OF_TEXTS.formatted(500))).containsExactly("250000");
-    assertThat(Client.failureOf(() -> client.query(COUNT_OF_TEXTS.formatted(1000)))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(Client.failureOf(() -> client.query(COUNT_OF_TEXTS.formatted(1000))))
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
   }
 
   @Test

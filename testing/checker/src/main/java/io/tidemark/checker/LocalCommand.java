@@ -1,11 +1,11 @@
 package io.tidemark.checker;
 
-import io.tidemark.checker.workload.BackupDrill;
 import io.tidemark.checker.faults.Cluster;
 import io.tidemark.checker.faults.FaultKind;
 import io.tidemark.checker.faults.Injector;
 import io.tidemark.checker.faults.Layout;
 import io.tidemark.checker.history.HistoryFile;
+import io.tidemark.checker.workload.BackupDrill;
 import io.tidemark.checker.workload.Load;
 import io.tidemark.checker.workload.Workload;
 import java.io.IOException;
@@ -50,7 +50,10 @@ final class LocalCommand implements Callable<Integer> {
       description = "Fixes the faults' order and choices. Default: a new one.")
   private long seed = new Random().nextInt(Integer.MAX_VALUE);
 
-  @Option(names = "--restore", description = "Keeps a continuous backup, and at the end checks a cluster that is restored from it.")
+  @Option(
+      names = "--restore",
+      description =
+          "Keeps a continuous backup, and at the end checks a cluster that is restored from it.")
   private boolean restore;
 
   @Mixin private Layout layout = new Layout();
@@ -65,7 +68,8 @@ final class LocalCommand implements Callable<Integer> {
     try (cluster;
         HistoryFile history = new HistoryFile(file)) {
       Injector injector = new Injector(cluster, seed, history);
-      BackupDrill drill = new BackupDrill(cluster.gateways().getFirst(), cluster.backupUrl(), history);
+      BackupDrill drill =
+          new BackupDrill(cluster.gateways().getFirst(), cluster.backupUrl(), history);
       Runnable injection = () -> injector.inject(kinds, faults);
       Workload.run(
           cluster.gateways(),

@@ -186,17 +186,19 @@ final class Clients {
 
   private void pin(Session session) {
     referee.allowOnly(
-excusingFullDisk(session.latest().thenCompose(
-                snapshot -> session.pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))),
+        excusingFullDisk(
+            session
+                .latest()
+                .thenCompose(
+                    snapshot -> session.pin(snapshot).thenRun(() -> pins.add(snapshot.epoch())))),
         CANNOT_CONNECT_NOW);
   }
 
   <T> CompletableFuture<T> excusingFullDisk(CompletableFuture<T> operation) {
-    return operation
-            .exceptionallyCompose(failure ->
-                isRefusalForFullDisk(failure)
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(failure));
+    return operation.exceptionallyCompose(failure ->
+        isRefusalForFullDisk(failure)
+            ? CompletableFuture.completedFuture(null)
+            : CompletableFuture.failedFuture(failure));
   }
 
   private boolean isRefusalForFullDisk(Throwable failure) {
@@ -227,8 +229,9 @@ excusingFullDisk(session.latest().thenCompose(
 
   private void migrate(Session session) {
     referee.allowOnly(
-excusingFullDisk(referee.migrations
-            .migrate(session, simulation.random().nextInt(4) == 0, perhapsCancel())),
+        excusingFullDisk(
+            referee.migrations.migrate(
+                session, simulation.random().nextInt(4) == 0, perhapsCancel())),
         CANNOT_CONNECT_NOW,
         STATEMENT_COMPLETION_UNKNOWN,
         QUERY_CANCELED,

@@ -49,7 +49,8 @@ class ClusterSimulationTest {
 
   @Test
   void pinsHoldBesideAViewThatFallsBehind() {
-    assertThat(check(Math.ceilDiv(SEEDS, 32), Run::besideALaggard)).anyMatch(run -> run.pinsReadWhileBehind() > 0);
+    assertThat(check(Math.ceilDiv(SEEDS, 32), Run::besideALaggard))
+        .anyMatch(run -> run.pinsReadWhileBehind() > 0);
   }
 
   @CanIgnoreReturnValue

@@ -72,7 +72,7 @@ final class Laggard {
         pin.isWhole
             ? session.cluster().pinned(pin.epoch).thenCompose(epoch -> readView(session, epoch))
             : CompletableFuture.completedFuture(null);
- return view.thenCompose(_ -> clients.readPin(session, pin.epoch));
+    return view.thenCompose(_ -> clients.readPin(session, pin.epoch));
   }
 
   private void turn(Session session) {
@@ -92,7 +92,9 @@ final class Laggard {
   private CompletableFuture<Void> pin(Session session, Snapshot epoch) {
     boolean isBehindAlone =
         epoch.errors().stream().anyMatch(error -> error.kind() == RelationState.BEHIND)
-            && epoch.whyUnfinished(id -> !epoch.catalog().get(id).name().equals("lagging")).isEmpty();
+            && epoch
+                .whyUnfinished(id -> !epoch.catalog().get(id).name().equals("lagging"))
+                .isEmpty();
     isRefused = isBehindAlone;
     return session
         .pin(epoch)
@@ -122,7 +124,9 @@ final class Laggard {
         .thenAcceptBoth(
             session.query(Bank.OFFSETS + " WHERE source = 'cheques'", epoch),
             (rows, offsets) -> {
-              assertThat(rows).as("lagging at epoch %d", epoch.epoch()).containsExactly("0 " + chequesBefore(offsets));
+              assertThat(rows)
+                  .as("lagging at epoch %d", epoch.epoch())
+                  .containsExactly("0 " + chequesBefore(offsets));
               readsWhileBehind += isRefused ? 1 : 0;
             });
   }

@@ -41,7 +41,7 @@ final class Run {
       int stepsServed,
       int nodeChanges,
       int diskTurns,
- int pinsReadWhileBehind,
+      int pinsReadWhileBehind,
       List<String> faults,
       Duration took) {}
 
@@ -113,7 +113,8 @@ final class Run {
   /** Adds a view that falls behind again and again, and pins beside it. */
   static Summary besideALaggard(long seed) {
     Run run = new Run(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
-    run.laggard = Optional.of(new Laggard(run.clients, run.referee, run.bank, run.simulation.random()));
+    run.laggard =
+        Optional.of(new Laggard(run.clients, run.referee, run.bank, run.simulation.random()));
     return play(run);
   }
 
@@ -193,7 +194,8 @@ final class Run {
     }
     List.copyOf(clients.pins())
         .forEach(epoch -> await("pinned epoch " + epoch, clients.readPin(session(), epoch)));
-    laggard.ifPresent(own -> own.pins().forEach(pin -> await(pin.toString(), own.read(session(), pin))));
+    laggard.ifPresent(
+        own -> own.pins().forEach(pin -> await(pin.toString(), own.read(session(), pin))));
     return new Summary(
         referee.epochsChecked(),
         referee.notesConfirmed(),
@@ -201,7 +203,7 @@ final class Run {
         referee.migrations.servedCount(),
         nemesis.changesDone(),
         nemesis.turns(),
- laggard.map(Laggard::readsWhileBehind).orElse(0),
+        laggard.map(Laggard::readsWhileBehind).orElse(0),
         nemesis.history(),
         simulation.now());
   }

@@ -33,7 +33,8 @@ final class ClosedRows {
       }
       long[][] right = totals.closedBy(watermark);
       long[][] shown = Arrays.stream(read.rows()).filter(row -> row[0] >= 0).toArray(long[][]::new);
-      finding.expect(Arrays.deepEquals(right, shown), () -> Contents.difference(right, shown), read);
+      finding.expect(
+          Arrays.deepEquals(right, shown), () -> Contents.difference(right, shown), read);
     }
     for (int partition = 0; partition < Schema.PARTITIONS; partition++) {
       var _ = totals.advanceTo(partition, Long.MAX_VALUE);

@@ -28,21 +28,28 @@ final class Priorities {
   static void behind(History history, Finding finding) {
     Contents.compare(history, finding, Query.LAGGING);
     finding.expect(history.all(Lag.class).anyMatch(Lag::leftBehind), "it was never left behind");
-    history.all(Lag.class).forEach(lag -> finding.expect(lag.caughtUp(), "it did not catch up", lag));
+    history
+        .all(Lag.class)
+        .forEach(lag -> finding.expect(lag.caughtUp(), "it did not catch up", lag));
     for (Read read : reads(history, Query.LAGGING)) {
       Call call = read.call();
       if (read.mode() == Mode.PINNED) {
         boolean blamesView = call.failedWith("55000") || call.message().contains(Lagging.VIEW);
         finding.expect(
-            call.succeeded() || !(blamesView || Progress.isCalm(call, history)), "a pin cannot read it", read);
+            call.succeeded() || !(blamesView || Progress.isCalm(call, history)),
+            "a pin cannot read it",
+            read);
       }
     }
   }
 
-  /** Returns whether a request was refused, in that view's name, while it may have had work left. */
+  /**
+   * Returns whether a request was refused, in that view's name, while it may have had work left.
+   */
   static boolean explainsRefusal(Entry.Request request, History history) {
     return request instanceof Read read
-        && (read.query() == Query.PIN || (read.query() == Query.LAGGING && read.mode() != Mode.PINNED))
+        && (read.query() == Query.PIN
+            || (read.query() == Query.LAGGING && read.mode() != Mode.PINNED))
         && read.call().message().contains(Lagging.VIEW)
         && history
             .all(Lag.class)

@@ -25,11 +25,13 @@ final class Restores {
   static void exact(History history, Finding finding) {
     Restored restored = history.all(Restored.class).findFirst().orElseThrow();
     for (BackupPoint point : history.all(BackupPoint.class).toList()) {
-      finding.expect(restored.epoch() >= point.epoch(), "epoch " + restored.epoch() + " was restored", point);
+      finding.expect(
+          restored.epoch() >= point.epoch(), "epoch " + restored.epoch() + " was restored", point);
       history
           .newestBefore(point.time() - GREATEST_AGE)
           .ifPresent(seen ->
-              finding.expect(point.epoch() >= seen.epoch(), "a running backup was 10 s old", seen, point));
+              finding.expect(
+                  point.epoch() >= seen.epoch(), "a running backup was 10 s old", seen, point));
     }
     History copy =
         new History(
@@ -42,7 +44,8 @@ final class Restores {
       finding.expect(read.call().succeeded(), "the copy cannot be read", read);
     }
     List<Read> offsets = copy.answers(Query.OFFSETS);
-    offsets.forEach(read -> finding.expect(read.epoch() > lastEpoch, "an epoch is used again", read));
+    offsets.forEach(
+        read -> finding.expect(read.epoch() > lastEpoch, "an epoch is used again", read));
     finding.expect(
         !offsets.isEmpty() && new KafkaLog(history).oldestMissing(offsets.getLast()).isEmpty(),
         "the copy never showed the last events");

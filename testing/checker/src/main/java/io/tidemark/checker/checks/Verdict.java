@@ -1,8 +1,8 @@
 package io.tidemark.checker.checks;
 
-import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.History;
+import io.tidemark.checker.schema.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;

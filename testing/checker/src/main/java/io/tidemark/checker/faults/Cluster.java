@@ -1,14 +1,11 @@
 package io.tidemark.checker.faults;
 
 import com.google.common.collect.Iterables;
-import java.util.function.IntFunction;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.nio.file.Files;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +97,8 @@ public final class Cluster implements AutoCloseable {
     lostNodes.addAll(nodes);
     nodes.clear();
     clusterId = UUID.randomUUID().toString();
-    startNodes(worker -> List.of("--restore=" + backupUrl(), "--share=" + (worker + 1) + "/" + layout.nodes));
+    startNodes(worker ->
+        List.of("--restore=" + backupUrl(), "--share=" + (worker + 1) + "/" + layout.nodes));
     Matcher epoch = RESTORED_EPOCH.matcher(Files.readString(nodes.getFirst().log()));
     return Long.parseLong(epoch.results().findFirst().orElseThrow().group(1));
   }
@@ -189,7 +190,8 @@ public final class Cluster implements AutoCloseable {
       nodes.add(newNode(node, name(node), arguments));
     }
     for (int node = 0; node < layout.allNodes(); node++) {
-      List<String> further = new ArrayList<>(node < layout.nodes ? ofWorker.apply(node) : List.of());
+      List<String> further =
+          new ArrayList<>(node < layout.nodes ? ofWorker.apply(node) : List.of());
       if (node < COORDINATORS) {
         further.add("--create-cluster");
       }

@@ -48,8 +48,8 @@ final class Node {
   }
 
   Path log() {
- return log;
- }
+    return log;
+  }
 
   Disk disk() {
     return disk;

@@ -1,9 +1,8 @@
 package io.tidemark.checker.model;
 
-import java.util.stream.Stream;
-import io.tidemark.checker.schema.Lagging;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.History;
+import io.tidemark.checker.schema.Lagging;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
 import java.util.HashMap;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Walks through a history's epochs. Three things fix all answers at an epoch: its offsets, how far
@@ -83,7 +83,7 @@ public final class Replay {
           COUNTER,
           COUNTERS,
           PIN,
- CLOSED,
+          CLOSED,
           BULK,
           BULK_BY_KEYS,
           BULK_BY_INDEX,

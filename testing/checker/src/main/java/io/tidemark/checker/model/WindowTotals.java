@@ -41,7 +41,8 @@ public final class WindowTotals {
     windows
         .headMap(watermark / Windows.WINDOW_SECONDS)
         .forEach((number, window) -> {
-          long[] group = groups.computeIfAbsent(number % Schema.GROUPS, key -> new long[] {key, 0, 0});
+          long[] group =
+              groups.computeIfAbsent(number % Schema.GROUPS, key -> new long[] {key, 0, 0});
           group[1] += window[0];
           group[2] += window[1] * number;
         });

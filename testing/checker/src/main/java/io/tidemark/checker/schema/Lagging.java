@@ -31,8 +31,10 @@ public final class Lagging {
         "INSERT INTO check_notches SELECT id, 0 FROM generate_series(1, " + NOTCHES + ") AS id",
         view("check_critical", "critical", "check_dials"),
         // The condition always holds, but makes the join emit each pair.
-        view(VIEW, "normal", "check_dials d JOIN check_notches n ON d.kind = n.kind"
-            + " AND d.id + n.id > 0"));
+        view(
+            VIEW,
+            "normal",
+            "check_dials d JOIN check_notches n ON d.kind = n.kind" + " AND d.id + n.id > 0"));
   }
 
   /** Returns the rest of a query whose total for the table is 0 if the view agrees with that. */

@@ -57,7 +57,9 @@ public final class Windows {
    */
   public static long second(long serial) {
     long bits = Events.mix(serial + 1) >>> 1;
-    return FIRST_SECOND + serial / Schema.LOGS - (bits % 10 == 0 ? bits / 10 % (2 * DELAY_SECONDS) : 0);
+    return FIRST_SECOND
+        + serial / Schema.LOGS
+        - (bits % 10 == 0 ? bits / 10 % (2 * DELAY_SECONDS) : 0);
   }
 
   /** Adds its time to an event's JSON. */

@@ -23,7 +23,8 @@ public record BackupDrill(String gateway, String url, Consumer<Entry> history) {
     try (Session session = new Session(0, gateway, history)) {
       long wanted = session.number("SELECT current_epoch()").orElse(Long.MAX_VALUE);
       if (!Clock.await(LIMIT, () -> hasPointFrom(wanted, session))) {
-        history.accept(new Entry.Breakdown(Clock.now(), "the backup did not reach epoch " + wanted));
+        history.accept(
+            new Entry.Breakdown(Clock.now(), "the backup did not reach epoch " + wanted));
       }
     }
     define("ALTER BACKUP check_backup PAUSE");

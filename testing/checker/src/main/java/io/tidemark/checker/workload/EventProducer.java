@@ -1,10 +1,10 @@
 package io.tidemark.checker.workload;
 
-import io.tidemark.checker.schema.Windows;
 import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.schema.Events;
 import io.tidemark.checker.schema.Schema;
+import io.tidemark.checker.schema.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class EventProducer {
     transactional = kind == Kind.TRANSACTIONAL;
     this.eventsPerSecond = eventsPerSecond;
     keys = load.keys;
- hasTimes = load.windows;
+    hasTimes = load.windows;
   }
 
   void runWhile(BooleanSupplier running) {
@@ -113,8 +113,12 @@ final class EventProducer {
 
   private ProducerRecord<byte[], String> event(TopicPartition to, long serial) {
     if (firstLog != Schema.FIRST_UPSERT_LOG) {
-String json = Events.json(serial, Events.key(serial, keys));
-return new ProducerRecord<>(to.topic(), to.partition(), Longs.toByteArray(serial), hasTimes ? Windows.withTime(json, serial) : json);
+      String json = Events.json(serial, Events.key(serial, keys));
+      return new ProducerRecord<>(
+          to.topic(),
+          to.partition(),
+          Longs.toByteArray(serial),
+          hasTimes ? Windows.withTime(json, serial) : json);
     }
     int key = Events.upsertKey(serial, keys);
     ProducerRecord<byte[], String> upsert =

@@ -13,7 +13,8 @@ import java.util.function.Consumer;
 final class Laggard extends Client {
   private static final Duration LONGEST_PUSH = Duration.ofSeconds(15);
   private static final Duration CATCHING_UP_LIMIT = Duration.ofSeconds(120);
-  private static final String STORED_INPUT = "SELECT value FROM tidemark.decisions WHERE name = 'stored_input_bytes'";
+  private static final String STORED_INPUT =
+      "SELECT value FROM tidemark.decisions WHERE name = 'stored_input_bytes'";
 
   private final List<Session> sessions = sessions();
 

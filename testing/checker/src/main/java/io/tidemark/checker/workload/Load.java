@@ -1,9 +1,9 @@
 package io.tidemark.checker.workload;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
+import java.util.List;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** The size of the load. */
@@ -37,7 +37,9 @@ public final class Load {
   @Option(names = "--sinks", description = "Adds sinks from views, a replaced view and a table.")
   boolean sinks;
 
-  @Option(names = "--behind", description = "Adds a view that falls behind, and a critical one with the same input.")
+  @Option(
+      names = "--behind",
+      description = "Adds a view that falls behind, and a critical one with the same input.")
   boolean behind;
 
   @Option(names = "--windows", description = "Adds late events, and a view whose rows close.")

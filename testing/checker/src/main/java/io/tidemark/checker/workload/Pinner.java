@@ -1,6 +1,5 @@
 package io.tidemark.checker.workload;
 
-import java.util.function.Function;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.Entry.Read;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Pins epochs and reads them again on any gateway. It keeps its first pin for the whole run. */
 final class Pinner extends Client {
@@ -22,10 +22,14 @@ final class Pinner extends Client {
   private final AtomicInteger newestView;
   private final List<Query> furtherViews;
 
-  Pinner(List<String> gateways, Consumer<Entry> history, AtomicInteger newestView, List<Query> furtherViews) {
+  Pinner(
+      List<String> gateways,
+      Consumer<Entry> history,
+      AtomicInteger newestView,
+      List<Query> furtherViews) {
     super(gateways, history);
     this.newestView = newestView;
-this.furtherViews = furtherViews;
+    this.furtherViews = furtherViews;
   }
 
   /** Reads the standing tables and views under a pin, and returns whether all answered. */

@@ -1,14 +1,14 @@
 package io.tidemark.checker.workload;
 
-import io.tidemark.checker.schema.Windows;
-import io.tidemark.checker.schema.Lagging;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
+import io.tidemark.checker.schema.Lagging;
 import io.tidemark.checker.schema.Migration;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Reload;
 import io.tidemark.checker.schema.Schema;
+import io.tidemark.checker.schema.Windows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +70,7 @@ public final class Workload {
     try {
       workload.startEvents(topics, load);
       workload.startClients(load);
- workload.startFurtherViews(load);
+      workload.startFurtherViews(load);
       if (load.changes) {
         workload.startChanges();
       }
@@ -128,7 +128,8 @@ public final class Workload {
     }
     writers.add(repeat(new ViewBuilder(gateways, history, newestView), () -> writing));
     writers.add(repeat(new Replacer(gateways, history, load.changes ? 5 : 2), () -> writing));
-    readers.add(repeat(new Pinner(gateways, history, newestView, load.furtherViews()), () -> reading));
+    readers.add(
+        repeat(new Pinner(gateways, history, newestView, load.furtherViews()), () -> reading));
   }
 
   private void startFurtherViews(Load load) {

@@ -1,9 +1,9 @@
 package io.tidemark.checker.checks;
 
-import io.tidemark.checker.history.Call;
 import static io.tidemark.checker.checks.Story.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.schema.Events;
 import io.tidemark.checker.schema.Query;
@@ -76,6 +76,15 @@ class ClosedRowsTest {
     rows.add(row(Windows.WATERMARK_ROW, watermark, 0));
     rows.addAll(List.of(closed));
     Call call = story.call("");
-    story.add(new Entry.Read(call, Query.CLOSED, 0, Entry.Mode.PINNED, call.start(), epoch, epoch, rows.toArray(long[][]::new)));
+    story.add(
+        new Entry.Read(
+            call,
+            Query.CLOSED,
+            0,
+            Entry.Mode.PINNED,
+            call.start(),
+            epoch,
+            epoch,
+            rows.toArray(long[][]::new)));
   }
 }

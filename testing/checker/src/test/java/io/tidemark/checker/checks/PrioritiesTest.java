@@ -50,7 +50,8 @@ class PrioritiesTest {
     story.offsets(4, 0);
     story.read(Query.LAGGING, 0, 4, row(Lagging.DIALS_GROUP, PAIRS, 0));
     story.offsets(5, 0);
-    story.breaks(BEHIND, () -> story.read(Query.LAGGING, 0, 5, row(Lagging.DIALS_GROUP, PAIRS, -1)));
+    story.breaks(
+        BEHIND, () -> story.read(Query.LAGGING, 0, 5, row(Lagging.DIALS_GROUP, PAIRS, -1)));
   }
 
   @Test
@@ -95,6 +96,8 @@ class PrioritiesTest {
 
   private void refuse(Query query, Mode mode, String code, String message) {
     Call call = new Call(0, story.now(), story.call(code).end(), code, message);
-    story.add(new Read(call, query, 0, mode, call.start(), Entry.NO_EPOCH, Entry.NO_EPOCH, new long[0][]));
+    story.add(
+        new Read(
+            call, query, 0, mode, call.start(), Entry.NO_EPOCH, Entry.NO_EPOCH, new long[0][]));
   }
 }

@@ -47,8 +47,17 @@ class FaultsUnderLoadTest {
   }
 
   @Test
-  void viewsThatFallBehindOrCloseKeepThemAndSoDoesARestore(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
-    check(dir, 2, "--kinds=kill-leader,pause", "--rate=1000", "--keys=2000", "--behind", "--windows", "--restore");
+  void viewsThatFallBehindOrCloseKeepThemAndSoDoesARestore(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    check(
+        dir,
+        2,
+        "--kinds=kill-leader,pause",
+        "--rate=1000",
+        "--keys=2000",
+        "--behind",
+        "--windows",
+        "--restore");
   }
 
   private static void check(Path dir, int faults, String... options) {
