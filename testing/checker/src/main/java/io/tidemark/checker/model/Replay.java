@@ -75,8 +75,7 @@ public final class Replay {
               (key, version) -> (key + version) % Schema.BUCKETS == argument);
       case PRICED_GROUPS -> priced(epoch, versions, EventTotals::groups, (_, _) -> true);
       case CURRENT_GROUPS -> priced(epoch, swaps, EventTotals::groups, (_, _) -> true);
-      case CRITICAL -> groupsAndDials(epoch, Lagging.DIALS);
-      case LAGGING -> groupsAndDials(epoch, (long) Lagging.DIALS * Lagging.NOTCHES);
+      case CRITICAL, LAGGING -> groupsAndDials(epoch);
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
       case OFFSETS,
           OFFSETS_OF_VIEW,
@@ -112,8 +111,8 @@ public final class Replay {
                 .toList());
   }
 
-  private Optional<List<long[]>> groupsAndDials(long epoch, long count) {
-    long[] dials = {Lagging.DIALS_GROUP, count, 0};
+  private Optional<List<long[]>> groupsAndDials(long epoch) {
+    long[] dials = {Lagging.DIALS_GROUP, 0, 0};
     return eventsAt(epoch)
         .map(totals -> Stream.concat(Stream.of(dials), totals.groups().stream()).toList());
   }

@@ -9,15 +9,16 @@ import java.util.List;
  */
 public final class Lagging {
   public static final String VIEW = "check_lagging";
-  public static final String TURN = "UPDATE check_dials SET turns = turns + 1";
 
   /** The key of the row for the table. */
   public static final int DIALS_GROUP = -1;
 
-  public static final int DIALS = 400;
+  public static final int DIALS = 6400;
 
-  /** With how many rows the view that lags pairs each dial. */
-  public static final int NOTCHES = 4000;
+  /** With how many rows the view that lags pairs each dial that has been turned. */
+  static final int NOTCHES = 4000;
+
+  private static final String TURNED = "(SELECT * FROM check_dials WHERE turns > 0) AS d";
 
   private Lagging() {}
 
@@ -29,18 +30,23 @@ public final class Lagging {
         "CREATE TABLE check_notches (id bigint PRIMARY KEY, kind bigint)",
         "INSERT INTO check_dials SELECT id, 0, 0 FROM generate_series(1, " + DIALS + ") AS id",
         "INSERT INTO check_notches SELECT id, 0 FROM generate_series(1, " + NOTCHES + ") AS id",
-        view("check_critical", "critical", "check_dials"),
+        turn(1),
+        view("check_critical", "critical", TURNED),
         // The condition always holds, but makes the join emit each pair.
-        view(
-            VIEW,
-            "normal",
-            "check_dials d JOIN check_notches n ON d.kind = n.kind" + " AND d.id + n.id > 0"));
+        view(VIEW, "normal", TURNED + " JOIN check_notches n ON d.kind = n.kind AND d.id + n.id > 0"));
   }
 
-  /** Returns the rest of a query whose total for the table is 0 if the view agrees with that. */
+  public static String turn(int dials) {
+    return "UPDATE check_dials SET turns = turns + 1 WHERE id <= " + dials;
+  }
+
+  /** Returns the rest of a query whose row for the table has zeros if the view agrees with that. */
   static String columns(String view, int rowsPerDial) {
-    return "g, n, total - CASE g WHEN %d THEN %d * (SELECT sum(turns) FROM check_dials) ELSE 0 END FROM %s"
-        .formatted(DIALS_GROUP, rowsPerDial, view);
+    return """
+    g, n - CASE g WHEN %1$d THEN %2$d * (SELECT count(*) FROM %3$s) ELSE 0 END,
+    total - CASE g WHEN %1$d THEN %2$d * (SELECT sum(turns) FROM %3$s) ELSE 0 END FROM %4$s\
+    """
+        .formatted(DIALS_GROUP, rowsPerDial, TURNED, view);
   }
 
   private static String view(String name, String priority, String dials) {

@@ -22,8 +22,7 @@ class PrioritiesTest {
   private static final String BEHIND = "Views behind";
   private static final String ERRORS = "Allowed errors";
   private static final long[] GROUP = row(KEY % Schema.GROUPS, 1, AMOUNT);
-  private static final long[] DIALS = row(Lagging.DIALS_GROUP, Lagging.DIALS, 0);
-  private static final long PAIRS = (long) Lagging.DIALS * Lagging.NOTCHES;
+  private static final long[] DIALS = row(Lagging.DIALS_GROUP, 0, 0);
 
   private final Story story = new Story();
 
@@ -48,10 +47,10 @@ class PrioritiesTest {
   void viewThatAnswersBeforeItHasCaughtUp() {
     lagFor(5);
     story.offsets(4, 0);
-    story.read(Query.LAGGING, 0, 4, row(Lagging.DIALS_GROUP, PAIRS, 0));
+    story.read(Query.LAGGING, 0, 4, DIALS);
     story.offsets(5, 0);
     story.breaks(
-        BEHIND, () -> story.read(Query.LAGGING, 0, 5, row(Lagging.DIALS_GROUP, PAIRS, -1)));
+        BEHIND, () -> story.read(Query.LAGGING, 0, 5, row(Lagging.DIALS_GROUP, 0, -1)));
   }
 
   @Test
