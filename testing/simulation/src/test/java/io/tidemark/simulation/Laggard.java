@@ -118,9 +118,8 @@ final class Laggard {
   }
 
   private CompletableFuture<Void> readView(Session session, Snapshot epoch) {
-    String sql = "SELECT turns - %d * (SELECT sum(turns) FROM dials), cheques FROM lagging";
     return session
-        .query(sql.formatted(NOTCHES), epoch)
+        .query("SELECT turns - %d * (SELECT sum(turns) FROM dials), cheques FROM lagging".formatted(NOTCHES), epoch)
         .thenAcceptBoth(
             session.query(Bank.OFFSETS + " WHERE source = 'cheques'", epoch),
             (rows, offsets) -> {

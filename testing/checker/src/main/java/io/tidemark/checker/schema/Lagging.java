@@ -33,7 +33,10 @@ public final class Lagging {
         turn(1),
         view("check_critical", "critical", TURNED),
         // The condition always holds, but makes the join emit each pair.
-        view(VIEW, "normal", TURNED + " JOIN check_notches n ON d.kind = n.kind AND d.id + n.id > 0"));
+        view(
+            VIEW,
+            "normal",
+            TURNED + " JOIN check_notches n ON d.kind = n.kind AND d.id + n.id > 0"));
   }
 
   public static String turn(int dials) {

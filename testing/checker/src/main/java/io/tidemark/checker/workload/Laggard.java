@@ -42,7 +42,8 @@ final class Laggard extends Client {
     long start = Clock.now();
     leftBehind = false;
     // The last write must be a confirmed one, or it could bring more work after the end.
-    boolean caughtUp = Clock.await(CATCHING_UP_LIMIT, this::turn) && Clock.await(CATCHING_UP_LIMIT, this::answers);
+    boolean caughtUp =
+        Clock.await(CATCHING_UP_LIMIT, this::turn) && Clock.await(CATCHING_UP_LIMIT, this::answers);
     long end = Clock.now();
     history.accept(new Entry.Lag(start, end, leftBehind, caughtUp));
     if (!leftBehind || end - start < SHORTEST_LAG) {

@@ -49,8 +49,7 @@ class PrioritiesTest {
     story.offsets(4, 0);
     story.read(Query.LAGGING, 0, 4, DIALS);
     story.offsets(5, 0);
-    story.breaks(
-        BEHIND, () -> story.read(Query.LAGGING, 0, 5, row(Lagging.DIALS_GROUP, 0, -1)));
+    story.breaks(BEHIND, () -> story.read(Query.LAGGING, 0, 5, row(Lagging.DIALS_GROUP, 0, -1)));
   }
 
   @Test
