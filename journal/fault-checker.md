@@ -306,6 +306,19 @@ That one first ran as `FaultsUnderLoadTest`, on cores that the simulation kept f
 
 On 86ffcd39, `ClusterSimulationTest` passed with `-DfirstSeed=20000 -Dseeds=1000`: 1,625 runs with 29,814 faults.
 
+## Views that fall behind or close, and a restore
+
+The hard part was a view that falls behind on any machine, without making the others stale.
+
+| The view's work | Result on three CPUs |
+| --- | --- |
+| A join with `md5` for each pair | Epochs took half a second, and the critical view trailed by over 2 s for 3 s. A join's burst is limited in bytes, and the manual allows that until a costly view is noticed. |
+| A fixed number of cheap pairs | Cold nodes needed 47 s for three writes, and warm ones 0.4 s for one, which is too short to be left behind for. |
+| Cheap pairs, doubled until the view is left behind for 2 s | Chosen. Once the nodes were warm, eleven such spells and nine faults broke nothing. |
+
+Cold nodes on three CPUs miss the limit of freshness in the first 20 s, also without these options. A restored cluster reads on at once, so its views are compared with its own offsets, and its tables with
+the original's answers around the restored epoch. `PrioritiesTest`, `ClosedRowsTest` and `RestoresTest` break each new rule.
+
 ## Wrong guesses
 
 - That `max_staleness` covers any query. It does not apply to one that reads only system tables, so

@@ -38,3 +38,9 @@ except that `ClusterSimulationTest` is entered with 239 s instead of its 950. Th
 One test failed by chance. `MembershipTest` claimed the ports of one node and then grew to more, into ports that anyone could take. A cluster now claims
 room to grow. Reading `FreePorts` showed two more hazards, neither seen in a run. It tried to bind ports before it had claimed them, and short ranges
 could leave no gap for a long one.
+
+## The checks beside the tests
+
+All tests waited for a build with Error Prone, whose modules follow one another. On 16 shared CPUs it took 140 s and kept five busy, and in CI up to 210 s. A build without checks took 30 s.
+A full run now begins with that one, and `CheckedBuildTest` makes the other in a copy. That costs two CPU-minutes more. A process in the background would have done too,
+but the runner could not have kept it off the timed tests' CPUs. The gain for a whole run has not been measured.

@@ -63,6 +63,8 @@ run_tests() {
       *) runner+=("$argument") ;;
     esac
   done
+  # A full run has the checks in CheckedBuildTest, so that no other test waits for them.
+  ((${#runner[@]})) || maven+=(-Dquick)
   cd "$home" || exit
   if $build; then
     echo "tidemark: building" >&2
