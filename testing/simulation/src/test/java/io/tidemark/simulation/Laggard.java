@@ -119,7 +119,10 @@ final class Laggard {
 
   private CompletableFuture<Void> readView(Session session, Snapshot epoch) {
     return session
-        .query("SELECT turns - %d * (SELECT sum(turns) FROM dials), cheques FROM lagging".formatted(NOTCHES), epoch)
+        .query(
+            "SELECT turns - %d * (SELECT sum(turns) FROM dials), cheques FROM lagging"
+                .formatted(NOTCHES),
+            epoch)
         .thenAcceptBoth(
             session.query(Bank.OFFSETS + " WHERE source = 'cheques'", epoch),
             (rows, offsets) -> {

@@ -12,7 +12,8 @@ import org.junit.jupiter.api.io.TempDir;
 class CheckedBuildTest {
   @Test
   void allCodePassesTheFormatterErrorProneAndNullAway(@TempDir Path dir) {
-    ProcessBuilder build = new ProcessBuilder(Commands.home() + "/testing/runner/checked-build", dir.toString());
+    ProcessBuilder build =
+        new ProcessBuilder(Commands.home() + "/testing/runner/checked-build", dir.toString());
     build.environment().put("JAVA_HOME", System.getProperty("java.home"));
 
     Commands.Result result = Commands.run(build, Duration.ofMinutes(30));
