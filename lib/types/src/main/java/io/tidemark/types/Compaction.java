@@ -1,5 +1,7 @@
 package io.tidemark.types;
 
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -46,6 +48,13 @@ public final class Compaction {
 
   public static boolean isCompressed(byte[] bytes) {
     return bytes.length > 0 && bytes[0] == (byte) GZIPInputStream.GZIP_MAGIC;
+  }
+
+  /** Returns the length without compression, which gzip has in its last four bytes. */
+  public static long plainLength(byte[] bytes) {
+    return isCompressed(bytes)
+        ? Integer.toUnsignedLong(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - Integer.BYTES))
+        : bytes.length;
   }
 
   public static InputStream expanding(byte[] compressed) throws IOException {

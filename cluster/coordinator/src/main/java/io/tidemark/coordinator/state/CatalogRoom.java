@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.Compaction;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -33,6 +35,9 @@ public final class CatalogRoom {
   /** Stands for the graph of a relation that has none. */
   private static final int DEFINITION_BYTES = 1024;
 
+  /** A definition may always grow by so much. */
+  private static final int REPAIR_BYTES = 64 << 10;
+
   private static final TableCount OF_UPSERTS = new TableCount(2, 0);
   private static final TableCount OF_AN_EARLIER_RELEASE = new TableCount(1, 0);
 
@@ -56,8 +61,7 @@ public final class CatalogRoom {
       return;
     }
     // Old versions do not count, or no view with many dependents could be repaired. Young tables
-    // take
-    // a third of their estimate, so both versions fit for that long.
+    // take a third of their estimate, so both versions fit for that long.
     List<Relation> lasting = new ArrayList<>(after.userRelations());
     Set<RelationId> replaced =
         after.builds().stream().flatMap(build -> build.replaces().stream()).collect(toSet());
@@ -65,7 +69,7 @@ public final class CatalogRoom {
     boolean grows =
         lasting.stream()
             .anyMatch(relation ->
-                relation.id().value() >= before.nextId() && addsTables(relation, after));
+                relation.id().value() >= before.nextId() && needsMoreRoom(relation, after));
     Size afterwards = sizeOf(lasting);
     for (Heap heap : heaps.apply(placement)) {
       long limit = heap.bytes / 2;
@@ -75,19 +79,18 @@ public final class CatalogRoom {
     }
   }
 
-  private boolean addsTables(Relation added, Catalog catalog) {
+  private boolean needsMoreRoom(Relation added, Catalog catalog) {
     Relation old =
         catalog
             .buildOf(added.id())
             .flatMap(build -> build.predecessorOf(added.id()))
             .map(catalog::get)
             .orElse(null);
-    if (old instanceof Relation.View view
-        && view.graph() != null
-        && view.graph().tables() == null) {
-      return false;
+    if (old == null || bytesOf(added) > bytesOf(old) + REPAIR_BYTES) {
+      return true;
     }
-    return old == null || tablesOf(List.of(added)) > tablesOf(List.of(old));
+    boolean isUncounted = old instanceof Relation.View view && view.graph() != null && view.graph().tables() == null;
+    return !isUncounted && tablesOf(List.of(added)) > tablesOf(List.of(old));
   }
 
   private record Size(long definitionBytes, long bytesPerShard) {
@@ -97,14 +100,16 @@ public final class CatalogRoom {
   }
 
   private Size sizeOf(List<Relation> relations) {
-    long encodedBytes = 0;
-    for (Relation relation : relations) {
-      StoredGraph graph = relation instanceof Relation.View view ? view.graph() : null;
-      encodedBytes += graph == null ? DEFINITION_BYTES : graph.encoded().length;
-    }
     return new Size(
-        COPIES_OF_A_GRAPH * encodedBytes,
+        COPIES_OF_A_GRAPH * relations.stream().mapToLong(CatalogRoom::bytesOf).sum(),
         TABLE_BYTES * tablesOf(relations) / Math.max(1, placement.shards().size()));
+  }
+
+  private static long bytesOf(Relation relation) {
+    StoredGraph graph = relation instanceof Relation.View view ? view.graph() : null;
+    long text = relation instanceof Relation.Derived derived ? derived.definition().sql().length() : 0;
+    long defaults = relation.defaults().stream().mapToLong(each -> Codec.encode(each).length).sum();
+    return defaults + Math.max(text, graph == null ? DEFINITION_BYTES : Compaction.plainLength(graph.encoded()));
   }
 
   private long tablesOf(List<Relation> relations) {

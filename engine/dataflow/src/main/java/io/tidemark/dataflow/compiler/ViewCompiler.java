@@ -363,7 +363,7 @@ public final class ViewCompiler {
     }
     return switch (rel) {
       case Rel.Scan scan -> List.of(asPlanned(scan));
-      case Rel.Values values -> constants(values);
+      case Rel.Values values -> new ValuesCompiler(this).edges(values);
       case Rel.Filter(Rel input, Expr condition) -> extend(input, rows -> rows.filter(condition));
       case Rel.Project(Rel input, List<Expr> outputs) ->
           extend(input, rows -> rows.project(outputs));
@@ -418,20 +418,6 @@ public final class ViewCompiler {
       movable.add(nodes.size());
     }
     return add(node, node.outputTypes(), node.traits()).with(rows -> rows.project(filter.after()));
-  }
-
-  private static List<Edge> constants(Rel.Values values) {
-    Edge once =
-        new Edge(
-            new Edge.Once(),
-            new Traits(Distribution.singleton(), List.of(), false),
-            Pipeline.identity(List.of()));
-    if (values.rows().isEmpty()) {
-      List<Expr> nulls = values.types().stream().map(ExprTrees::nullOf).toList();
-      return List.of(
-          once.with(row -> row.filter(ExprTrees.nullOf(SqlType.BOOLEAN)).project(nulls)));
-    }
-    return values.rows().stream().map(row -> once.with(empty -> empty.project(row))).toList();
   }
 
   private Edge grouping(Rel.Aggregate aggregate) {
@@ -495,12 +481,16 @@ public final class ViewCompiler {
   }
 
   private Edge expanding(WideCrossJoin join) {
-    NodeInput input = new NodeInput(edges(join.input()), new Distribution.Scattered());
+    return expanding(edges(join.input()), join.constants()).with(join.after());
+  }
+
+  /** Pairs each row with each of some constant rows. */
+  Edge expanding(List<Edge> rows, Rel.Values constants) {
+    NodeInput input = new NodeInput(rows, new Distribution.Scattered());
     return add(
-            new OperatorNode.Expanding(input, join.constants(), newTable(false)),
-            Stream.concat(input.types().stream(), join.constants().types().stream()).toList(),
-            new Traits(input.placement(), null, input.traits().retractable()))
-        .with(join.after());
+        new OperatorNode.Expanding(input, constants, newTable(false)),
+        Stream.concat(input.types().stream(), constants.types().stream()).toList(),
+        new Traits(input.placement(), null, input.traits().retractable()));
   }
 
   private Edge unnesting(Rel.Unnest unnest) {

@@ -29,7 +29,10 @@ public enum Optimization {
   IDENTIFYING_COLUMNS,
 
   /** Keeps the groups of one of many slices of a source in a single band. */
-  NARROW_SLICES;
+  NARROW_SLICES,
+
+  /** Has one node list many constant rows, in place of an edge for each. */
+  LISTED_CONSTANTS;
 
   /** Those of new views. */
   public static final List<Optimization> ALL = List.of(values());

@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.rewrite;
 
+import io.tidemark.types.SqlException;
+import io.tidemark.expression.Evaluator;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
@@ -33,6 +35,23 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
 
   /** Takes a join, or a projection of one. */
   public static Optional<WideCrossJoin> of(Rel rel) {
+    return of(rel, true).or(() -> of(rel, false));
+  }
+
+  /** Returns whether a constant row can be computed before any row needs it. */
+  public static boolean canList(List<Expr> row) {
+    if (row.stream().anyMatch(TimeCondition::mentionsNow)) {
+      return false;
+    }
+    try {
+      row.stream().filter(value -> !(value instanceof Expr.Literal)).forEach(Evaluator::valueOf);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  private static Optional<WideCrossJoin> of(Rel rel, boolean mayHoist) {
     if (!((rel instanceof Rel.Project project ? project.input() : rel) instanceof Rel.Join join)
         || join.kind() != Rel.JoinKind.INNER
         || !join.leftKeys().isEmpty()
@@ -60,7 +79,7 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
         Optional.ofNullable(join.condition()).map(term -> term.substitute(joined));
 
     // A row that the condition drops must not fail in the projection.
-    boolean hoists = condition.isEmpty();
+    boolean hoists = mayHoist && condition.isEmpty();
     Set<Expr> parts = new LinkedHashSet<>();
     Stream.concat(outputs.stream(), condition.stream())
         .forEach(expr -> collectParts(expr, width, hoists, parts));
@@ -73,6 +92,9 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
                 ExprTrees.substitute(
                     fixed, Stream.concat(pair.stream().limit(width), row.stream()).toList()))
             .toList();
+    if (!constants.stream().allMatch(WideCrossJoin::canList)) {
+      return Optional.empty();
+    }
     List<Expr> results = Expr.map(outputs, output -> over(columns, output));
     return Optional.of(
         new WideCrossJoin(

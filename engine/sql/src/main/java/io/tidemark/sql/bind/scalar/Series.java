@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.scalar;
 
+import io.tidemark.plan.Rel;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
@@ -26,12 +27,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Binds {@code generate_series} of integers in FROM. A short one of constants is a list of its
- * values. In a query any other comes in pieces, so that it may be of any length.
+ * values. A longer one comes in pieces, as does any other in a query.
  */
 public final class Series {
   private static final String FUNCTION = "(series)";
 
   private static final int MAX_ROWS = 100_000;
+
+  /** A view can join so many listed rows without storing the other side. */
+  private static final int MAX_LISTED_ROWS = 4096;
+
   private static final int PIECE_ROWS = 1024;
   private static final int PIECES_IN_ONE = 64;
   private static final int MAX_PIECES = 1 << 16;
@@ -43,13 +48,13 @@ public final class Series {
     Expr.Call call = array(arguments, binding.typing());
     List<Expr> bounds = Expr.map(call.arguments(), ConstantFolding::fold);
     SqlType type = bounds.getFirst().type();
-    LogicalNode.Values values =
-        bounds.stream().allMatch(Series::isInteger) ? list(bounds, binding) : null;
+    boolean isConstant = bounds.stream().allMatch(Series::isInteger);
+    LogicalNode.Values values = isConstant ? list(bounds, binding) : null;
     if (values != null) {
       return Optional.of(
           new BoundQuery(values, List.of(new OutputColumn(name, values.columns().getFirst()))));
     }
-    return binding.definesView() || !(type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT))
+    return (binding.definesView() && !isConstant) || !(type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT))
         ? Optional.empty()
         : Optional.of(inPieces(bounds, name, binding));
   }
@@ -122,10 +127,12 @@ public final class Series {
     }
     BigInteger count =
         valueOf(bounds.get(1)).subtract(first).add(step).divide(step).max(BigInteger.ZERO);
-    if (count.compareTo(BigInteger.valueOf(binding.definesView() ? MAX_ROWS : PIECE_ROWS)) > 0) {
-      if (binding.definesView()) {
-        throw StatementLimits.tooLarge(MAX_ROWS, "values in generate_series");
-      }
+    if (binding.definesView() && count.doubleValue() > MAX_ROWS) {
+      throw StatementLimits.tooLarge(MAX_ROWS, "values in generate_series");
+    }
+    // Releases up to 0.4.0 listed them all, and a replacement keeps the state of equal plans.
+    if (count.doubleValue() > (binding.definesView() ? MAX_LISTED_ROWS : PIECE_ROWS)
+        && binding.replacedPlan().filter(old -> lists(old, count.doubleValue())).isEmpty()) {
       return null;
     }
     binding.countNodes(count.longValue());
@@ -135,6 +142,11 @@ public final class Series {
             .map(value -> List.<Expr>of(new Expr.Literal(value.toString(), type)))
             .toList();
     return new LogicalNode.Values(rows, List.of(binding.ids().next(type)));
+  }
+
+  private static boolean lists(Rel plan, double rows) {
+    return (plan instanceof Rel.Values values && values.rows().size() == rows)
+        || plan.inputs().stream().anyMatch(input -> lists(input, rows));
   }
 
   private static boolean isInteger(Expr expr) {
