@@ -44,12 +44,12 @@ class ManyConstantsTest extends OneSmallNodeTest {
 
   @Test
   void listsThatTheHeapHasNoRoomForAreRefused() throws SQLException {
-    String view = "CREATE OR REPLACE MATERIALIZED VIEW v%d AS SELECT count(*) FROM t WHERE id IN (%s)";
-    String ids = list("%d", 50_000);
-    sql.execute(view.formatted(0, "1"));
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW v%d AS SELECT count(*) FROM t WHERE s IN (%s)";
+    String ids = list("'%0500d'", 3000);
+    sql.execute(view.formatted(0, "'a'"));
 
     assertThatThrownBy(() -> {
-          for (int n = 1; n <= 30; n++) {
+          for (int n = 1; n <= 100; n++) {
             sql.execute(view.formatted(n, ids));
           }
         })
@@ -57,7 +57,7 @@ class ManyConstantsTest extends OneSmallNodeTest {
     assertThatThrownBy(() -> sql.execute(view.formatted(0, ids))).hasMessageContaining("too many views");
 
     sql.execute("INSERT INTO t VALUES (1, 7, 'a')");
-    assertThat(value("TABLE v3")).isEqualTo(1);
+    assertThat(value("TABLE v0")).isEqualTo(1);
   }
 
   private long value(String query) throws SQLException {
