@@ -63,7 +63,8 @@ class StoredGraphTest {
       case IDENTIFYING_COLUMNS ->
           "SELECT * FROM t FULL JOIN (SELECT k, count(*) FROM e GROUP BY k) c USING (k)";
       case NARROW_SLICES -> "SELECT q, count(*) FROM e WHERE k = 1 GROUP BY q";
-      case LISTED_CONSTANTS -> "SELECT n, sum(q) FROM generate_series(0, 99) n LEFT JOIN e ON k = n GROUP BY n";
+      case LISTED_CONSTANTS ->
+          "SELECT n, sum(q) FROM generate_series(0, 99) n LEFT JOIN e ON k = n GROUP BY n";
       case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
       case HASHED_EXTREMES -> "SELECT max(n) FROM (SELECT k, -sum(q) n FROM e GROUP BY k) s";
     };

@@ -1,13 +1,13 @@
 package io.tidemark.types;
 
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -53,7 +53,10 @@ public final class Compaction {
   /** Returns the length without compression, which gzip has in its last four bytes. */
   public static long plainLength(byte[] bytes) {
     return isCompressed(bytes)
-        ? Integer.toUnsignedLong(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - Integer.BYTES))
+        ? Integer.toUnsignedLong(
+            ByteBuffer.wrap(bytes)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .getInt(bytes.length - Integer.BYTES))
         : bytes.length;
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.runtime.codec.Codec;
-import io.tidemark.types.Compaction;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -11,6 +9,8 @@ import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.StoredGraph.TableCount;
 import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Placement;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.types.Compaction;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -89,7 +89,8 @@ public final class CatalogRoom {
     if (old == null || bytesOf(added) > bytesOf(old) + REPAIR_BYTES) {
       return true;
     }
-    boolean isUncounted = old instanceof Relation.View view && view.graph() != null && view.graph().tables() == null;
+    boolean isUncounted =
+        old instanceof Relation.View view && view.graph() != null && view.graph().tables() == null;
     return !isUncounted && tablesOf(List.of(added)) > tablesOf(List.of(old));
   }
 
@@ -107,9 +108,12 @@ public final class CatalogRoom {
 
   private static long bytesOf(Relation relation) {
     StoredGraph graph = relation instanceof Relation.View view ? view.graph() : null;
-    long text = relation instanceof Relation.Derived derived ? derived.definition().sql().length() : 0;
+    long text =
+        relation instanceof Relation.Derived derived ? derived.definition().sql().length() : 0;
     long defaults = relation.defaults().stream().mapToLong(each -> Codec.encode(each).length).sum();
-    return defaults + Math.max(text, graph == null ? DEFINITION_BYTES : Compaction.plainLength(graph.encoded()));
+    return defaults
+        + Math.max(
+            text, graph == null ? DEFINITION_BYTES : Compaction.plainLength(graph.encoded()));
   }
 
   private long tablesOf(List<Relation> relations) {

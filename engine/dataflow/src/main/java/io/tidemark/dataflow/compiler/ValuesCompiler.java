@@ -1,9 +1,5 @@
 package io.tidemark.dataflow.compiler;
 
-import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
-import static java.util.stream.Collectors.partitioningBy;
-
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Optimization;
@@ -13,10 +9,11 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.rewrite.WideCrossJoin;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Compiles constant rows. An edge has its own routes, buffers and copy of all formulas above it,
@@ -35,9 +32,11 @@ record ValuesCompiler(ViewCompiler compiler) {
   List<Edge> edges(Rel.Values values) {
     if (values.rows().isEmpty()) {
       List<Expr> nulls = values.types().stream().map(ExprTrees::nullOf).toList();
-      return List.of(ONCE.with(row -> row.filter(ExprTrees.nullOf(SqlType.BOOLEAN)).project(nulls)));
+      return List.of(
+          ONCE.with(row -> row.filter(ExprTrees.nullOf(SqlType.BOOLEAN)).project(nulls)));
     }
-    boolean lists = values.rows().size() > MAX_EDGES && compiler.uses(Optimization.LISTED_CONSTANTS);
+    boolean lists =
+        values.rows().size() > MAX_EDGES && compiler.uses(Optimization.LISTED_CONSTANTS);
     List<Edge> edges = new ArrayList<>();
     List<List<Expr>> listed = new ArrayList<>();
     for (List<Expr> row : values.rows()) {
@@ -48,8 +47,10 @@ record ValuesCompiler(ViewCompiler compiler) {
       }
     }
     if (lists && edges.size() > MAX_UNLISTED_ROWS) {
-      throw new SqlException(SqlState.STATEMENT_TOO_COMPLEX,
-          "materialized view is too complex: over %d of its constant rows fail or read the time".formatted(MAX_UNLISTED_ROWS));
+      throw new SqlException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "materialized view is too complex: over %d of its constant rows fail or read the time"
+              .formatted(MAX_UNLISTED_ROWS));
     }
     if (!listed.isEmpty()) {
       edges.add(compiler.expanding(List.of(ONCE), new Rel.Values(listed, values.types())));

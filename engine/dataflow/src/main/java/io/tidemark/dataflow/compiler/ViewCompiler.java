@@ -12,7 +12,6 @@ import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.graph.SeveredRows;
 import io.tidemark.dataflow.graph.Traits;
 import io.tidemark.dataflow.join.BoundFilter;
-import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.rewrite.AggregateJoinRewrite;
 import io.tidemark.dataflow.rewrite.ConstantJoin;

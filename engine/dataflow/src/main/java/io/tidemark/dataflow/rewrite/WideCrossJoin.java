@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.rewrite;
 
-import io.tidemark.types.SqlException;
-import io.tidemark.expression.Evaluator;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
+import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Timeout;
 class ManyConstantsTest extends OneSmallNodeTest {
   @Test
   void theLongestSeriesIsBuiltAndReplaced() throws SQLException {
-    String view = "CREATE OR REPLACE MATERIALIZED VIEW slots AS SELECT g, %s AS n FROM generate_series(1, 100000) g LEFT JOIN t ON id = g GROUP BY g";
+    String view =
+        "CREATE OR REPLACE MATERIALIZED VIEW slots AS SELECT g, %s AS n FROM generate_series(1, 100000) g LEFT JOIN t ON id = g GROUP BY g";
     sql.execute(view.formatted("count(id)"));
     sql.execute("INSERT INTO t VALUES (100000, 7, 'a')");
     assertThat(value("SELECT sum(g + n) FROM slots")).isEqualTo(5_000_050_001L);
@@ -26,7 +27,8 @@ class ManyConstantsTest extends OneSmallNodeTest {
 
   @Test
   void aLongListIsComputedOnceAndSkipsItsFailingRow() throws SQLException {
-    String view = "CREATE OR REPLACE MATERIALIZED VIEW total WITH (on_error = 'skip') AS SELECT sum(n + length(md5(n::text)) + length(lpad(n::text, 8))) AS n FROM (VALUES %s, (1 / 0)) c (n)";
+    String view =
+        "CREATE OR REPLACE MATERIALIZED VIEW total WITH (on_error = 'skip') AS SELECT sum(n + length(md5(n::text)) + length(lpad(n::text, 8))) AS n FROM (VALUES %s, (1 / 0)) c (n)";
     sql.execute(view.formatted(list("(%d)", 30_000)));
     assertThat(value("TABLE total")).isEqualTo(15_000L * 29_999 + 40 * 30_000);
 
@@ -37,24 +39,28 @@ class ManyConstantsTest extends OneSmallNodeTest {
   @Test
   void aFormulaOfASeriesFailsOnlyItsOwnPairs() throws SQLException {
     sql.execute("INSERT INTO t VALUES (1, 7, 'a')");
-    sql.execute("CREATE MATERIALIZED VIEW shares WITH (on_error = 'skip') AS SELECT id, 100 / g AS share FROM t, generate_series(0, 40) g");
+    sql.execute(
+        "CREATE MATERIALIZED VIEW shares WITH (on_error = 'skip') AS SELECT id, 100 / g AS share FROM t, generate_series(0, 40) g");
 
     assertThat(value("SELECT count(*) FROM shares")).isEqualTo(40);
   }
 
   @Test
   void listsThatTheHeapHasNoRoomForAreRefused() throws SQLException {
-    String view = "CREATE OR REPLACE MATERIALIZED VIEW v%d AS SELECT count(*) FROM t WHERE s IN (%s)";
+    String view =
+        "CREATE OR REPLACE MATERIALIZED VIEW v%d AS SELECT count(*) FROM t WHERE s IN (%s)";
     String ids = list("'%0500d'", 3000);
     sql.execute(view.formatted(0, "'a'"));
 
-    assertThatThrownBy(() -> {
-          for (int n = 1; n <= 100; n++) {
-            sql.execute(view.formatted(n, ids));
-          }
-        })
+    assertThatThrownBy(
+            () -> {
+              for (int n = 1; n <= 100; n++) {
+                sql.execute(view.formatted(n, ids));
+              }
+            })
         .hasMessageContaining("too many views");
-    assertThatThrownBy(() -> sql.execute(view.formatted(0, ids))).hasMessageContaining("too many views");
+    assertThatThrownBy(() -> sql.execute(view.formatted(0, ids)))
+        .hasMessageContaining("too many views");
 
     sql.execute("INSERT INTO t VALUES (1, 7, 'a')");
     assertThat(value("TABLE v0")).isEqualTo(1);

@@ -1,10 +1,10 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.plan.Rel;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -54,7 +54,8 @@ public final class Series {
       return Optional.of(
           new BoundQuery(values, List.of(new OutputColumn(name, values.columns().getFirst()))));
     }
-    return (binding.definesView() && !isConstant) || !(type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT))
+    return (binding.definesView() && !isConstant)
+            || !(type.equals(SqlType.INTEGER) || type.equals(SqlType.BIGINT))
         ? Optional.empty()
         : Optional.of(inPieces(bounds, name, binding));
   }
