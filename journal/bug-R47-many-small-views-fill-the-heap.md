@@ -36,3 +36,9 @@ and 1,810 in 16, lived through a pin and three writes of all rows. With 1,810, e
 Only the new versions count now. So a cluster that is far over the limit is not protected from replacing all its views at once.
 
 **Left.** A view of an earlier release counts as one table in each shard until it is replaced. Nothing keeps an operator from giving a full cluster smaller or fewer nodes.
+
+## Versions that pins keep
+
+A tester of memory and disks replaced a view with 130 dependents eight times, each time under a new pin. The old versions filled the heap, and commits stopped, also after a restart.
+`CatalogRoom` had counted only the newest catalog. It now also counts what pinned and held epochs keep, and refuses further DDL with a retryable error.
+Refusing the pin instead would not help, since it comes before the replacement that makes it costly. A version whose tables its successor has kept counts in full, which errs on the safe side. `CatalogRoomTest` shows it.

@@ -79,7 +79,7 @@ final class CatalogKeeper {
     Catalog before = draft.catalog();
     Catalog after = CatalogChanges.apply(before, ddl, state.history().latest().errors());
     CatalogGuard.check(before, after);
-    room.check(before, after);
+    room.check(before, after, state.history().heldCatalogs());
     Build build =
         after.builds().stream()
             .filter(each -> each.id().value() >= before.nextId())

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -55,8 +57,10 @@ public final class CatalogRoom {
   /**
    * Fails unless a statement's new relations fit. A catalog that is too large already, as an
    * earlier release or larger nodes may have left it, can still have its views repaired.
+   *
+   * @param held the catalogs that readers keep, with the tables of all that has gone since
    */
-  void check(Catalog before, Catalog after) {
+  void check(Catalog before, Catalog after, List<Catalog> held) {
     if (after.nextId() == before.nextId()) {
       return;
     }
@@ -71,12 +75,26 @@ public final class CatalogRoom {
             .anyMatch(relation ->
                 relation.id().value() >= before.nextId() && needsMoreRoom(relation, after));
     Size afterwards = sizeOf(lasting);
+    Size retired = sizeOf(goneFrom(before, held));
     for (Heap heap : heaps.apply(placement)) {
       long limit = heap.bytes / 2;
       if (grows && afterwards.on(heap) > limit) {
         throw refusal(heap, afterwards, limit);
       }
+      if (retired.on(heap) > heap.bytes / 4 + Math.max(0, limit - afterwards.on(heap))) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "pins, transactions or backups keep %d MB of replaced and dropped relations on the heap of node %s; release them, or try again later"
+                .formatted(Math.ceilDiv(retired.on(heap), 1 << 20), heap.node.name()));
+      }
     }
+  }
+
+  private static List<Relation> goneFrom(Catalog newest, List<Catalog> held) {
+    Map<RelationId, Relation> gone = new HashMap<>();
+    held.forEach(catalog -> catalog.userRelations().forEach(each -> gone.put(each.id(), each)));
+    newest.userRelations().forEach(each -> gone.remove(each.id()));
+    return List.copyOf(gone.values());
   }
 
   private boolean needsMoreRoom(Relation added, Catalog catalog) {

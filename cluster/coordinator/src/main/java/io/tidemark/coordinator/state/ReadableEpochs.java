@@ -164,6 +164,22 @@ public final class ReadableEpochs {
     return List.copyOf(catalogs.values());
   }
 
+  /** Returns those of the epochs that are pinned or held. */
+  List<Catalog> heldCatalogs() {
+    Set<Long> versions =
+        pinnedOrHeld().stream()
+            .flatMap(epoch -> Stream.ofNullable(epochs.get(epoch)))
+            .map(CommittedEpoch::catalogVersion)
+            .collect(Collectors.toSet());
+    return catalogs.values().stream().filter(each -> versions.contains(each.version())).toList();
+  }
+
+  private Set<Long> pinnedOrHeld() {
+    Set<Long> kept = new HashSet<>(pins.keySet());
+    holds.values().forEach(kept::addAll);
+    return kept;
+  }
+
   /** Returns the catalog that the next epoch to open gets. */
   public Catalog newestCatalog() {
     return catalogs.lastEntry().getValue();
@@ -265,8 +281,7 @@ public final class ReadableEpochs {
     if (withheld != null && commit.epoch().catalogVersion() >= withheld.untilVersion()) {
       withheld = null;
     }
-    Set<Long> kept = new HashSet<>(pins.keySet());
-    holds.values().forEach(kept::addAll);
+    Set<Long> kept = pinnedOrHeld();
     kept.addAll(
         epochs.values().stream()
             .filter(each -> each.epoch() >= floor || kept.contains(each.epoch()))

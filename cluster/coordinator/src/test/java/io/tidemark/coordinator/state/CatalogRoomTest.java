@@ -59,6 +59,19 @@ class CatalogRoomTest {
     }
   }
 
+  @Test
+  void versionsThatPinsKeepCountUntilThoseAreReleased() {
+    for (int version = 0; version < 6; version++) {
+      log.commitEpoch();
+      log.state.history().pin(log.state.history().latest().epoch(), 0, null);
+      log.define(sized(300, replace("v0", "t")));
+    }
+    assertThat(failureOf(300, view("last", "t"))).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+
+    log.state.history().release(log.state.history().pinnedEpochs().getFirst());
+    assertThat(failureOf(300, view("last", "t"))).isNull();
+  }
+
   private SqlState failureOf(int tables, LoggedDdl.Text statement) {
     return log.failureOf(log.start(sized(tables, statement)));
   }
