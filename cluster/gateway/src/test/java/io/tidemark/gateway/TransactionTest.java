@@ -19,6 +19,13 @@ class TransactionTest extends GatewayFixture {
   private static final String CREATE = "CREATE TABLE more (n int)";
 
   @Test
+  void aBeginThatGotNoTurnLeavesItsBlockFailed() throws IOException {
+    client.query("SET statement_timeout = '1ms'");
+    assertThat(client.query("BEGIN" + "; SET application_name = a".repeat(5000))).endsWith("ERROR 57014", "ready E");
+    assertThat(client.query("COMMIT")).endsWith("ROLLBACK", "ready I");
+  }
+
+  @Test
   void aBlockWritesOnceAtCommit() throws IOException {
     client.query("BEGIN");
     assertThat(client.query(INSERT_1)).containsExactly("INSERT 0 1", "ready T");

@@ -109,6 +109,6 @@ public final class PlanCache {
             ParsedStatement.parseAll(key.sql).stream()
                 .map(parsed -> new Template(parsed, key.declaredTypes, planners, plans))
                 .toList(),
-        planners);
+        TransactionTexts.isLoneControl(key.sql) ? Runnable::run : planners);
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.gateway.planning.TransactionTexts;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -48,6 +49,10 @@ public final class Session implements AutoCloseable {
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
   private boolean admitted;
+
+  /** Whether a text that starts with BEGIN has come, and has yet to run. */
+  private boolean owesBegin;
+
   private boolean hadSavepoint;
   private boolean refusedToRecover;
 
@@ -118,6 +123,7 @@ public final class Session implements AutoCloseable {
 
   /** Starts to parse a text. A long one is charged to the session until {@link #textDone}. */
   public SqlText parse(String sql, List<SqlType> declaredTypes) {
+    owesBegin = TransactionTexts.beginsBlock(sql);
     if (!PlanCache.keeps(sql)) {
       texts.set(TextMemory.of(sql));
     }
@@ -131,6 +137,7 @@ public final class Session implements AutoCloseable {
   /** Notes that the client has been told that the session is ready for more. */
   public void ready() {
     admitted = false;
+    owesBegin = false;
   }
 
   /**
@@ -167,6 +174,7 @@ public final class Session implements AutoCloseable {
 
   public void begin() {
     status = Status.IN_BLOCK;
+    owesBegin = false;
   }
 
   /** Starts to commit. Call {@link #committed} once that has succeeded, and else {@link #fail}. */
@@ -228,7 +236,9 @@ public final class Session implements AutoCloseable {
 
   /** Handles an error in a statement. */
   public void fail(SqlException error) {
-    boolean wasInBlock = inBlock();
+    // What a client has sent behind a BEGIN that got no turn must not commit by itself.
+    boolean gotNoTurn = error.state() == SqlState.INSUFFICIENT_RESOURCES || error.state() == SqlState.QUERY_CANCELED;
+    boolean wasInBlock = inBlock() || (owesBegin && gotNoTurn);
     boolean couldRecover = hadSavepoint;
     boolean refused =
         refusedToRecover || (couldRecover && error.state() == SqlState.FEATURE_NOT_SUPPORTED);

@@ -13,6 +13,16 @@ import org.junit.jupiter.api.Test;
 
 class CrowdedPlannersTest {
   @Test
+  void whatBeginsOrEndsABlockWaitsForNoPlanner() {
+    PlanCache cache = new PlanCache(_ -> {}, 64 << 20);
+    for (String text : List.of("BEGIN", "begin isolation level repeatable read, read only;", "COMMIT", " ROLLBACK")) {
+      assertThat(parse(cache, text)).isCompleted();
+      assertThat(parse(cache, text).join().getFirst().localPlan()).isCompleted();
+    }
+    assertThat(parse(cache, "BEGIN; SELECT a FROM t")).isNotDone();
+  }
+
+  @Test
   void workThatIsLateInALongQueueIsRefusedAndCanBeTriedAgain() throws InterruptedException {
     try (Planners planners = new Planners(1, Thread::new)) {
       PlanCache cache = new PlanCache(planners, 64 << 20);
