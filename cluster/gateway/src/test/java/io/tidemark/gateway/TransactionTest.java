@@ -21,7 +21,8 @@ class TransactionTest extends GatewayFixture {
   @Test
   void aBeginThatGotNoTurnLeavesItsBlockFailed() throws IOException {
     client.query("SET statement_timeout = '1ms'");
-    assertThat(client.query("BEGIN" + "; SET application_name = a".repeat(5000))).endsWith("ERROR 57014", "ready E");
+    assertThat(client.query("BEGIN" + "; SET application_name = a".repeat(5000)))
+        .endsWith("ERROR 57014", "ready E");
     assertThat(client.query("COMMIT")).endsWith("ROLLBACK", "ready I");
   }
 

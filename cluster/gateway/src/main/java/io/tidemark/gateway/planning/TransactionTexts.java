@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 public final class TransactionTexts {
   private static final Pattern BEGINNING = Pattern.compile("(?i)\\s*+(BEGIN|START)\\b");
   private static final Pattern LONE_CONTROL =
-      Pattern.compile("(?i)\\s{0,20}(BEGIN|START|COMMIT|END|ROLLBACK|ABORT)[a-z,\\s]{0,100};?\\s{0,20}");
+      Pattern.compile(
+          "(?i)\\s{0,20}(BEGIN|START|COMMIT|END|ROLLBACK|ABORT)[a-z,\\s]{0,100};?\\s{0,20}");
 
   private TransactionTexts() {}
 

@@ -1,12 +1,12 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.gateway.planning.TransactionTexts;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.TextMemory;
+import io.tidemark.gateway.planning.TransactionTexts;
 import io.tidemark.plan.Principal;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;
@@ -237,7 +237,9 @@ public final class Session implements AutoCloseable {
   /** Handles an error in a statement. */
   public void fail(SqlException error) {
     // What a client has sent behind a BEGIN that got no turn must not commit by itself.
-    boolean gotNoTurn = error.state() == SqlState.INSUFFICIENT_RESOURCES || error.state() == SqlState.QUERY_CANCELED;
+    boolean gotNoTurn =
+        error.state() == SqlState.INSUFFICIENT_RESOURCES
+            || error.state() == SqlState.QUERY_CANCELED;
     boolean wasInBlock = inBlock() || (owesBegin && gotNoTurn);
     boolean couldRecover = hadSavepoint;
     boolean refused =

@@ -15,7 +15,9 @@ class CrowdedPlannersTest {
   @Test
   void whatBeginsOrEndsABlockWaitsForNoPlanner() {
     PlanCache cache = new PlanCache(_ -> {}, 64 << 20);
-    for (String text : List.of("BEGIN", "begin isolation level repeatable read, read only;", "COMMIT", " ROLLBACK")) {
+    for (String text :
+        List.of(
+            "BEGIN", "begin isolation level repeatable read, read only;", "COMMIT", " ROLLBACK")) {
       assertThat(parse(cache, text)).isCompleted();
       assertThat(parse(cache, text).join().getFirst().localPlan()).isCompleted();
     }
