@@ -317,7 +317,8 @@ The hard part was a view that falls behind on any machine, without making the ot
 | Cheap pairs, doubled until the view is left behind for 2 s | Chosen. Once the nodes were warm, eleven such spells and nine faults broke nothing. |
 
 Cold nodes on three CPUs miss the limit of freshness in the first 20 s, also without these options. A restored cluster reads on at once, so its views are compared with its own offsets, and its tables with
-the original's answers around the restored epoch. `PrioritiesTest`, `ClosedRowsTest` and `RestoresTest` break each new rule.
+the original's answers around the restored epoch. `PrioritiesTest`, `ClosedRowsTest` and `RestoresTest` break the new rules in made-up histories.
+A build that granted pins beside a view that was behind, counted late events and restored no offsets broke the three matching checks on real processes.
 
 ## Wrong guesses
 
