@@ -8,10 +8,13 @@
 
 **Fix.** A 401 or a 403 now [makes records wait](bug-R6-registry-pause-hides-a-rename.md), and fails `ADD COLUMN` on an upsert source.
 
-**Once the rename is known.** A reader notes each wanted column that only a rename could fill, and the epoch commits the note. For such a source the leader asks the registry every second.
-When the column's field gains a former name, it marks the operators that read the column. That also covers a subject that was hidden and then shows. A stop of the source would have repaired no total.
+**Once the rename is known.** Each epoch notes which views have counted which type of event without which column. The leader reads those schemas every second, as a reader would.
+When a field fills such a column, it marks [just those views](bug-R91-rename-marks-right-views.md). That also covers a subject that was hidden and then shows. A stop of the source would have repaired no total.
 
-**Cost.** Three requests a second for each source that has ever had such a column. A view that is built in the second before the mark gets it too.
+The first version noted only columns that no version had. A tester showed that it missed an alias which came a version after the rename, and all that 0.4.0 had read.
+Every column without a field is now noted. A view of an earlier release is taken to have counted every version that the registry had at the upgrade.
+
+**Cost.** A request a second from the leader while a view has counted such events, and two from each reader while they come. After a pause they wait for the answer, at most half a second.
 
 **What cannot be seen.** Until then, these give the same input. They stay a known issue.
 
@@ -22,6 +25,4 @@ When the column's field gains a former name, it marks the operators that read th
 
 An upsert source stops once a record shows the rename, and its rows are not marked.
 
-**Test.** `AvroDecoderTest`, and `event-counted-before-its-rename-is-marked.case`, which was seen to fail first.
-
-A tester of the mark found that it is missed if one version renames the field and only the next adds the alias: `LateRenames.openColumns` takes a column that any version has for filled. That is open, and so is [R91](bug-R91-rename-marks-right-views.md).
+**Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.

@@ -1,11 +1,21 @@
-# R91: a rename marks views that are right
+# R91: a rename marked views that were right
 
 **Found by** a tester of the fix of [F3](bug-F3-rename-that-comes-late.md), which caused it.
 
-**How it shows.** A view that was built after `aliases` had been set gives `55000` once the producer registers that rename. The views of `avro-renames.case` and `protobuf-renames.case` are marked too, although their sums are right.
+**How it showed.** A view that was built after `aliases` had been set gave `55000` once the producer registered that rename.
 
-**Cause,** by reading. The source's note that it has read events without the column lasts for good, and does not say which views counted them. `LateRenames.countFormerNames` also counts names that `aliases` has.
+**Cause.** The source's note that it had read events without the column lasted for good, and said neither which events nor which views. The leader only counted the field's former names.
 
-**Not attempted yet.** F3's fix stays, since it turned wrong totals into this error.
+**Fix.** One rule: state is marked if it has counted a type of event without a column that a field of that type fills today. Readers report the schema, the type and the column for each epoch, apart for the live cursor and each replay.
+`UnfilledReads` keeps that by the version of a view that owns the state, so it follows a replacement that keeps the state, and goes with the last view that has it. A mark strikes its note off, so an accepted view is not marked twice.
 
-**Test.** `view-mended-by-aliases-is-marked-later.py` is expected to fail.
+| Option | Verdict |
+| --- | --- |
+| Leave out the names that `aliases` has | The views from before the option would stay wrong. |
+| Note the events' field names | Protobuf can use a name again for another field, and each commit would hold all names. |
+| List the views in each note | Each commit would grow with their number. A note has the newest, and the exceptions below it. |
+
+**What stays.** The rule does not look at values. A view is marked even if the missed value was a zero in a sum, or its filter left the event out.
+So `avro-renames.case` and `protobuf-renames.case` now teach the reader the old schema by a rejected event, and their views must never be marked.
+
+**Test.** `late-rename-marks-just-the-views-that-missed-it.case`.

@@ -1,5 +1,12 @@
 package io.tidemark.coordinator;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import io.tidemark.plan.Upserts;
+import io.tidemark.types.RelationId;
+import io.tidemark.plan.UnfilledReads.Ledger;
+import io.tidemark.plan.UnfilledReads;
+import io.tidemark.plan.UnfilledColumn;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.Connectors;
@@ -41,50 +48,66 @@ final class SchemaReviews {
     List<Relation.Source> due =
         proposer.history().newestCatalog().sources().stream()
             .filter(source -> source.options().containsKey("registry"))
-            .filter(source -> source.schemaReview() == null || !unfilledIn(source).isEmpty())
+            .filter(source -> !SchemaReview.NONE.equals(source.schemaReview()) || !unfilledIn(source).isEmpty())
             .toList();
     surveys.keySet().retainAll(Set.copyOf(due));
     for (Relation.Source source : due) {
-      Findings found = surveys.computeIfAbsent(source, connectors::survey).poll();
+      Findings found = surveys.computeIfAbsent(source, connectors::survey).poll(() -> questionsAbout(source));
       if (found != null) {
         review(source, found);
       }
     }
   }
 
-  private Map<String, Integer> unfilledIn(Relation.Source source) {
+  private UnfilledReads unfilledIn(Relation.Source source) {
     SourceProgress read = proposer.history().latest().sources().get(source.id());
-    return read == null ? Map.of() : read.notes().unfilled();
+    return read == null || read.unfilled() == null ? UnfilledReads.NONE : read.unfilled();
+  }
+
+  private Set<UnfilledColumn> questionsAbout(Relation.Source source) {
+    SchemaReview review = requireNonNullElse(source.schemaReview(), SchemaReview.NONE);
+    return Stream.concat(unfilledIn(source).columns(), review.ofOldReleases().columns())
+        .collect(Collectors.toSet());
+  }
+
+  /** Any view that an earlier release has fed may have counted events of any version. */
+  private void reviewOldReleases(Relation.Source source, Findings found) {
+    Catalog catalog = proposer.history().newestCatalog();
+    SourceProgress read = proposer.history().latest().sources().get(source.id());
+    if (read == null || Arrays.equals(read.offsets(), read.origins())) {
+      proposer.define(catalog.updating(source.reviewed(SchemaReview.NONE)));
+      return;
+    }
+    List<RelationId> views = Upserts.feed(source) ? List.of() : catalog.views().map(Relation::id).toList();
+    SchemaReview review =
+        new SchemaReview(UnfilledReads.NONE, new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
+    proposer.define(
+        migration.mark(source, found.ofOldReleases(), _ -> true, catalog.updating(source.reviewed(review))));
   }
 
   private void review(Relation.Source source, Findings found) {
-    SourceProgress read = proposer.history().latest().sources().get(source.id());
-    List<Defect> misread = new ArrayList<>();
-    if (source.schemaReview() == null
-        && read != null
-        && !Arrays.equals(read.offsets(), read.origins())) {
-      misread.addAll(found.ofOldReleases());
+    SchemaReview before = source.schemaReview();
+    if (before == null) {
+      reviewOldReleases(source, found);
+      return;
     }
-    SortedMap<String, Integer> marked =
-        new TreeMap<>(requireNonNullElse(source.schemaReview(), SchemaReview.NONE).formerNames());
-    unfilledIn(source)
-        .forEach((column, knownThen) -> {
-          int knownNow = found.formerNames().getOrDefault(column, 0);
-          if (knownNow > marked.getOrDefault(column, knownThen)) {
-            marked.put(column, knownNow);
-            misread.add(
-                new Defect(
-                    "source %s read events before it knew that a field of theirs was renamed to column \"%s\""
-                        .formatted(source.name(), column),
-                    0,
-                    column,
-                    true));
-          }
-        });
-    SchemaReview review = new SchemaReview(marked);
-    if (!review.equals(source.schemaReview())) {
-      Catalog catalog = proposer.history().newestCatalog().updating(source.reviewed(review));
-      proposer.define(migration.mark(source, misread, catalog));
+    Catalog catalog = proposer.history().newestCatalog();
+    RelationId id = source.id();
+    UnfilledReads wrong =
+        new Ledger(catalog, id).add(unfilledIn(source)).add(before.ofOldReleases()).retain(found.filled()).total();
+    SchemaReview review =
+        new SchemaReview(wrong, new Ledger(catalog, id).add(before.ofOldReleases()).subtract(wrong).total());
+    if (review.equals(before)) {
+      return;
     }
+    UnfilledReads unmarked = new Ledger(catalog, id).add(wrong).subtract(before.marked()).total();
+    Catalog next = catalog.updating(source.reviewed(review));
+    for (String column : unmarked.columns().map(UnfilledColumn::column).distinct().toList()) {
+      String cause =
+          "source %s read events before it knew that a field of theirs was renamed to column \"%s\""
+              .formatted(source.name(), column);
+      next = migration.mark(source, List.of(new Defect(cause, 0, column, true)), owner -> unmarked.include(owner, column), next);
+    }
+    proposer.define(next);
   }
 }

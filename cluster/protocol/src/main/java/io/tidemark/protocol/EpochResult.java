@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
@@ -63,6 +64,7 @@ public record EpochResult(
    * @param owed how the epoch has changed the audit of a replay
    * @param unmet how it has changed the cut of a replay
    * @param holes those that the reader knows of
+   * @param unfilled the columns that its events of this epoch had no field for
    * @param watermark null if the source has none
    * @param others the further views of which all this holds, so that it is sent once
    */
@@ -78,14 +80,14 @@ public record EpochResult(
       RejectedOffsets.Tally owed,
       RejectedOffsets.Tally unmet,
       LogHoles holes,
-      GapReport gaps,
+      GapReport gaps, List<UnfilledColumn> unfilled,
       WatermarkProgress.@Nullable Report watermark,
       List<RelationId> others) {
     /** Returns the same for other views. */
     public Reading of(@Nullable RelationId first, List<RelationId> rest) {
       return new Reading(
           source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes,
-          gaps, watermark, rest);
+          gaps, unfilled, watermark, rest);
     }
   }
 }

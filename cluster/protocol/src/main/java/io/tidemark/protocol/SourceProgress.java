@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.UnfilledReads;
 import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param tailDoubts the partitions whose logs may have lost what was read, as of that sighting
  * @param keysChecked false if an upsert source may have passed a gap without a comparison of its
  *     keys with the topic's, as releases before 0.5.0 did, and has had none since
+ * @param unfilled null if there are none. Those that have led to a mark are struck off.
  */
 public record SourceProgress(
     String identity,
@@ -47,7 +49,7 @@ public record SourceProgress(
     @Nullable ReadingChange readingChange,
     @Nullable WatermarkProgress watermark,
     SortedMap<Integer, TailDoubt> tailDoubts,
-    boolean keysChecked) {
+    boolean keysChecked, @Nullable UnfilledReads unfilled) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
       String identity,
@@ -74,7 +76,7 @@ public record SourceProgress(
         null,
         null,
         new TreeMap<>(),
-        false);
+        false, null);
   }
 
   /** Returns whether any of its readers has passed over records that compaction had removed. */

@@ -1,5 +1,8 @@
 package io.tidemark.upgrade;
 
+import java.util.function.Predicate;
+import io.tidemark.types.RelationId;
+import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -14,7 +17,7 @@ import java.util.stream.Stream;
 /**
  * Finds the state that holds a source's misread events: its own rows, or operators of its views.
  */
-record MisreadFields(Relation.Source source, List<Defect> misread) {
+record MisreadFields(Relation.Source source, List<Defect> misread, Predicate<RelationId> hasCounted) {
   Catalog markIn(Catalog catalog) {
     ViewGraphs graphs = new ViewGraphs(catalog);
     return misread.isEmpty() ? catalog : Defect.addAll(id -> in(catalog.get(id), graphs), catalog);
@@ -29,9 +32,10 @@ record MisreadFields(Relation.Source source, List<Defect> misread) {
     if (!(relation instanceof Relation.View view) || view.graph() == null) {
       return Stream.empty();
     }
-    List<OperatorNode> nodes = graphs.physical(view).nodes();
+    PhysicalGraph graph = graphs.physical(view);
+ List<OperatorNode> nodes = graph.nodes();
     return IntStream.rangeClosed(1, nodes.size())
-        .boxed()
+        .filter(operator -> hasCounted.test(graph.operators().get(operator - 1).tables().owner())).boxed()
         .flatMap(operator ->
             misread.stream()
                 .filter(each -> reads(nodes.get(operator - 1), each))

@@ -1,5 +1,6 @@
 package io.tidemark.upgrade;
 
+import java.util.function.Predicate;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.Migration;
@@ -104,8 +105,8 @@ public final class Upgrade implements Migration {
   }
 
   @Override
-  public Catalog mark(Relation.Source source, List<Defect> misread, Catalog catalog) {
-    return new MisreadFields(source, misread).markIn(catalog);
+  public Catalog mark(Relation.Source source, List<Defect> misread, Predicate<RelationId> hasCounted, Catalog catalog) {
+    return new MisreadFields(source, misread, hasCounted).markIn(catalog);
   }
 
   @Override

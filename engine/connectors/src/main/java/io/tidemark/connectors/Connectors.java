@@ -27,7 +27,7 @@ public interface Connectors {
 
   /** Opens the survey of a source that has a registry. This does not block. */
   default SchemaSurvey survey(Relation.Source source) {
-    return () -> null;
+    return _ -> null;
   }
 
   /** Returns where a sink sends its changes. This contacts nobody. */

@@ -1,5 +1,8 @@
 package io.tidemark.connectors;
 
+import java.util.function.Supplier;
+import java.util.Set;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.Defect;
 import java.util.List;
 import java.util.Map;
@@ -7,14 +10,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out in the background what a source's schemas say about the events that it has read. */
 public interface SchemaSurvey {
-  /** Returns each answer of the registry once, and otherwise null. It asks while it is called. */
-  @Nullable Findings poll();
+  /**
+   * Returns each answer of the registry once, and otherwise null. It asks while it is called.
+   *
+   * @param unfilled gives the columns to ask about
+   */
+  @Nullable Findings poll(Supplier<Set<UnfilledColumn>> unfilled);
 
   /**
    * What all versions of the schemas show.
    *
-   * @param formerNames by column, how many other names its field had before
+   * @param filled those of the columns asked about that a field fills by now
+   * @param unfilled all that events of these schemas have no field for. It and the next are empty
+   *     once the source has a {@link io.tidemark.plan.SchemaReview}.
    * @param ofOldReleases what the releases before 0.5.0 read wrongly in events of these schemas
    */
-  record Findings(Map<String, Integer> formerNames, List<Defect> ofOldReleases) {}
+  record Findings(Set<UnfilledColumn> filled, Set<UnfilledColumn> unfilled, List<Defect> ofOldReleases) {}
 }

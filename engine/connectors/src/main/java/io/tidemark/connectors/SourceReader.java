@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import java.util.List;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
@@ -74,6 +76,11 @@ public interface SourceReader extends AutoCloseable {
 
   default GapReport gaps() {
     return GapReport.NONE;
+  }
+
+  /** Returns the columns that events have had no field for since the last call. */
+  default List<UnfilledColumn> takeUnfilled() {
+    return List.of();
   }
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */

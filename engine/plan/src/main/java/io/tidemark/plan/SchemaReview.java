@@ -1,14 +1,12 @@
 package io.tidemark.plan;
 
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /**
  * How far a source's views have been marked for what its registry shows.
  *
- * @param formerNames for each column that a rename has left {@link DecodingNotes#unfilled}, how
- *     many former names its field had when the views were marked
+ * @param marked the reads for which views have been marked, until an epoch has struck them off
+ * @param ofOldReleases the reads that a release before 0.5.0 may have made, since it noted none
  */
-public record SchemaReview(SortedMap<String, Integer> formerNames) {
-  public static final SchemaReview NONE = new SchemaReview(new TreeMap<>());
+public record SchemaReview(UnfilledReads marked, UnfilledReads ofOldReleases) {
+  public static final SchemaReview NONE = new SchemaReview(UnfilledReads.NONE, UnfilledReads.NONE);
 }

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import java.util.function.Predicate;
+import io.tidemark.types.RelationId;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
@@ -31,8 +33,12 @@ public interface Migration {
   /** Returns the record for a state that epochs can run on, and that this release has never led. */
   CommitLogRecord.MarkDefects judge(ClusterState state);
 
-  /** Returns a catalog in which the state that a source's misread events have reached is marked. */
-  Catalog mark(Relation.Source source, List<Defect> misread, Catalog catalog);
+  /**
+   * Returns a catalog in which the state that a source's misread events have reached is marked.
+   *
+   * @param hasCounted tells that of each {@linkplain io.tidemark.plan.KeptState.Tables#owner owner}
+   */
+  Catalog mark(Relation.Source source, List<Defect> misread, Predicate<RelationId> hasCounted, Catalog catalog);
 
   /** Returns the record that ends the suspicions among those defects, once it is due. */
   Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state);

@@ -65,7 +65,7 @@ class ReplayAuditTest {
             null,
             null,
             new TreeMap<>(),
-            false);
+            false, null);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

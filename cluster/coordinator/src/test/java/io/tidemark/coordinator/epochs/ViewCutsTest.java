@@ -44,7 +44,7 @@ class ViewCutsTest {
             null,
             null,
             new TreeMap<>(),
-            false),
+            false, null),
         START);
   }
 

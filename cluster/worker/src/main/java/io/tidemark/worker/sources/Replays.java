@@ -1,5 +1,7 @@
 package io.tidemark.worker.sources;
 
+import java.util.HashSet;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.RelationId;
@@ -37,6 +39,9 @@ final class Replays implements AutoCloseable {
     final SourcePosition cursor;
     final SequencedSet<RelationId> views = new LinkedHashSet<>();
     private final boolean outpacesLive;
+
+ /** What its views have been given events without, by either cursor. */
+ final Set<UnfilledColumn> unfilled = new HashSet<>();
 
     /** How many more events it may read. */
     long allowance;

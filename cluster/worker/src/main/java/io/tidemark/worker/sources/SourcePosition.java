@@ -1,5 +1,7 @@
 package io.tidemark.worker.sources;
 
+import java.util.List;
+import io.tidemark.plan.UnfilledColumn;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -173,6 +175,11 @@ final class SourcePosition implements AutoCloseable {
     } else if (reader != null) {
       reader.needsAllBefore(offsets);
     }
+  }
+
+  /** See {@link SourceReader#takeUnfilled}. */
+  synchronized List<UnfilledColumn> takeUnfilled() {
+    return reader == null ? List.of() : reader.takeUnfilled();
   }
 
   /** See {@link SourceReader#expectBefore}. */

@@ -1,5 +1,6 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.plan.UnfilledColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -73,7 +74,8 @@ final class SourceReading implements AutoCloseable {
 
   private Set<RelationId> liveViews = Set.of();
   private RejectionLedger ledger = new RejectionLedger(List.of());
-  private int livePolls;
+  private final Set<UnfilledColumn> unfilledLive = new HashSet<>();
+ private int livePolls;
 
   private boolean reading;
   private int reservedEvents;
@@ -124,6 +126,7 @@ final class SourceReading implements AutoCloseable {
       live.watch(feed.holes(), feed.starts());
     }
     ledger = new RejectionLedger(feed.replays());
+ unfilledLive.clear();
     // Until a view is published, the live cursor reads history for those that are being built.
     live.needsAllBefore(
         catalog.hasPublishedReader(source.id())
@@ -241,6 +244,10 @@ final class SourceReading implements AutoCloseable {
   }
 
   private synchronized void endLivePoll(int events, long chance) {
+    for (UnfilledColumn column : live.takeUnfilled()) {
+      unfilledLive.add(column);
+      replays.joined().forEach(group -> group.unfilled.add(column));
+    }
     livePolls--;
     replays.allow((long) REPLAYED_PER_LIVE * events);
     if (events > 0) {
@@ -279,6 +286,7 @@ final class SourceReading implements AutoCloseable {
               sink);
       synchronized (this) {
         group.allowance -= read;
+ group.unfilled.addAll(group.cursor.takeUnfilled());
         replays.noteHolesOf(group);
         joinLevelReplays();
       }
@@ -325,8 +333,8 @@ final class SourceReading implements AutoCloseable {
   synchronized List<EpochResult.Reading> readings() {
     List<EpochResult.Reading> readings = new ArrayList<>();
     readings.add(liveReading());
-    replays.joined().forEach(group -> addReadings(group.views, live, readings));
-    replays.behind().forEach(group -> addReadings(group.views, group.cursor, readings));
+    replays.joined().forEach(group -> addReadings(group, live, readings));
+    replays.behind().forEach(group -> addReadings(group, group.cursor, readings));
     return readings;
   }
 
@@ -350,16 +358,16 @@ final class SourceReading implements AutoCloseable {
         RejectedOffsets.Tally.ZERO,
         RejectedOffsets.Tally.ZERO,
         live.holes(),
-        live.gaps(),
+        live.gaps(), List.copyOf(unfilledLive),
         lateness == null ? null : lateness.reportLive(),
         List.of());
   }
 
   private void addReadings(
-      Set<RelationId> views, SourcePosition cursor, List<EpochResult.Reading> readings) {
+      Replays.Group group, SourcePosition cursor, List<EpochResult.Reading> readings) {
     // They have met the same events, but their audits may begin at different offsets.
     Map<Object, List<RelationId>> byAudit = new LinkedHashMap<>();
-    for (RelationId view : views) {
+    for (RelationId view : group.views) {
       byAudit
           .computeIfAbsent(
               List.of(
@@ -385,7 +393,7 @@ final class SourceReading implements AutoCloseable {
               ledger.owedBy(view),
               ledger.unmetBy(view),
               replays.earlierHoles().plus(cursor.holes()),
-              GapReport.NONE,
+              GapReport.NONE, List.copyOf(group.unfilled),
               lateness == null ? null : lateness.reportReplay(view),
               alike));
     }

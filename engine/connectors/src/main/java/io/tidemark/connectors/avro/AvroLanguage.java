@@ -1,5 +1,7 @@
 package io.tidemark.connectors.avro;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.LateRenames;
@@ -26,6 +28,11 @@ public record AvroLanguage(
   }
 
   @Override
+  public Map<String, List<FieldHistory>> rowsOf(AvroSchema schema, boolean withParts) {
+    return schema.rows();
+  }
+
+  @Override
   public Subject<AvroSchema> subject(Versions versions, boolean ofKey) {
     AliasChains chains = new AliasChains(versions, debezium && !ofKey);
     ColumnAliases declared = ofKey ? ColumnAliases.NONE : aliases;
@@ -34,14 +41,17 @@ public record AvroLanguage(
       public AvroSchema parse(List<String> texts) {
         Schema schema = schemaOf(texts);
         List<FieldHistory> all = new ArrayList<>();
-        for (Schema row : chains.rowsOf(schema)) {
-          for (FieldHistory field : chains.fieldsOf(row, texts)) {
+        Map<String, List<FieldHistory>> rows = new HashMap<>();
+for (Schema row : chains.rowsOf(schema)) {
+List<FieldHistory> fields = chains.fieldsOf(row, texts);
+rows.put(row.getFullName(), fields);
+for (FieldHistory field : fields) {
             all.add(stopsAtChains ? field : field.within(row.getField(field.name()).aliases()));
             Stream.concat(field.otherNames(), declared.columnsOf(field.name()))
                 .forEach(row.getField(field.name())::addAlias);
           }
         }
-        return new AvroSchema(schema, renames.reasonToStop(all));
+        return new AvroSchema(schema, renames.reasonToStop(all), rows);
       }
 
       @Override

@@ -1,5 +1,10 @@
 package io.tidemark.connectors.avro;
 
+import java.util.Map;
+import java.util.List;
+import java.nio.ByteBuffer;
+import io.tidemark.connectors.registry.Framed;
+import io.tidemark.connectors.registry.FieldHistory;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -7,5 +12,13 @@ import org.jspecify.annotations.Nullable;
  * A schema in which each field of the row has all its other names as aliases.
  *
  * @param reasonToStop why the source must stop before a value of it, or null
+ * @param rows the fields of each record that may be a row, by its full name
  */
-public record AvroSchema(Schema root, @Nullable String reasonToStop) {}
+public record AvroSchema(Schema root, @Nullable String reasonToStop, Map<String, List<FieldHistory>> rows) {
+  /** Returns the full name of the type of a value that fits the schema. */
+  public String typeOf(byte[] bytes, Framed value) {
+    return root.isUnion()
+        ? AvroBytes.pick(root.getTypes(), ByteBuffer.wrap(bytes, value.from, value.end - value.from)).getFullName()
+        : root.getFullName();
+  }
+}

@@ -110,6 +110,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   void writeValue(RecordCursor record, Framed value) throws UnreadableRecord {
     Schema schema = schemas.of(value).root();
     text.add(schema, record.bytes, value.from, value.end, null);
-    rewritten.arrays = text.doubtsAbout(schema).arrays();
+    schemas.noteRead(value, schemas.of(value).typeOf(record.bytes, value));
+ rewritten.arrays = text.doubtsAbout(schema).arrays();
   }
 }

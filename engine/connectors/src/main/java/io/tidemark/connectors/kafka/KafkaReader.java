@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.List;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
@@ -40,7 +42,7 @@ final class KafkaReader implements SourceReader {
   record Widths(
       UnaryOperator<Batch> cutSpaces,
       BooleanSupplier droppedLargeValues,
-      Supplier<DecodingNotes> notes) {}
+      Supplier<DecodingNotes> notes, Supplier<List<UnfilledColumn>> unfilled) {}
 
   private final Widths widths;
   private final String topic;
@@ -114,6 +116,11 @@ final class KafkaReader implements SourceReader {
   public LogHoles holes() {
     LogHoles found = fetcher.holes().all().noting(widths.notes.get());
     return widths.droppedLargeValues.getAsBoolean() ? found.plus(LogHoles.OF_LARGE_VALUES) : found;
+  }
+
+  @Override
+  public List<UnfilledColumn> takeUnfilled() {
+    return widths.unfilled.get();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
@@ -80,13 +81,14 @@ public record KafkaSource(
 
   @Override
   public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
-    Supplier<RecordDecoder> decoders = format.decoders(wanted, surroundings.clock());
+    UnfilledNotes unfilled = format.unfilledNotes(wanted);
+ Supplier<RecordDecoder> decoders = format.decoders(wanted, unfilled, surroundings.clock());
     SourceReader reader =
         new KafkaReader(
             new TopicLink(this, LinkThreads.Job.FETCH, surroundings),
             decoders,
             format.errors,
-            format.widths(wanted),
+            format.widths(wanted, unfilled),
             FetchBudget.of(surroundings),
             surroundings);
     // A process's first decoder loads hundreds of classes. A lane would do that at low priority,

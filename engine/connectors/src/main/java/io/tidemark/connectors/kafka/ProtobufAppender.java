@@ -35,9 +35,12 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   /** Tells whether its schema may still be used. */
   private BooleanSupplier lastHolds = () -> false;
 
-  // The same for the run that was counted last.
+  private Runnable notingLast = () -> {};
+
+ // The same for the run that was counted last.
   private @Nullable Message ofRun;
   private int runPrefixBytes;
+ private Runnable notingRun = notingLast;
 
   ProtobufAppender(
       Schemas<ProtoSchema> schemas,
@@ -90,7 +93,13 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   @Override
   public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
     try {
-      rows.add(messageOf(record), record.bytes, record.wasCounted);
+      Message message = messageOf(record);
+      rows.add(message, record.bytes, record.wasCounted);
+      if (isLikeLast(record)) {
+        notingLast.run();
+      } else {
+        schemas.noteRead(requireNonNull(RewritingDecoder.valueOf(record)), message.typeName());
+      }
     } catch (UnreadableRecord e) {
       byte[] payload =
           record.valueLength < 0 ? new byte[0] : RewritingDecoder.payloadOf(record.copyOfValue());
@@ -102,6 +111,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   public int countPlain(byte[] bytes, RecordRun run) {
     forgetOutdatedType();
     ofRun = last;
+ notingRun = notingLast;
     runPrefixBytes = lastPrefix.length;
     int most = last != null && last.suitsRuns() ? run.size : 0;
     int count = 0;
@@ -115,7 +125,8 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   @Override
   public void addAll(
       int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
-    for (int from = 0; from < run.size; from += MessageRows.RUN_SIZE) {
+    notingRun.run();
+ for (int from = 0; from < run.size; from += MessageRows.RUN_SIZE) {
       Message like = requireNonNull(ofRun);
       int size = Math.min(MessageRows.RUN_SIZE, run.size - from);
       if (rows.addedAll(like, bytes, run.valueStarts, run.valueEnds, from, size, runPrefixBytes)) {
@@ -180,7 +191,8 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     Message message = Message.of(schemas.of(value), record.bytes, value, messageName);
     if (value.restOfHeader == null && judge.passesAllLike(message)) {
       lastHolds = schemas.holding(value);
-      last = message;
+      notingLast = schemas.noting(value, message.typeName());
+ last = message;
       lastPrefix = Arrays.copyOfRange(record.bytes, record.valueStart, message.from);
     }
     return message;

@@ -54,7 +54,8 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
     Message message = Message.of(schemas.of(value), record.bytes, value, messageName);
     int start = text.size();
     text.addValue(message, record.bytes, record.keyLength >= 0);
-    whyNoRow = judge.whyNoRow(message, record.bytes, text, start);
+    schemas.noteRead(value, message.typeName());
+ whyNoRow = judge.whyNoRow(message, record.bytes, text, start);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
@@ -73,6 +74,7 @@ final class SourceFormat {
   private final ValueParser parser;
   private final ColumnAliases aliases;
   private final LateRenames renames;
+ private final boolean isReviewed;
 
   /** Whether it has always needed its subject's versions, and has listed the renames in them. */
   private final boolean knowsAllRenames;
@@ -101,7 +103,8 @@ final class SourceFormat {
       throw SqlException.unsupported("format = '" + format + "'");
     }
     this.columns = columns;
-    errors = ErrorPolicy.of(options);
+    isReviewed = source.schemaReview() != null;
+ errors = ErrorPolicy.of(options);
     lengths = FormerLengths.of(options.optionalText(FormerLengths.OPTION).orElse(""), columns);
     parts = RecordColumns.parts(columns, primaryKey, options);
     fields =
@@ -194,16 +197,17 @@ final class SourceFormat {
   }
 
   SchemaSurvey survey(String topic, Clock clock) {
-    return new RegistrySurvey(
+    return new RegistrySurvey<>(
         requireNonNull(registry),
         topic,
-        language().name(),
+        language(), renames,
         framedKeyColumn && !knowsAllRenames,
         clock,
-        this::findingsIn);
+        isReviewed ? null : this::misreadIn);
   }
 
-  SchemaSurvey.Findings findingsIn(Versions values, Versions keys) {
+  /** Returns what the releases before 0.5.0 read wrongly in events of these schemas. */
+ List<Defect> misreadIn(Versions values, Versions keys) {
     List<Column> read = fields.stream().map(columns::get).toList();
     SchemaLanguage.Subject<?> subject = language().subject(values, false);
     Set<String> addedEarlier = new HashSet<>(parser.added());
@@ -221,29 +225,32 @@ final class SourceFormat {
             .anyMatch(texts -> judge.beginsWithEnvelope(texts, messageName))) {
       misread.add(new Defect("release 0.4.0 counted Protobuf envelopes as rows of NULLs", 0, null));
     }
-    return new SchemaSurvey.Findings(renames.countFormerNames(subject), misread);
+    return misread;
   }
 
   /** An upsert source stores all columns, whichever are wanted. */
-  KafkaReader.Widths widths(WantedColumns wanted) {
+  KafkaReader.Widths widths(WantedColumns wanted, UnfilledNotes unfilled) {
     BitSet filled = (BitSet) wanted.columns().clone();
     filled.set(0, primaryKey.isEmpty() ? 0 : columns.size());
-    // An upsert source stops at a rename instead.
-    Set<String> counted =
+    return new KafkaReader.Widths(
+        events -> lengths.cut(events, filled),
+        parser.droppedLargeValue()::get,
+        () -> new DecodingNotes(parser.readNumberAsDate().get()), unfilled::take);
+  }
+
+  /** An upsert source notes none, and stops at a rename instead. */
+  UnfilledNotes unfilledNotes(WantedColumns wanted) {
+    return new UnfilledNotes(
         IntStream.concat(
                 wanted.columns().stream(),
                 wanted.paths().stream().mapToInt(WantedColumns.Path::column))
             .filter(column -> primaryKey.isEmpty() && column < columns.size())
             .mapToObj(column -> columns.get(column).name())
-            .collect(Collectors.toSet());
-    return new KafkaReader.Widths(
-        events -> lengths.cut(events, filled),
-        parser.droppedLargeValue()::get,
-        () -> new DecodingNotes(parser.readNumberAsDate().get(), renames.unfilledAmong(counted)));
+            .collect(Collectors.toSet()));
   }
 
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
-  Supplier<RecordDecoder> decoders(WantedColumns wanted, Clock clock) {
+  Supplier<RecordDecoder> decoders(WantedColumns wanted, UnfilledNotes unfilled, Clock clock) {
     List<Column> read = fields.stream().map(columns::get).toList();
     if (registry == null) {
       return () -> withParts(ofJson(read, wanted));
@@ -254,7 +261,7 @@ final class SourceFormat {
         key == null || primaryKey.size() > 1 ? null : rules.spellingFor(key, true, false);
     boolean framedKeys = framedPrimaryKey || framedKeyColumn;
     if (isProtobuf) {
-      var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(), renames);
+      var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(), renames, unfilled);
       return () -> {
         MessageJudge judge = new MessageJudge(read, primaryKey, parser, aliases, renames);
         return withParts(
@@ -278,8 +285,7 @@ final class SourceFormat {
         new SchemaLookups<>(
             registry,
             clock,
-            new AvroLanguage(aliases, renames, debezium, knowsAllRenames),
-            renames);
+            new AvroLanguage(aliases, renames, debezium, knowsAllRenames), renames, unfilled);
     return () ->
         withParts(
             new AvroDecoder(

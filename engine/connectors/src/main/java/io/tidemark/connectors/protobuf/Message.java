@@ -54,6 +54,10 @@ public final class Message {
     return types.get((int) index);
   }
 
+  public String typeName() {
+    return type.name;
+  }
+
   /** Returns whether {@link MessageRows#addedAll} takes messages of its type. */
   public boolean suitsRuns() {
     return type.suitsRuns;

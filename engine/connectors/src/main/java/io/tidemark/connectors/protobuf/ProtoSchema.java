@@ -37,7 +37,8 @@ public final class ProtoSchema {
   /** The outermost messages of the schema's own text, in order. */
   final List<MessageType> outermost = new ArrayList<>();
 
-  private final Map<String, MessageType> messages = new HashMap<>();
+  /** All messages by their full names, the nested and the imported ones too. */
+  final Map<String, MessageType> messages = new HashMap<>();
   private final Map<String, Map<Integer, String>> enums = new HashMap<>();
   private final MessageVersions versions;
 

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.protobuf;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage;
@@ -16,6 +18,24 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
   }
 
   @Override
+  public Map<String, List<FieldHistory>> rowsOf(ProtoSchema schema, boolean withParts) {
+    Map<String, List<FieldHistory>> rows = new HashMap<>();
+    schema.messages.forEach((name, type) ->
+        rows.put(name, Stream.of(type.fields).map(MessageType.Field::history).toList()));
+    if (!withParts) {
+      rows.keySet().retainAll(likelyRows(schema, new MessageVersions(List.of(schema.text))).toList());
+    }
+    return rows;
+  }
+
+  /** Messages that refer to each other are all parts. */
+  private static Stream<String> likelyRows(ProtoSchema schema, MessageVersions own) {
+    return own.outermost().findAny().isPresent()
+        ? own.outermost()
+        : schema.outermost.stream().map(type -> type.name);
+  }
+
+  @Override
   public Subject<ProtoSchema> subject(Versions versions, boolean ofKey) {
     MessageVersions messages =
         new MessageVersions(versions.texts().stream().map(List::getLast).toList(), ofKey);
@@ -28,12 +48,7 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
       @Override
       public Stream<List<String>> namesBeside(ProtoSchema schema) {
         MessageVersions own = new MessageVersions(List.of(schema.text));
-        // Messages that refer to each other are all parts.
-        Stream<String> rows =
-            own.outermost().findAny().isPresent()
-                ? own.outermost()
-                : schema.outermost.stream().map(type -> type.name);
-        return rows.map(
+        return likelyRows(schema, own).map(
             row -> Stream.concat(own.namesIn(row), messages.namesIn(row)).distinct().toList());
       }
 

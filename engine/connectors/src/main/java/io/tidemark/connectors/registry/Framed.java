@@ -17,6 +17,13 @@ public final class Framed {
    * and the subjects of keys and values may lie in different ones.
    */
   record SchemaId(int number, @Nullable UUID guid, boolean ofKey) {
+    /** Reads the text of a value's id. */
+    static SchemaId parse(String text) {
+      return text.lastIndexOf('-') > 0
+          ? new SchemaId(0, UUID.fromString(text), false)
+          : new SchemaId(Integer.parseInt(text), null, false);
+    }
+
     @Override
     public String toString() {
       return guid == null ? Integer.toString(number) : guid.toString();

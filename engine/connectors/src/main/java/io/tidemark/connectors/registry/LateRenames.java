@@ -26,7 +26,7 @@ public final class LateRenames {
   private final FieldMatcher matcher;
   private final ColumnAliases known;
   private final Predicate<String> isGuarded;
-  private final Map<String, Integer> unfilled = new ConcurrentHashMap<>();
+  
 
   /**
    * Takes the columns that fields fill.
@@ -60,24 +60,18 @@ public final class LateRenames {
         .toList();
   }
 
-  void noteUnfilled(Map<String, Integer> formerNames) {
-    formerNames.forEach((column, count) -> unfilled.merge(column, count, Math::min));
-  }
-
-  /** Returns a reader's {@link io.tidemark.plan.DecodingNotes#unfilled}, among some columns. */
-  public SortedMap<String, Integer> unfilledAmong(Set<String> wanted) {
-    SortedMap<String, Integer> found = new TreeMap<>(unfilled);
-    found.keySet().retainAll(wanted);
-    return found;
-  }
-
-  /** Returns how many former names the field of each column has, if it has any. */
-  public Map<String, Integer> countFormerNames(SchemaLanguage.Subject<?> subject) {
-    return subject
-        .fields(false)
-        .flatMap(this::aliasesNeededFor)
-        .distinct()
-        .collect(Collectors.toMap(Alias::column, _ -> 1, Integer::sum));
+  /** Returns the value's columns that none of a row's fields fills, or may fill. */
+  Stream<String> unfilledBy(List<FieldHistory> fields) {
+    Set<String> filled =
+        fields.stream()
+            .flatMap(field ->
+                Stream.concat(
+                    Stream.concat(field.allNames(), known.columnsOf(field.name())).flatMap(this::columnOf),
+                    field.doubtful().stream().flatMap(this::columnOf).filter(column -> !known.settle(column))))
+            .collect(Collectors.toSet());
+    return columns.stream()
+        .map(Column::name)
+        .filter(column -> !keyColumns.contains(column) && !filled.contains(column));
   }
 
   private Stream<String> columnsWithout(List<String> names, boolean ofKey) {

@@ -11,45 +11,57 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.Defect;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Asks a registry for the subjects of one topic, one question at a time. */
-public final class RegistrySurvey implements SchemaSurvey {
+public final class RegistrySurvey<S> implements SchemaSurvey {
   private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final SchemaRegistry registry;
   private final String topic;
-  private final String format;
+  private final SchemaLanguage<S> language;
   private final boolean needsKeys;
   private final Clock clock;
-  private final BiFunction<Versions, Versions, Findings> judge;
+  private final @Nullable BiFunction<Versions, Versions, List<Defect>> oldJudge;
+  private final FilledColumns<S> columns;
   private final Map<String, SubjectVersions> subjects = new HashMap<>();
-  private List<Versions> judged = List.of();
-  private @Nullable Findings findings;
+
   private @Nullable Future<Findings> answer;
   private long askAtNanos;
 
-  /** The judge takes the versions of the values, and those of the keys if it needs them. */
+  /**
+   * Makes a survey, which asks nothing yet.
+   *
+   * @param oldJudge tells what earlier releases misread, from the versions of the values, and those
+   *     of the keys if it needs them. It is null if that is known already.
+   */
   public RegistrySurvey(
       SchemaRegistry registry,
       String topic,
-      String format,
+      SchemaLanguage<S> language,
+      LateRenames renames,
       boolean needsKeys,
       Clock clock,
-      BiFunction<Versions, Versions, Findings> judge) {
+      @Nullable BiFunction<Versions, Versions, List<Defect>> oldJudge) {
     this.registry = registry;
     this.topic = topic;
-    this.format = format;
+    this.language = language;
     this.needsKeys = needsKeys;
     this.clock = clock;
-    this.judge = judge;
+    this.oldJudge = oldJudge;
+    columns = new FilledColumns<>(registry, language, renames);
     askAtNanos = clock.nanos();
   }
 
   @Override
-  public @Nullable Findings poll() {
+  public @Nullable Findings poll(Supplier<Set<UnfilledColumn>> unfilled) {
     Future<Findings> last = answer;
     if (last == null && clock.nanos() - askAtNanos >= 0) {
-      answer = CompletableFuture.supplyAsync(this::ask, Thread::startVirtualThread);
+      Set<UnfilledColumn> asked = unfilled.get();
+      answer = CompletableFuture.supplyAsync(() -> ask(asked), Thread::startVirtualThread);
     } else if (last != null && last.isDone()) {
       answer = null;
       askAtNanos = clock.nanos() + PAUSE_NANOS;
@@ -59,28 +71,46 @@ public final class RegistrySurvey implements SchemaSurvey {
     return null;
   }
 
-  private Findings ask() {
+  private Findings ask(Set<UnfilledColumn> unfilled) {
+    Round round = new Round();
+    if (oldJudge == null) {
+      return new Findings(columns.among(unfilled, round), Set.of(), List.of());
+    }
     // A wrong login or URL must not pass for a registry without such a subject.
     var _ = registry.probe().join();
-    List<Versions> now =
-        List.of(versionsOf("-value"), needsKeys ? versionsOf("-key") : Versions.NONE);
-    if (findings == null || !now.equals(judged)) {
-      findings = judge.apply(now.getFirst(), now.getLast());
-      judged = now;
-    }
-    return findings;
+    Versions values = round.ofTopic();
+    return new Findings(
+        Set.of(),
+        columns.allUnfilledIn(values),
+        oldJudge.apply(values, needsKeys ? round.inAnyContext("-key") : Versions.NONE));
   }
 
-  /** Takes the first context that has the subject. */
-  private Versions versionsOf(String suffix) {
-    return registry.contextPrefixes().stream()
-        .map(prefix ->
-            subjects
-                .computeIfAbsent(
-                    prefix + topic + suffix, name -> new SubjectVersions(registry, name, format))
-                .ask())
-        .filter(versions -> !versions.texts().isEmpty())
-        .findFirst()
-        .orElse(Versions.NONE);
+  /** Asks for each subject once. */
+  private final class Round implements FilledColumns.Subjects {
+    private final Map<String, Versions> heard = new HashMap<>();
+    private @Nullable Versions values;
+
+    @Override
+    public Versions named(String subject) {
+      return heard.computeIfAbsent(subject, _ ->
+          subjects.computeIfAbsent(subject, _ -> new SubjectVersions(registry, subject, language.name())).ask());
+    }
+
+    @Override
+    public Versions ofTopic() {
+      if (values == null) {
+        values = inAnyContext("-value");
+      }
+      return values;
+    }
+
+    /** Takes the first context that has the subject. */
+    Versions inAnyContext(String suffix) {
+      return registry.contextPrefixes().stream()
+          .map(prefix -> named(prefix + topic + suffix))
+          .filter(versions -> !versions.texts().isEmpty())
+          .findFirst()
+          .orElse(Versions.NONE);
+    }
   }
 }

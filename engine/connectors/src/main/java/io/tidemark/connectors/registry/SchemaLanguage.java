@@ -1,5 +1,6 @@
 package io.tidemark.connectors.registry;
 
+import java.util.Map;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -7,6 +8,9 @@ import java.util.stream.Stream;
 public interface SchemaLanguage<S> {
   /** Returns the format's name, which a registry writes in capitals. */
   String name();
+
+  /** Returns the fields of each type that a schema's rows may have, by its full name. */
+  Map<String, List<FieldHistory>> rowsOf(S schema, boolean withParts);
 
   /** Reads the versions of a subject. It leaves out those that are wrong. */
   Subject<S> subject(Versions versions, boolean ofKey);

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.registry;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -34,6 +37,7 @@ public final class SchemaLookups<S> {
 
   private final Map<String, SubjectWatch<S>> subjects = new ConcurrentHashMap<>();
   private final LateRenames renames;
+  private final UnfilledNotes unfilled;
   private final SchemaRegistry registry;
   private final Clock clock;
   final SchemaLanguage<S> language;
@@ -45,8 +49,9 @@ public final class SchemaLookups<S> {
   private long obstacleNanos;
 
   public SchemaLookups(
-      SchemaRegistry registry, Clock clock, SchemaLanguage<S> language, LateRenames renames) {
-    this.renames = renames;
+      SchemaRegistry registry, Clock clock, SchemaLanguage<S> language, LateRenames renames, UnfilledNotes unfilled) {
+ this.renames = renames;
+ this.unfilled = unfilled;
     this.language = language;
     this.registry = registry;
     this.clock = clock;
@@ -60,12 +65,24 @@ public final class SchemaLookups<S> {
     }
     boolean settled = entry.isSettled();
     if (settled && entry.lease != null) {
-      renames.noteUnfilled(entry.lease.openColumns);
       found.accept(entry.lease);
     } else if (entry.problem != null) {
       refused.accept(entry.problem);
     }
     return settled;
+  }
+
+  /** Notes the columns that a value of one of a schema's types has been read without. */
+  void noteRead(SchemaId id, Lease<S> lease, String row) {
+    List<UnfilledColumn> columns = lease.unfilledByRow.computeIfAbsent(row, _ ->
+            Stream.ofNullable(language.rowsOf(lease.schema, true).get(row))
+                .flatMap(renames::unfilledBy)
+                .filter(unfilled.wanted::contains)
+                .map(new EventType(id.toString(), row)::without).toList());
+    if (!columns.isEmpty()) {
+      lease.leftUnfilled.set(true);
+      unfilled.add(columns);
+    }
   }
 
   synchronized Optional<String> obstacle() {
@@ -79,7 +96,7 @@ public final class SchemaLookups<S> {
     // The next answer has half of the time to come, so that steady reading never waits.
     return lease.isCurrent()
         && clock.nanos() - lease.heard.nanos()
-            < (lease.openColumns.isEmpty() && lease.heard.trouble() == null
+            < (lease.openColumns.isEmpty() && lease.heard.trouble() == null && !lease.leftUnfilled.get()
                 ? DENIAL_LIFE_NANOS
                 : RETRY_NANOS / 2);
   }
@@ -87,16 +104,22 @@ public final class SchemaLookups<S> {
   /**
    * A schema, with the names that its fields had when its subject was last heard of.
    *
-   * @param openColumns those that only a rename which is not known could fill, each with the number
-   *     of former names that are known. The schema's records then need a recent answer. Others go
+   * @param openColumns those that only a rename which is not known could fill. The schema's records then need a recent answer. Others go
    *     on while the registry is down.
+   * @param unfilledByRow for each type of which a value has been read
+   * @param leftUnfilled whether any of those lacks a column, which a new alias could fill
    */
   record Lease<S>(
       S schema,
       SchemaSearch.Texts texts,
       SubjectWatch<S> watch,
       SubjectWatch.Heard<S> heard,
-      SequencedMap<String, Integer> openColumns) {
+      List<String> openColumns, Map<String, List<UnfilledColumn>> unfilledByRow, AtomicBoolean leftUnfilled) {
+    Lease<S> confirmedBy(SubjectWatch.Heard<S> later) {
+      return new Lease<>(schema, texts, watch, later, openColumns, unfilledByRow, leftUnfilled);
+    }
+
+
     boolean isCurrent() {
       return watch.edition() == heard.edition();
     }
@@ -119,16 +142,12 @@ public final class SchemaLookups<S> {
             _ -> new SubjectWatch<>(registry, clock, language, texts.subject(), id.ofKey()));
     SubjectWatch.Heard<S> heard = watch.since(clock.nanos() - (old == null ? 0 : RETRY_NANOS / 2));
     if (old != null && old.heard.edition() == heard.edition()) {
-      return new Answer<>(new Lease<>(old.schema, texts, watch, heard, old.openColumns), null);
+      return new Answer<>(old.confirmedBy(heard), null);
     }
     try {
       S schema = heard.subject().parse(texts.inOrder());
       List<String> open = renames.openColumns(heard.subject().namesBeside(schema), id.ofKey());
-      Map<String, Integer> formerNames =
-          open.isEmpty() ? Map.of() : renames.countFormerNames(heard.subject());
-      SequencedMap<String, Integer> counts = new LinkedHashMap<>();
-      open.forEach(column -> counts.put(column, formerNames.getOrDefault(column, 0)));
-      return new Answer<>(new Lease<>(schema, texts, watch, heard, counts), null);
+      return new Answer<>(new Lease<>(schema, texts, watch, heard, open, new ConcurrentHashMap<>(), new AtomicBoolean()), null);
     } catch (RuntimeException e) {
       return new Answer<>(null, isNot + ": " + e.getMessage());
     } catch (StackOverflowError _) {
@@ -156,6 +175,7 @@ public final class SchemaLookups<S> {
     private boolean isAwaited;
 
     private long recentUntilNanos;
+ private long askedNanos;
 
     Entry(SchemaId id) {
       this.id = id;
@@ -169,6 +189,7 @@ public final class SchemaLookups<S> {
       if (answer == null && (lease == null ? clock.nanos() - askAtNanos >= 0 : !holds(lease))) {
         problem = null;
         Lease<S> old = lease;
+ askedNanos = clock.nanos();
         isAwaited = old == null || clock.nanos() - recentUntilNanos >= 0;
         answer = CompletableFuture.supplyAsync(() -> fetch(id, old), Thread::startVirtualThread);
       }
@@ -180,7 +201,15 @@ public final class SchemaLookups<S> {
       return lease == null
           ? problem != null
           : lease.isCurrent()
-              && (lease.openColumns.isEmpty() || clock.nanos() - recentUntilNanos < 0);
+              && (clock.nanos() - recentUntilNanos < 0 || !needsRecentAnswer(lease));
+    }
+
+    /** For a column that only some versions lack, a registry that fails is not waited for. */
+    private boolean needsRecentAnswer(Lease<S> held) {
+      return !held.openColumns.isEmpty()
+          || (held.leftUnfilled.get()
+              && held.heard.trouble() == null
+              && clock.nanos() - askedNanos < RETRY_NANOS / 2);
     }
 
     private void take(Future<Answer<S>> done) {
@@ -195,7 +224,7 @@ public final class SchemaLookups<S> {
         trouble =
             ("it waits to hear whether a field of schema %s was renamed to column \"%s\", and %s; "
                     + "aliases = '%2$s = FIELD' says that one was, and aliases = '%2$s = %2$s' that none was")
-                .formatted(id, lease.openColumns.firstEntry().getKey(), lease.heard.trouble());
+                .formatted(id, lease.openColumns.getFirst(), lease.heard.trouble());
       }
       recentUntilNanos =
           (lease == null || isAwaited ? clock.nanos() : lease.heard.nanos()) + RETRY_NANOS;

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.registry;
 
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,6 +16,11 @@ public final class Schemas<S> {
   private final SchemaLookups<S> lookups;
   private final Map<SchemaId, SchemaLookups.Lease<S>> schemas = new HashMap<>();
   private final Map<SchemaId, String> problems = new HashMap<>();
+
+  /** The type that was noted last in this batch. The next batch may be for other views. */
+  private SchemaLookups.@Nullable Lease<S> notedLease;
+
+  private String notedRow = "";
 
   public Schemas(SchemaLookups<S> lookups) {
     this.lookups = lookups;
@@ -48,14 +55,36 @@ public final class Schemas<S> {
   /**
    * Says that all settled records have been decoded, so that the registry may be asked again.
    * Returns whether the schemas are forgotten too.
-   */
-  public boolean forgetProblems() {
+ */
+ public boolean forgetProblems() {
     problems.clear();
+ notedLease = null;
     if (schemas.size() > SchemaLookups.MAX_SCHEMAS) {
       schemas.clear();
-      return true;
+ return true;
+ }
+ return false;
+  }
+
+  /** Says that a value has been read as one of its schema's types. */
+  public void noteRead(Framed value, String row) {
+    noting(value, row).run();
+  }
+
+  /** Returns what does so for further values, by the schema that {@link #of} gives now. */
+  public Runnable noting(Framed value, String row) {
+    SchemaId id = requireNonNull(value.id);
+    SchemaLookups.Lease<S> lease = requireNonNull(schemas.get(id));
+    return () -> note(id, lease, row);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It spares each record a comparison of schemas.
+  private void note(SchemaId id, SchemaLookups.Lease<S> lease, String row) {
+    if (lease != notedLease || !row.equals(notedRow)) {
+      lookups.noteRead(id, lease, row);
+      notedLease = lease;
+      notedRow = row;
     }
-    return false;
   }
 
   /** Returns the schema of bytes that are settled. */

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.registry.UnfilledNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -293,7 +294,7 @@ class AvroDecoderTest {
     Relation.Source source =
         new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .decoders(new WantedColumns(Sources.allColumns(source)), new SystemClock())
+        .decoders(new WantedColumns(Sources.allColumns(source)), new UnfilledNotes(Set.of()), new SystemClock())
         .get();
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.Set;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,10 +116,10 @@ class FetchingTest implements SourceReader.Sink {
             new TopicLink(source, LinkThreads.Job.FETCH, surroundings),
             () -> {
               decoders.incrementAndGet();
-              return source.format().decoders(wanted, surroundings.clock()).get();
+              return source.format().decoders(wanted, new UnfilledNotes(Set.of()), surroundings.clock()).get();
             },
             source.format().errors,
-            new KafkaReader.Widths(rows -> rows, () -> false, () -> DecodingNotes.NONE),
+            new KafkaReader.Widths(rows -> rows, () -> false, () -> DecodingNotes.NONE, List::of),
             budget,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.Set;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,7 +64,7 @@ class KeyChangeTest {
     Relation.Source source =
         new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .decoders(new WantedColumns(Sources.allColumns(source)), new SystemClock())
+        .decoders(new WantedColumns(Sources.allColumns(source)), new UnfilledNotes(Set.of()), new SystemClock())
         .get()
         .reasonToStop(record);
   }

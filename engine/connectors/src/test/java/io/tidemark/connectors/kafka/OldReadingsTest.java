@@ -35,7 +35,7 @@ class OldReadingsTest {
         Sources.source(COLUMNS, "topic=t key_version=4 registry=http://localhost format=" + options)
             .widened(COLUMNS, defaults);
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .findingsIn(versions(texts), keys).ofOldReleases().stream()
+        .misreadIn(versions(texts), keys).stream()
             .map(defect -> Objects.toString(defect.column(), "rows"))
             .toList();
   }

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.List;
+import java.util.Set;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
@@ -52,7 +55,7 @@ class OpeningTest {
     Runnable opening = () -> source.reader(surroundings, none).close();
     long decoderBytes =
         allocatedBy(() -> {
-          var _ = source.format().decoders(none, surroundings.clock()).get();
+          var _ = source.format().decoders(none, new UnfilledNotes(Set.of()), surroundings.clock()).get();
         });
     opening.run();
     long before = allocatedByStarter();

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.registry.UnfilledNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
@@ -474,7 +475,7 @@ class ProtobufDecoderTest {
             "format=protobuf topic=t key_version=4 %sregistry=http://localhost:%d"
                 .formatted(hasKey ? "key_column=key " : "", registry.getAddress().getPort()));
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .decoders(new WantedColumns(Sources.allColumns(source)), new SystemClock())
+        .decoders(new WantedColumns(Sources.allColumns(source)), new UnfilledNotes(Set.of()), new SystemClock())
         .get();
   }
 

@@ -1,0 +1,121 @@
+package io.tidemark.connectors.registry;
+
+import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.connectors.registry.ColumnAliases.Alias;
+import io.tidemark.connectors.registry.Framed.SchemaId;
+import io.tidemark.connectors.registry.SchemaLanguage.Subject;
+import io.tidemark.connectors.registry.SchemaLanguage.Versions;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Tells which columns a reader would fill today, of those that events were read without. It reads
+ * their schemas as a reader does. Calls block, and come one at a time.
+ */
+final class FilledColumns<S> {
+  /** A replica of the registry may lag behind the one that a reader has asked. */
+  private static final int DENIALS_BELIEVED = 10;
+
+  /** Gives the present versions of subjects. */
+  interface Subjects {
+    Versions named(String subject);
+
+    /** Returns those of the topic's values. */
+    Versions ofTopic();
+  }
+
+  private final SchemaRegistry registry;
+  private final SchemaLanguage<S> language;
+  private final LateRenames renames;
+  private final Map<String, SchemaSearch.Texts> byId = new HashMap<>();
+  private final Map<String, Integer> denials = new HashMap<>();
+  private final Map<Versions, Edition> editions = new WeakHashMap<>();
+
+  FilledColumns(SchemaRegistry registry, SchemaLanguage<S> language, LateRenames renames) {
+    this.registry = registry;
+    this.language = language;
+    this.renames = renames;
+  }
+
+  Set<UnfilledColumn> among(Set<UnfilledColumn> unfilled, Subjects subjects) {
+    Set<UnfilledColumn> filled = new HashSet<>();
+    unfilled.stream()
+        .collect(Collectors.groupingBy(EventType::of))
+        .forEach((type, columns) -> {
+          Predicate<String> isFilled = filledIn(type, subjects);
+          columns.stream().filter(each -> isFilled.test(each.column())).forEach(filled::add);
+        });
+    return filled;
+  }
+
+  /** Returns what the events of any version would be read without. */
+  Set<UnfilledColumn> allUnfilledIn(Versions versions) {
+    Edition edition = editionOf(versions);
+    Set<UnfilledColumn> all = new HashSet<>();
+    edition.byDigest.forEach((digest, texts) ->
+        edition.unfilledByRow(texts, false).forEach((row, columns) ->
+            columns.stream().map(new EventType(digest, row)::without).forEach(all::add)));
+    return all;
+  }
+
+  private Predicate<String> filledIn(EventType type, Subjects subjects) {
+    if (!type.hasId()) {
+      Edition edition = editionOf(subjects.ofTopic());
+      return edition.filledIn(type, edition.byDigest.get(type.schema()));
+    }
+    try {
+      SchemaSearch.Texts texts =
+          byId.computeIfAbsent(type.schema(), id -> registry.schema(SchemaId.parse(id), language.name()));
+      return editionOf(subjects.named(texts.subject())).filledIn(type, texts.inOrder());
+    } catch (SchemaSearch.NotFound _) {
+      return denials.merge(type.schema(), 1, Integer::sum) < DENIALS_BELIEVED
+          ? _ -> false
+          : editionOf(subjects.ofTopic()).filledIn(type, null);
+    }
+  }
+
+  private Edition editionOf(Versions versions) {
+    return editions.computeIfAbsent(versions, Edition::new);
+  }
+
+  /** What follows from one state of a subject. */
+  private final class Edition {
+    private final Subject<S> subject;
+    private final Map<String, List<String>> byDigest = new HashMap<>();
+    private final Map<String, Map<String, Set<String>>> unfilledBySchema = new HashMap<>();
+
+    Edition(Versions versions) {
+      subject = language.subject(versions, false);
+      versions.texts().forEach(texts -> byDigest.put(EventType.digestOf(texts), texts));
+    }
+
+    /** A schema that has been deleted for good has no texts, and may have had any former name. */
+    Predicate<String> filledIn(EventType type, @Nullable List<String> texts) {
+      if (texts == null) {
+        return subject.fields(false).flatMap(renames::aliasesNeededFor).map(Alias::column)
+            .collect(Collectors.toSet())::contains;
+      }
+      Set<String> unfilled =
+          unfilledBySchema.computeIfAbsent(type.schema(), _ -> unfilledByRow(texts, true)).get(type.row());
+      return column -> unfilled != null && !unfilled.contains(column);
+    }
+
+    Map<String, Set<String>> unfilledByRow(List<String> texts, boolean withParts) {
+      Map<String, Set<String>> unfilled = new HashMap<>();
+      try {
+        language.rowsOf(subject.parse(texts), withParts)
+            .forEach((row, fields) -> unfilled.put(row, renames.unfilledBy(fields).collect(Collectors.toSet())));
+      } catch (RuntimeException | StackOverflowError _) {
+        // The records of such a schema are rejected.
+      }
+      return unfilled;
+    }
+  }
+}
