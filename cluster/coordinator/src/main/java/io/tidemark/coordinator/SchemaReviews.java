@@ -1,12 +1,5 @@
 package io.tidemark.coordinator;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import io.tidemark.plan.Upserts;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.UnfilledReads.Ledger;
-import io.tidemark.plan.UnfilledReads;
-import io.tidemark.plan.UnfilledColumn;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.Connectors;
@@ -18,15 +11,19 @@ import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SchemaReview;
+import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.UnfilledReads;
+import io.tidemark.plan.UnfilledReads.Ledger;
+import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.SourceProgress;
-import java.util.ArrayList;
+import io.tidemark.types.RelationId;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Marks the state that a source's registry shows may be wrong: by a rename that came after some
@@ -48,11 +45,13 @@ final class SchemaReviews {
     List<Relation.Source> due =
         proposer.history().newestCatalog().sources().stream()
             .filter(source -> source.options().containsKey("registry"))
-            .filter(source -> !SchemaReview.NONE.equals(source.schemaReview()) || !unfilledIn(source).isEmpty())
+            .filter(source ->
+                !SchemaReview.NONE.equals(source.schemaReview()) || !unfilledIn(source).isEmpty())
             .toList();
     surveys.keySet().retainAll(Set.copyOf(due));
     for (Relation.Source source : due) {
-      Findings found = surveys.computeIfAbsent(source, connectors::survey).poll(() -> questionsAbout(source));
+      Findings found =
+          surveys.computeIfAbsent(source, connectors::survey).poll(() -> questionsAbout(source));
       if (found != null) {
         review(source, found);
       }
@@ -78,11 +77,15 @@ final class SchemaReviews {
       proposer.define(catalog.updating(source.reviewed(SchemaReview.NONE)));
       return;
     }
-    List<RelationId> views = Upserts.feed(source) ? List.of() : catalog.views().map(Relation::id).toList();
+    List<RelationId> views =
+        Upserts.feed(source) ? List.of() : catalog.views().map(Relation::id).toList();
     SchemaReview review =
-        new SchemaReview(UnfilledReads.NONE, new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
+        new SchemaReview(
+            UnfilledReads.NONE,
+            new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
     proposer.define(
-        migration.mark(source, found.ofOldReleases(), _ -> true, catalog.updating(source.reviewed(review))));
+        migration.mark(
+            source, found.ofOldReleases(), _ -> true, catalog.updating(source.reviewed(review))));
   }
 
   private void review(Relation.Source source, Findings found) {
@@ -94,9 +97,14 @@ final class SchemaReviews {
     Catalog catalog = proposer.history().newestCatalog();
     RelationId id = source.id();
     UnfilledReads wrong =
-        new Ledger(catalog, id).add(unfilledIn(source)).add(before.ofOldReleases()).retain(found.filled()).total();
+        new Ledger(catalog, id)
+            .add(unfilledIn(source))
+            .add(before.ofOldReleases())
+            .retain(found.filled())
+            .total();
     SchemaReview review =
-        new SchemaReview(wrong, new Ledger(catalog, id).add(before.ofOldReleases()).subtract(wrong).total());
+        new SchemaReview(
+            wrong, new Ledger(catalog, id).add(before.ofOldReleases()).subtract(wrong).total());
     if (review.equals(before)) {
       return;
     }
@@ -106,7 +114,12 @@ final class SchemaReviews {
       String cause =
           "source %s read events before it knew that a field of theirs was renamed to column \"%s\""
               .formatted(source.name(), column);
-      next = migration.mark(source, List.of(new Defect(cause, 0, column, true)), owner -> unmarked.include(owner, column), next);
+      next =
+          migration.mark(
+              source,
+              List.of(new Defect(cause, 0, column, true)),
+              owner -> unmarked.include(owner, column),
+              next);
     }
     proposer.define(next);
   }

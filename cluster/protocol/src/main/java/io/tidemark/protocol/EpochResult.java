@@ -1,10 +1,10 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.plan.ViewError;
 import io.tidemark.types.RelationId;
@@ -80,7 +80,8 @@ public record EpochResult(
       RejectedOffsets.Tally owed,
       RejectedOffsets.Tally unmet,
       LogHoles holes,
-      GapReport gaps, List<UnfilledColumn> unfilled,
+      GapReport gaps,
+      List<UnfilledColumn> unfilled,
       WatermarkProgress.@Nullable Report watermark,
       List<RelationId> others) {
     /** Returns the same for other views. */

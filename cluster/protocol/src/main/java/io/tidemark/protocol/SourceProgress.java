@@ -1,10 +1,10 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.UnfilledReads;
 import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.UnfilledReads;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,8 @@ public record SourceProgress(
     @Nullable ReadingChange readingChange,
     @Nullable WatermarkProgress watermark,
     SortedMap<Integer, TailDoubt> tailDoubts,
-    boolean keysChecked, @Nullable UnfilledReads unfilled) {
+    boolean keysChecked,
+    @Nullable UnfilledReads unfilled) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
       String identity,
@@ -76,7 +77,8 @@ public record SourceProgress(
         null,
         null,
         new TreeMap<>(),
-        false, null);
+        false,
+        null);
   }
 
   /** Returns whether any of its readers has passed over records that compaction had removed. */

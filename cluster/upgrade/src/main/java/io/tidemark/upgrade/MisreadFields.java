@@ -1,23 +1,24 @@
 package io.tidemark.upgrade;
 
-import java.util.function.Predicate;
-import io.tidemark.types.RelationId;
-import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
+import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Finds the state that holds a source's misread events: its own rows, or operators of its views.
  */
-record MisreadFields(Relation.Source source, List<Defect> misread, Predicate<RelationId> hasCounted) {
+record MisreadFields(
+    Relation.Source source, List<Defect> misread, Predicate<RelationId> hasCounted) {
   Catalog markIn(Catalog catalog) {
     ViewGraphs graphs = new ViewGraphs(catalog);
     return misread.isEmpty() ? catalog : Defect.addAll(id -> in(catalog.get(id), graphs), catalog);
@@ -33,9 +34,10 @@ record MisreadFields(Relation.Source source, List<Defect> misread, Predicate<Rel
       return Stream.empty();
     }
     PhysicalGraph graph = graphs.physical(view);
- List<OperatorNode> nodes = graph.nodes();
+    List<OperatorNode> nodes = graph.nodes();
     return IntStream.rangeClosed(1, nodes.size())
-        .filter(operator -> hasCounted.test(graph.operators().get(operator - 1).tables().owner())).boxed()
+        .filter(operator -> hasCounted.test(graph.operators().get(operator - 1).tables().owner()))
+        .boxed()
         .flatMap(operator ->
             misread.stream()
                 .filter(each -> reads(nodes.get(operator - 1), each))

@@ -1,6 +1,5 @@
 package io.tidemark.upgrade;
 
-import java.util.function.Predicate;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.Migration;
@@ -27,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -105,7 +105,11 @@ public final class Upgrade implements Migration {
   }
 
   @Override
-  public Catalog mark(Relation.Source source, List<Defect> misread, Predicate<RelationId> hasCounted, Catalog catalog) {
+  public Catalog mark(
+      Relation.Source source,
+      List<Defect> misread,
+      Predicate<RelationId> hasCounted,
+      Catalog catalog) {
     return new MisreadFields(source, misread, hasCounted).markIn(catalog);
   }
 

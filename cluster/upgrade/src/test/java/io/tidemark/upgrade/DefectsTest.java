@@ -262,7 +262,8 @@ class DefectsTest {
             .upgraded();
     List<Defect> misread = List.of(new Defect("it was misread", 0, "cents", true));
     assertThat(catalog.sources())
-        .map(source -> OldCluster.spoiledIn(new MisreadFields(source, misread, _ -> true).markIn(catalog)))
+        .map(source ->
+            OldCluster.spoiledIn(new MisreadFields(source, misread, _ -> true).markIn(catalog)))
         .containsExactly(List.of(), List.of("paid"), List.of("prices"));
   }
 }

@@ -116,7 +116,8 @@ final class OldCluster {
             null,
             null,
             new TreeMap<>(),
-            false, null));
+            false,
+            null));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

@@ -1,11 +1,10 @@
 package io.tidemark.connectors;
 
-import java.util.function.Supplier;
-import java.util.Set;
-import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.Defect;
+import io.tidemark.plan.UnfilledColumn;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds out in the background what a source's schemas say about the events that it has read. */
@@ -25,5 +24,6 @@ public interface SchemaSurvey {
    *     once the source has a {@link io.tidemark.plan.SchemaReview}.
    * @param ofOldReleases what the releases before 0.5.0 read wrongly in events of these schemas
    */
-  record Findings(Set<UnfilledColumn> filled, Set<UnfilledColumn> unfilled, List<Defect> ofOldReleases) {}
+  record Findings(
+      Set<UnfilledColumn> filled, Set<UnfilledColumn> unfilled, List<Defect> ofOldReleases) {}
 }

@@ -1,14 +1,14 @@
 package io.tidemark.connectors;
 
-import java.util.List;
-import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.GapReport;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.types.Batch;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;

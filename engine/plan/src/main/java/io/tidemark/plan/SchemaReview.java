@@ -1,6 +1,5 @@
 package io.tidemark.plan;
 
-
 /**
  * How far a source's views have been marked for what its registry shows.
  *

@@ -1,6 +1,5 @@
 package io.tidemark.plan;
 
-
 /**
  * A column that the events of one type had no field for, so that they got its default.
  *

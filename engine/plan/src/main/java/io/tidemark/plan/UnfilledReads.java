@@ -32,14 +32,17 @@ public record UnfilledReads(List<Note> notes) {
    * many views there are.
    */
   public record Note(
-      RelationId newest, SortedSet<RelationId> spared, SortedMap<String, SortedSet<String>> columnsByType) {
+      RelationId newest,
+      SortedSet<RelationId> spared,
+      SortedMap<String, SortedSet<String>> columnsByType) {
     private boolean covers(RelationId owner) {
       return owner.compareTo(newest) <= 0 && !spared.contains(owner);
     }
 
     private Stream<UnfilledColumn> columns() {
       return columnsByType.entrySet().stream()
-          .flatMap(each -> each.getValue().stream().map(column -> new UnfilledColumn(each.getKey(), column)));
+          .flatMap(each ->
+              each.getValue().stream().map(column -> new UnfilledColumn(each.getKey(), column)));
     }
   }
 
@@ -54,7 +57,8 @@ public record UnfilledReads(List<Note> notes) {
   /** Returns whether an owner has counted events of any type without a column. */
   public boolean include(RelationId owner, String column) {
     return notes.stream()
-        .anyMatch(note -> note.covers(owner) && note.columns().anyMatch(each -> each.column().equals(column)));
+        .anyMatch(note ->
+            note.covers(owner) && note.columns().anyMatch(each -> each.column().equals(column)));
   }
 
   /** Adds and subtracts such reads. It forgets the owners whose state a catalog no longer has. */
@@ -68,7 +72,8 @@ public record UnfilledReads(List<Note> notes) {
     public Ledger(Catalog catalog, RelationId source) {
       this.catalog = catalog;
       owners =
-          catalog.views()
+          catalog
+              .views()
               .filter(view -> catalog.inputs().rootsOf(view.id()).contains(source))
               .flatMap(Ledger::ownersFedThrough)
               .distinct()
@@ -81,7 +86,9 @@ public record UnfilledReads(List<Note> notes) {
       KeptState state = view.building() ? null : view.inheritance();
       return Stream.concat(
           Stream.of(view.id()),
-          state == null ? Stream.empty() : state.kept().stream().map(kept -> kept.tables().owner()));
+          state == null
+              ? Stream.empty()
+              : state.kept().stream().map(kept -> kept.tables().owner()));
     }
 
     /** Notes that some views have just been given such events. */
@@ -110,10 +117,13 @@ public record UnfilledReads(List<Note> notes) {
     }
 
     private void change(
-        Stream<UnfilledColumn> columns, Predicate<RelationId> whose, BiConsumer<BitSet, BitSet> operation) {
+        Stream<UnfilledColumn> columns,
+        Predicate<RelationId> whose,
+        BiConsumer<BitSet, BitSet> operation) {
       BitSet chosen = new BitSet();
       IntStream.range(0, owners.size()).filter(i -> whose.test(owners.get(i))).forEach(chosen::set);
-      columns.forEach(column -> operation.accept(counted.computeIfAbsent(column, _ -> new BitSet()), chosen));
+      columns.forEach(
+          column -> operation.accept(counted.computeIfAbsent(column, _ -> new BitSet()), chosen));
     }
 
     /** Equal contents give equal results. */
@@ -121,10 +131,12 @@ public record UnfilledReads(List<Note> notes) {
       Map<BitSet, Note> notes = new LinkedHashMap<>();
       counted.entrySet().stream()
           .filter(each -> !each.getValue().isEmpty())
-          .sorted(Map.Entry.comparingByKey(
-              Comparator.comparing(UnfilledColumn::type).thenComparing(UnfilledColumn::column)))
+          .sorted(
+              Map.Entry.comparingByKey(
+                  Comparator.comparing(UnfilledColumn::type).thenComparing(UnfilledColumn::column)))
           .forEach(each ->
-              notes.computeIfAbsent(each.getValue(), this::emptyNote)
+              notes
+                  .computeIfAbsent(each.getValue(), this::emptyNote)
                   .columnsByType
                   .computeIfAbsent(each.getKey().type(), _ -> new TreeSet<>())
                   .add(each.getKey().column()));

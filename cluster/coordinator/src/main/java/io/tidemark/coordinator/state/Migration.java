@@ -1,13 +1,13 @@
 package io.tidemark.coordinator.state;
 
-import java.util.function.Predicate;
-import io.tidemark.types.RelationId;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.RestorePoint;
+import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Brings what an earlier release has stored into today's form. A leader works the result out and
@@ -38,7 +38,11 @@ public interface Migration {
    *
    * @param hasCounted tells that of each {@linkplain io.tidemark.plan.KeptState.Tables#owner owner}
    */
-  Catalog mark(Relation.Source source, List<Defect> misread, Predicate<RelationId> hasCounted, Catalog catalog);
+  Catalog mark(
+      Relation.Source source,
+      List<Defect> misread,
+      Predicate<RelationId> hasCounted,
+      Catalog catalog);
 
   /** Returns the record that ends the suspicions among those defects, once it is due. */
   Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state);

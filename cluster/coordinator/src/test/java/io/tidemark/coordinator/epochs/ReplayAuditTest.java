@@ -65,7 +65,8 @@ class ReplayAuditTest {
             null,
             null,
             new TreeMap<>(),
-            false, null);
+            false,
+            null);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

@@ -83,7 +83,8 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             null,
             null,
             new TreeMap<>(),
-            false, null);
+            false,
+            null);
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

@@ -44,7 +44,8 @@ class ViewCutsTest {
             null,
             null,
             new TreeMap<>(),
-            false, null),
+            false,
+            null),
         START);
   }
 

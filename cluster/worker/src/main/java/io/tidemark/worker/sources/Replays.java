@@ -1,13 +1,13 @@
 package io.tidemark.worker.sources;
 
-import java.util.HashSet;
-import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.RelationId;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,8 +40,8 @@ final class Replays implements AutoCloseable {
     final SequencedSet<RelationId> views = new LinkedHashSet<>();
     private final boolean outpacesLive;
 
- /** What its views have been given events without, by either cursor. */
- final Set<UnfilledColumn> unfilled = new HashSet<>();
+    /** What its views have been given events without, by either cursor. */
+    final Set<UnfilledColumn> unfilled = new HashSet<>();
 
     /** How many more events it may read. */
     long allowance;

@@ -1,7 +1,5 @@
 package io.tidemark.worker.sources;
 
-import java.util.List;
-import io.tidemark.plan.UnfilledColumn;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -13,8 +11,10 @@ import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.WantedColumns;
 import java.util.BitSet;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.UnfilledColumn;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -13,6 +12,7 @@ import io.tidemark.plan.GapReport;
 import io.tidemark.plan.RecountedColumns;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.EpochPlan;
@@ -75,7 +75,7 @@ final class SourceReading implements AutoCloseable {
   private Set<RelationId> liveViews = Set.of();
   private RejectionLedger ledger = new RejectionLedger(List.of());
   private final Set<UnfilledColumn> unfilledLive = new HashSet<>();
- private int livePolls;
+  private int livePolls;
 
   private boolean reading;
   private int reservedEvents;
@@ -126,7 +126,7 @@ final class SourceReading implements AutoCloseable {
       live.watch(feed.holes(), feed.starts());
     }
     ledger = new RejectionLedger(feed.replays());
- unfilledLive.clear();
+    unfilledLive.clear();
     // Until a view is published, the live cursor reads history for those that are being built.
     live.needsAllBefore(
         catalog.hasPublishedReader(source.id())
@@ -286,7 +286,7 @@ final class SourceReading implements AutoCloseable {
               sink);
       synchronized (this) {
         group.allowance -= read;
- group.unfilled.addAll(group.cursor.takeUnfilled());
+        group.unfilled.addAll(group.cursor.takeUnfilled());
         replays.noteHolesOf(group);
         joinLevelReplays();
       }
@@ -358,7 +358,8 @@ final class SourceReading implements AutoCloseable {
         RejectedOffsets.Tally.ZERO,
         RejectedOffsets.Tally.ZERO,
         live.holes(),
-        live.gaps(), List.copyOf(unfilledLive),
+        live.gaps(),
+        List.copyOf(unfilledLive),
         lateness == null ? null : lateness.reportLive(),
         List.of());
   }
@@ -393,7 +394,8 @@ final class SourceReading implements AutoCloseable {
               ledger.owedBy(view),
               ledger.unmetBy(view),
               replays.earlierHoles().plus(cursor.holes()),
-              GapReport.NONE, List.copyOf(group.unfilled),
+              GapReport.NONE,
+              List.copyOf(group.unfilled),
               lateness == null ? null : lateness.reportReplay(view),
               alike));
     }

@@ -1,14 +1,14 @@
 package io.tidemark.connectors.avro;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.LateRenames;
 import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -42,10 +42,10 @@ public record AvroLanguage(
         Schema schema = schemaOf(texts);
         List<FieldHistory> all = new ArrayList<>();
         Map<String, List<FieldHistory>> rows = new HashMap<>();
-for (Schema row : chains.rowsOf(schema)) {
-List<FieldHistory> fields = chains.fieldsOf(row, texts);
-rows.put(row.getFullName(), fields);
-for (FieldHistory field : fields) {
+        for (Schema row : chains.rowsOf(schema)) {
+          List<FieldHistory> fields = chains.fieldsOf(row, texts);
+          rows.put(row.getFullName(), fields);
+          for (FieldHistory field : fields) {
             all.add(stopsAtChains ? field : field.within(row.getField(field.name()).aliases()));
             Stream.concat(field.otherNames(), declared.columnsOf(field.name()))
                 .forEach(row.getField(field.name())::addAlias);

@@ -1,10 +1,10 @@
 package io.tidemark.connectors.avro;
 
-import java.util.Map;
-import java.util.List;
-import java.nio.ByteBuffer;
-import io.tidemark.connectors.registry.Framed;
 import io.tidemark.connectors.registry.FieldHistory;
+import io.tidemark.connectors.registry.Framed;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param reasonToStop why the source must stop before a value of it, or null
  * @param rows the fields of each record that may be a row, by its full name
  */
-public record AvroSchema(Schema root, @Nullable String reasonToStop, Map<String, List<FieldHistory>> rows) {
+public record AvroSchema(
+    Schema root, @Nullable String reasonToStop, Map<String, List<FieldHistory>> rows) {
   /** Returns the full name of the type of a value that fits the schema. */
   public String typeOf(byte[] bytes, Framed value) {
     return root.isUnion()
-        ? AvroBytes.pick(root.getTypes(), ByteBuffer.wrap(bytes, value.from, value.end - value.from)).getFullName()
+        ? AvroBytes.pick(
+                root.getTypes(), ByteBuffer.wrap(bytes, value.from, value.end - value.from))
+            .getFullName()
         : root.getFullName();
   }
 }

@@ -111,6 +111,6 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
     Schema schema = schemas.of(value).root();
     text.add(schema, record.bytes, value.from, value.end, null);
     schemas.noteRead(value, schemas.of(value).typeOf(record.bytes, value));
- rewritten.arrays = text.doubtsAbout(schema).arrays();
+    rewritten.arrays = text.doubtsAbout(schema).arrays();
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.List;
-import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
@@ -13,8 +11,10 @@ import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.Batch;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,7 +42,8 @@ final class KafkaReader implements SourceReader {
   record Widths(
       UnaryOperator<Batch> cutSpaces,
       BooleanSupplier droppedLargeValues,
-      Supplier<DecodingNotes> notes, Supplier<List<UnfilledColumn>> unfilled) {}
+      Supplier<DecodingNotes> notes,
+      Supplier<List<UnfilledColumn>> unfilled) {}
 
   private final Widths widths;
   private final String topic;

@@ -1,12 +1,12 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.registry.RenamedFields;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
 import io.tidemark.plan.WantedColumns;
@@ -82,7 +82,7 @@ public record KafkaSource(
   @Override
   public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
     UnfilledNotes unfilled = format.unfilledNotes(wanted);
- Supplier<RecordDecoder> decoders = format.decoders(wanted, unfilled, surroundings.clock());
+    Supplier<RecordDecoder> decoders = format.decoders(wanted, unfilled, surroundings.clock());
     SourceReader reader =
         new KafkaReader(
             new TopicLink(this, LinkThreads.Job.FETCH, surroundings),

@@ -37,10 +37,10 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
 
   private Runnable notingLast = () -> {};
 
- // The same for the run that was counted last.
+  // The same for the run that was counted last.
   private @Nullable Message ofRun;
   private int runPrefixBytes;
- private Runnable notingRun = notingLast;
+  private Runnable notingRun = notingLast;
 
   ProtobufAppender(
       Schemas<ProtoSchema> schemas,
@@ -111,7 +111,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   public int countPlain(byte[] bytes, RecordRun run) {
     forgetOutdatedType();
     ofRun = last;
- notingRun = notingLast;
+    notingRun = notingLast;
     runPrefixBytes = lastPrefix.length;
     int most = last != null && last.suitsRuns() ? run.size : 0;
     int count = 0;
@@ -126,7 +126,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   public void addAll(
       int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
     notingRun.run();
- for (int from = 0; from < run.size; from += MessageRows.RUN_SIZE) {
+    for (int from = 0; from < run.size; from += MessageRows.RUN_SIZE) {
       Message like = requireNonNull(ofRun);
       int size = Math.min(MessageRows.RUN_SIZE, run.size - from);
       if (rows.addedAll(like, bytes, run.valueStarts, run.valueEnds, from, size, runPrefixBytes)) {
@@ -192,7 +192,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     if (value.restOfHeader == null && judge.passesAllLike(message)) {
       lastHolds = schemas.holding(value);
       notingLast = schemas.noting(value, message.typeName());
- last = message;
+      last = message;
       lastPrefix = Arrays.copyOfRange(record.bytes, record.valueStart, message.from);
     }
     return message;

@@ -55,7 +55,7 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
     int start = text.size();
     text.addValue(message, record.bytes, record.keyLength >= 0);
     schemas.noteRead(value, message.typeName());
- whyNoRow = judge.whyNoRow(message, record.bytes, text, start);
+    whyNoRow = judge.whyNoRow(message, record.bytes, text, start);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
@@ -28,6 +27,7 @@ import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.connectors.registry.Schemas;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.Defect;
@@ -74,7 +74,7 @@ final class SourceFormat {
   private final ValueParser parser;
   private final ColumnAliases aliases;
   private final LateRenames renames;
- private final boolean isReviewed;
+  private final boolean isReviewed;
 
   /** Whether it has always needed its subject's versions, and has listed the renames in them. */
   private final boolean knowsAllRenames;
@@ -104,7 +104,7 @@ final class SourceFormat {
     }
     this.columns = columns;
     isReviewed = source.schemaReview() != null;
- errors = ErrorPolicy.of(options);
+    errors = ErrorPolicy.of(options);
     lengths = FormerLengths.of(options.optionalText(FormerLengths.OPTION).orElse(""), columns);
     parts = RecordColumns.parts(columns, primaryKey, options);
     fields =
@@ -200,14 +200,15 @@ final class SourceFormat {
     return new RegistrySurvey<>(
         requireNonNull(registry),
         topic,
-        language(), renames,
+        language(),
+        renames,
         framedKeyColumn && !knowsAllRenames,
         clock,
         isReviewed ? null : this::misreadIn);
   }
 
   /** Returns what the releases before 0.5.0 read wrongly in events of these schemas. */
- List<Defect> misreadIn(Versions values, Versions keys) {
+  List<Defect> misreadIn(Versions values, Versions keys) {
     List<Column> read = fields.stream().map(columns::get).toList();
     SchemaLanguage.Subject<?> subject = language().subject(values, false);
     Set<String> addedEarlier = new HashSet<>(parser.added());
@@ -235,7 +236,8 @@ final class SourceFormat {
     return new KafkaReader.Widths(
         events -> lengths.cut(events, filled),
         parser.droppedLargeValue()::get,
-        () -> new DecodingNotes(parser.readNumberAsDate().get()), unfilled::take);
+        () -> new DecodingNotes(parser.readNumberAsDate().get()),
+        unfilled::take);
   }
 
   /** An upsert source notes none, and stops at a rename instead. */
@@ -285,7 +287,9 @@ final class SourceFormat {
         new SchemaLookups<>(
             registry,
             clock,
-            new AvroLanguage(aliases, renames, debezium, knowsAllRenames), renames, unfilled);
+            new AvroLanguage(aliases, renames, debezium, knowsAllRenames),
+            renames,
+            unfilled);
     return () ->
         withParts(
             new AvroDecoder(

@@ -39,6 +39,7 @@ public final class ProtoSchema {
 
   /** All messages by their full names, the nested and the imported ones too. */
   final Map<String, MessageType> messages = new HashMap<>();
+
   private final Map<String, Map<Integer, String>> enums = new HashMap<>();
   private final MessageVersions versions;
 

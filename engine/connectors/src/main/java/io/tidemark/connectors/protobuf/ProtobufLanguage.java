@@ -1,11 +1,11 @@
 package io.tidemark.connectors.protobuf;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -23,7 +23,8 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
     schema.messages.forEach((name, type) ->
         rows.put(name, Stream.of(type.fields).map(MessageType.Field::history).toList()));
     if (!withParts) {
-      rows.keySet().retainAll(likelyRows(schema, new MessageVersions(List.of(schema.text))).toList());
+      rows.keySet()
+          .retainAll(likelyRows(schema, new MessageVersions(List.of(schema.text))).toList());
     }
     return rows;
   }
@@ -48,8 +49,8 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
       @Override
       public Stream<List<String>> namesBeside(ProtoSchema schema) {
         MessageVersions own = new MessageVersions(List.of(schema.text));
-        return likelyRows(schema, own).map(
-            row -> Stream.concat(own.namesIn(row), messages.namesIn(row)).distinct().toList());
+        return likelyRows(schema, own)
+            .map(row -> Stream.concat(own.namesIn(row), messages.namesIn(row)).distinct().toList());
       }
 
       @Override

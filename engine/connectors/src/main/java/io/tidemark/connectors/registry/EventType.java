@@ -1,6 +1,7 @@
 package io.tidemark.connectors.registry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tidemark.plan.UnfilledColumn;
 import java.util.List;
 import java.util.UUID;

@@ -1,11 +1,10 @@
 package io.tidemark.connectors.registry;
 
-import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.connectors.registry.SchemaLanguage.Subject;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
-import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.UnfilledColumn;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells which columns a reader would fill today, of those that events were read without. It reads
@@ -60,8 +60,10 @@ final class FilledColumns<S> {
     Edition edition = editionOf(versions);
     Set<UnfilledColumn> all = new HashSet<>();
     edition.byDigest.forEach((digest, texts) ->
-        edition.unfilledByRow(texts, false).forEach((row, columns) ->
-            columns.stream().map(new EventType(digest, row)::without).forEach(all::add)));
+        edition
+            .unfilledByRow(texts, false)
+            .forEach((row, columns) ->
+                columns.stream().map(new EventType(digest, row)::without).forEach(all::add)));
     return all;
   }
 
@@ -72,7 +74,8 @@ final class FilledColumns<S> {
     }
     try {
       SchemaSearch.Texts texts =
-          byId.computeIfAbsent(type.schema(), id -> registry.schema(SchemaId.parse(id), language.name()));
+          byId.computeIfAbsent(
+              type.schema(), id -> registry.schema(SchemaId.parse(id), language.name()));
       return editionOf(subjects.named(texts.subject())).filledIn(type, texts.inOrder());
     } catch (SchemaSearch.NotFound _) {
       return denials.merge(type.schema(), 1, Integer::sum) < DENIALS_BELIEVED
@@ -99,19 +102,27 @@ final class FilledColumns<S> {
     /** A schema that has been deleted for good has no texts, and may have had any former name. */
     Predicate<String> filledIn(EventType type, @Nullable List<String> texts) {
       if (texts == null) {
-        return subject.fields(false).flatMap(renames::aliasesNeededFor).map(Alias::column)
-            .collect(Collectors.toSet())::contains;
+        return subject
+                .fields(false)
+                .flatMap(renames::aliasesNeededFor)
+                .map(Alias::column)
+                .collect(Collectors.toSet())
+            ::contains;
       }
       Set<String> unfilled =
-          unfilledBySchema.computeIfAbsent(type.schema(), _ -> unfilledByRow(texts, true)).get(type.row());
+          unfilledBySchema
+              .computeIfAbsent(type.schema(), _ -> unfilledByRow(texts, true))
+              .get(type.row());
       return column -> unfilled != null && !unfilled.contains(column);
     }
 
     Map<String, Set<String>> unfilledByRow(List<String> texts, boolean withParts) {
       Map<String, Set<String>> unfilled = new HashMap<>();
       try {
-        language.rowsOf(subject.parse(texts), withParts)
-            .forEach((row, fields) -> unfilled.put(row, renames.unfilledBy(fields).collect(Collectors.toSet())));
+        language
+            .rowsOf(subject.parse(texts), withParts)
+            .forEach((row, fields) ->
+                unfilled.put(row, renames.unfilledBy(fields).collect(Collectors.toSet())));
       } catch (RuntimeException | StackOverflowError _) {
         // The records of such a schema are rejected.
       }

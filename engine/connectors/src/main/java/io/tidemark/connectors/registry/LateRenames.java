@@ -5,12 +5,8 @@ import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.types.Column;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,7 +22,6 @@ public final class LateRenames {
   private final FieldMatcher matcher;
   private final ColumnAliases known;
   private final Predicate<String> isGuarded;
-  
 
   /**
    * Takes the columns that fields fill.
@@ -66,8 +61,11 @@ public final class LateRenames {
         fields.stream()
             .flatMap(field ->
                 Stream.concat(
-                    Stream.concat(field.allNames(), known.columnsOf(field.name())).flatMap(this::columnOf),
-                    field.doubtful().stream().flatMap(this::columnOf).filter(column -> !known.settle(column))))
+                    Stream.concat(field.allNames(), known.columnsOf(field.name()))
+                        .flatMap(this::columnOf),
+                    field.doubtful().stream()
+                        .flatMap(this::columnOf)
+                        .filter(column -> !known.settle(column))))
             .collect(Collectors.toSet());
     return columns.stream()
         .map(Column::name)

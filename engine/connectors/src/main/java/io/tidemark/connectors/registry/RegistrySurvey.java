@@ -2,19 +2,19 @@ package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.UnfilledColumn;
-import io.tidemark.plan.Defect;
-import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a registry for the subjects of one topic, one question at a time. */
 public final class RegistrySurvey<S> implements SchemaSurvey {
@@ -92,8 +92,13 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
 
     @Override
     public Versions named(String subject) {
-      return heard.computeIfAbsent(subject, _ ->
-          subjects.computeIfAbsent(subject, _ -> new SubjectVersions(registry, subject, language.name())).ask());
+      return heard.computeIfAbsent(
+          subject,
+          _ ->
+              subjects
+                  .computeIfAbsent(
+                      subject, _ -> new SubjectVersions(registry, subject, language.name()))
+                  .ask());
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.registry;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** How the schemas of one format are read. */

@@ -1,20 +1,19 @@
 package io.tidemark.connectors.registry;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
-import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.connectors.registry.Framed.SchemaId;
+import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +48,13 @@ public final class SchemaLookups<S> {
   private long obstacleNanos;
 
   public SchemaLookups(
-      SchemaRegistry registry, Clock clock, SchemaLanguage<S> language, LateRenames renames, UnfilledNotes unfilled) {
- this.renames = renames;
- this.unfilled = unfilled;
+      SchemaRegistry registry,
+      Clock clock,
+      SchemaLanguage<S> language,
+      LateRenames renames,
+      UnfilledNotes unfilled) {
+    this.renames = renames;
+    this.unfilled = unfilled;
     this.language = language;
     this.registry = registry;
     this.clock = clock;
@@ -74,11 +77,15 @@ public final class SchemaLookups<S> {
 
   /** Notes the columns that a value of one of a schema's types has been read without. */
   void noteRead(SchemaId id, Lease<S> lease, String row) {
-    List<UnfilledColumn> columns = lease.unfilledByRow.computeIfAbsent(row, _ ->
-            Stream.ofNullable(language.rowsOf(lease.schema, true).get(row))
-                .flatMap(renames::unfilledBy)
-                .filter(unfilled.wanted::contains)
-                .map(new EventType(id.toString(), row)::without).toList());
+    List<UnfilledColumn> columns =
+        lease.unfilledByRow.computeIfAbsent(
+            row,
+            _ ->
+                Stream.ofNullable(language.rowsOf(lease.schema, true).get(row))
+                    .flatMap(renames::unfilledBy)
+                    .filter(unfilled.wanted::contains)
+                    .map(new EventType(id.toString(), row)::without)
+                    .toList());
     if (!columns.isEmpty()) {
       lease.leftUnfilled.set(true);
       unfilled.add(columns);
@@ -96,7 +103,9 @@ public final class SchemaLookups<S> {
     // The next answer has half of the time to come, so that steady reading never waits.
     return lease.isCurrent()
         && clock.nanos() - lease.heard.nanos()
-            < (lease.openColumns.isEmpty() && lease.heard.trouble() == null && !lease.leftUnfilled.get()
+            < (lease.openColumns.isEmpty()
+                    && lease.heard.trouble() == null
+                    && !lease.leftUnfilled.get()
                 ? DENIAL_LIFE_NANOS
                 : RETRY_NANOS / 2);
   }
@@ -104,8 +113,8 @@ public final class SchemaLookups<S> {
   /**
    * A schema, with the names that its fields had when its subject was last heard of.
    *
-   * @param openColumns those that only a rename which is not known could fill. The schema's records then need a recent answer. Others go
-   *     on while the registry is down.
+   * @param openColumns those that only a rename which is not known could fill. The schema's records
+   *     then need a recent answer. Others go on while the registry is down.
    * @param unfilledByRow for each type of which a value has been read
    * @param leftUnfilled whether any of those lacks a column, which a new alias could fill
    */
@@ -114,11 +123,12 @@ public final class SchemaLookups<S> {
       SchemaSearch.Texts texts,
       SubjectWatch<S> watch,
       SubjectWatch.Heard<S> heard,
-      List<String> openColumns, Map<String, List<UnfilledColumn>> unfilledByRow, AtomicBoolean leftUnfilled) {
+      List<String> openColumns,
+      Map<String, List<UnfilledColumn>> unfilledByRow,
+      AtomicBoolean leftUnfilled) {
     Lease<S> confirmedBy(SubjectWatch.Heard<S> later) {
       return new Lease<>(schema, texts, watch, later, openColumns, unfilledByRow, leftUnfilled);
     }
-
 
     boolean isCurrent() {
       return watch.edition() == heard.edition();
@@ -147,7 +157,10 @@ public final class SchemaLookups<S> {
     try {
       S schema = heard.subject().parse(texts.inOrder());
       List<String> open = renames.openColumns(heard.subject().namesBeside(schema), id.ofKey());
-      return new Answer<>(new Lease<>(schema, texts, watch, heard, open, new ConcurrentHashMap<>(), new AtomicBoolean()), null);
+      return new Answer<>(
+          new Lease<>(
+              schema, texts, watch, heard, open, new ConcurrentHashMap<>(), new AtomicBoolean()),
+          null);
     } catch (RuntimeException e) {
       return new Answer<>(null, isNot + ": " + e.getMessage());
     } catch (StackOverflowError _) {
@@ -175,7 +188,7 @@ public final class SchemaLookups<S> {
     private boolean isAwaited;
 
     private long recentUntilNanos;
- private long askedNanos;
+    private long askedNanos;
 
     Entry(SchemaId id) {
       this.id = id;
@@ -189,7 +202,7 @@ public final class SchemaLookups<S> {
       if (answer == null && (lease == null ? clock.nanos() - askAtNanos >= 0 : !holds(lease))) {
         problem = null;
         Lease<S> old = lease;
- askedNanos = clock.nanos();
+        askedNanos = clock.nanos();
         isAwaited = old == null || clock.nanos() - recentUntilNanos >= 0;
         answer = CompletableFuture.supplyAsync(() -> fetch(id, old), Thread::startVirtualThread);
       }

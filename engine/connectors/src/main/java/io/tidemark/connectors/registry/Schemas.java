@@ -1,12 +1,13 @@
 package io.tidemark.connectors.registry;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
+
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schemas that one decoder has met. What was settled for a record holds until that record has
@@ -55,15 +56,15 @@ public final class Schemas<S> {
   /**
    * Says that all settled records have been decoded, so that the registry may be asked again.
    * Returns whether the schemas are forgotten too.
- */
- public boolean forgetProblems() {
+   */
+  public boolean forgetProblems() {
     problems.clear();
- notedLease = null;
+    notedLease = null;
     if (schemas.size() > SchemaLookups.MAX_SCHEMAS) {
       schemas.clear();
- return true;
- }
- return false;
+      return true;
+    }
+    return false;
   }
 
   /** Says that a value has been read as one of its schema's types. */

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.registry.UnfilledNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -8,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.tidemark.connectors.Received;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.Sources;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -294,7 +294,10 @@ class AvroDecoderTest {
     Relation.Source source =
         new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .decoders(new WantedColumns(Sources.allColumns(source)), new UnfilledNotes(Set.of()), new SystemClock())
+        .decoders(
+            new WantedColumns(Sources.allColumns(source)),
+            new UnfilledNotes(Set.of()),
+            new SystemClock())
         .get();
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Set;
-import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
@@ -21,6 +20,7 @@ import io.tidemark.types.SqlType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -116,7 +116,10 @@ class FetchingTest implements SourceReader.Sink {
             new TopicLink(source, LinkThreads.Job.FETCH, surroundings),
             () -> {
               decoders.incrementAndGet();
-              return source.format().decoders(wanted, new UnfilledNotes(Set.of()), surroundings.clock()).get();
+              return source
+                  .format()
+                  .decoders(wanted, new UnfilledNotes(Set.of()), surroundings.clock())
+                  .get();
             },
             source.format().errors,
             new KafkaReader.Widths(rows -> rows, () -> false, () -> DecodingNotes.NONE, List::of),

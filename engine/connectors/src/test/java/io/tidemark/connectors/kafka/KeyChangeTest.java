@@ -1,12 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Set;
-import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.Sources;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.runtime.system.SystemClock;
@@ -15,6 +14,7 @@ import io.tidemark.types.SqlType;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.DefaultRecord;
@@ -64,7 +64,10 @@ class KeyChangeTest {
     Relation.Source source =
         new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .decoders(new WantedColumns(Sources.allColumns(source)), new UnfilledNotes(Set.of()), new SystemClock())
+        .decoders(
+            new WantedColumns(Sources.allColumns(source)),
+            new UnfilledNotes(Set.of()),
+            new SystemClock())
         .get()
         .reasonToStop(record);
   }

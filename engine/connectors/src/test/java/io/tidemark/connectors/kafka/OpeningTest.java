@@ -1,19 +1,18 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.List;
-import java.util.Set;
-import io.tidemark.connectors.registry.UnfilledNotes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sun.management.ThreadMXBean;
 import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.WantedColumns;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,7 +54,11 @@ class OpeningTest {
     Runnable opening = () -> source.reader(surroundings, none).close();
     long decoderBytes =
         allocatedBy(() -> {
-          var _ = source.format().decoders(none, new UnfilledNotes(Set.of()), surroundings.clock()).get();
+          var _ =
+              source
+                  .format()
+                  .decoders(none, new UnfilledNotes(Set.of()), surroundings.clock())
+                  .get();
         });
     opening.run();
     long before = allocatedByStarter();

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.registry.UnfilledNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
@@ -17,6 +16,7 @@ import io.tidemark.connectors.Received;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
+import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
@@ -475,7 +475,10 @@ class ProtobufDecoderTest {
             "format=protobuf topic=t key_version=4 %sregistry=http://localhost:%d"
                 .formatted(hasKey ? "key_column=key " : "", registry.getAddress().getPort()));
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .decoders(new WantedColumns(Sources.allColumns(source)), new UnfilledNotes(Set.of()), new SystemClock())
+        .decoders(
+            new WantedColumns(Sources.allColumns(source)),
+            new UnfilledNotes(Set.of()),
+            new SystemClock())
         .get();
   }
 
