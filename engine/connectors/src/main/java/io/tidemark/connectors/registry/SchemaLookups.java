@@ -81,7 +81,7 @@ public final class SchemaLookups<S> {
         lease.unfilledByRow.computeIfAbsent(
             row,
             _ ->
-                Stream.ofNullable(language.rowsOf(lease.schema, true).get(row))
+                Optional.ofNullable(language.rowsOf(lease.schema, true).get(row)).stream()
                     .flatMap(renames::unfilledBy)
                     .filter(unfilled.wanted::contains)
                     .map(new EventType(id.toString(), row)::without)
