@@ -457,61 +457,26 @@ public sealed interface Relation {
 
     @Override
     public View renumbered(UnaryOperator<RelationId> ids) {
-      return new View(
-          ids.apply(id),
-          name,
-          columns,
-          definition.renumbered(ids),
-          Rels.rescanned(plan, ids),
-          options,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          inheritance == null ? null : inheritance.renumbered(ids),
-          defaults,
-          graph == null ? null : graph.renumbered(ids),
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.id = ids.apply(id);
+      copy.definition = definition.renumbered(ids);
+      copy.plan = Rels.rescanned(plan, ids);
+      copy.inheritance = inheritance == null ? null : inheritance.renumbered(ids);
+      copy.graph = graph == null ? null : graph.renumbered(ids);
+      return copy.view();
     }
 
     @Override
     public View withBuilding(boolean hidden) {
-      return new View(
-          id,
-          name,
-          columns,
-          definition,
-          plan,
-          options,
-          indexKey,
-          hidden,
-          starts,
-          layoutVersion,
-          inheritance,
-          defaults,
-          graph,
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.building = hidden;
+      return copy.view();
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
-      return new View(
-          id,
-          name,
-          columns,
-          definition,
-          plan,
-          options,
-          indexKey,
-          building,
-          offsets,
-          layoutVersion,
-          inheritance,
-          defaults,
-          graph,
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.starts = offsets;
+      return copy.view();
     }
 
     /**
@@ -519,138 +484,52 @@ public sealed interface Relation {
      * has yet to be compiled.
      */
     public View inheriting(Rel fitted, int layout, @Nullable KeptState state) {
-      return new View(
-          id,
-          name,
-          columns,
-          definition,
-          fitted,
-          options,
-          indexKey,
-          building,
-          starts,
-          layout,
-          state,
-          defaults,
-          null,
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.plan = fitted;
+      copy.layoutVersion = layout;
+      copy.inheritance = state;
+      copy.graph = null;
+      return copy.view();
     }
 
     @Override
     public View renamed(String otherName) {
-      return new View(
-          id,
-          otherName,
-          columns,
-          definition,
-          plan,
-          options,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          inheritance,
-          defaults,
-          graph,
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.name = otherName;
+      return copy.view();
     }
 
     public View withOptions(Map<String, String> others) {
-      return new View(
-          id,
-          name,
-          columns,
-          definition,
-          plan,
-          others,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          inheritance,
-          defaults,
-          graph,
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.options = others;
+      return copy.view();
     }
 
     public View withGraph(@Nullable StoredGraph compiled) {
-      return new View(
-          id,
-          name,
-          columns,
-          definition,
-          plan,
-          options,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          inheritance,
-          defaults,
-          compiled,
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.graph = compiled;
+      return copy.view();
     }
 
     @Override
     public View withDefects(List<Defect> others) {
-      return new View(
-          id,
-          name,
-          columns,
-          definition,
-          plan,
-          options,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          inheritance,
-          defaults,
-          graph,
-          others,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.defects = others;
+      return copy.view();
     }
 
     public View withOldOperators(List<Integer> others) {
-      return new View(
-          id,
-          name,
-          columns,
-          definition,
-          plan,
-          options,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          inheritance,
-          defaults,
-          graph,
-          defects,
-          others);
+      ViewDraft copy = new ViewDraft(this);
+      copy.oldOperators = others;
+      return copy.view();
     }
 
     public View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
-      return new View(
-          id,
-          name,
-          all,
-          definition,
-          scan,
-          options,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          inheritance,
-          added,
-          graph,
-          defects,
-          oldOperators);
+      ViewDraft copy = new ViewDraft(this);
+      copy.columns = all;
+      copy.plan = scan;
+      copy.defaults = added;
+      return copy.view();
     }
 
     /** Returns the relations that its build has to read from their beginning. */
