@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.sql.logical.LogicalNodes;
+import java.util.stream.Stream;
+import java.util.Optional;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
@@ -21,6 +24,7 @@ import java.util.Set;
 final class Grouping {
   private final Namespace input;
   private final Map<Expr, ColumnRef> keys = new LinkedHashMap<>();
+  private final LogicalNode ungrouped;
   private final LogicalNode node;
   private final GroupingSets sets;
 
@@ -36,6 +40,7 @@ final class Grouping {
       List<Expr> readers) {
     this.input = from.names();
     this.sets = sets;
+    ungrouped = from.node();
     List<Expr> common = sets.commonKeys();
     List<Expr> values =
         Exprs.concat(sets.keys(), dependentColumns(common, readers)).stream().distinct().toList();
@@ -79,12 +84,30 @@ final class Grouping {
       return missing(expr.children());
     }
     if (expr instanceof ColumnRef column && input.contains(column)) {
-      throw Errors.of(
+      return mergedValueOf(column)
+          .filter(value -> keys.keySet().containsAll(Exprs.columns(List.of(value))))
+          .map(this::rewrite)
+          .orElseThrow(() -> Errors.of(
           SqlState.GROUPING_ERROR,
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
-          input.nameOf(column).orElseThrow());
+          input.nameOf(column).orElseThrow()));
     }
     return expr.mapChildren(this::rewrite);
+  }
+
+  /** Returns what a column of USING is made of. No table has such a column. */
+  private Optional<Expr> mergedValueOf(ColumnRef column) {
+    return input.tables().stream().anyMatch(table -> OutputColumn.values(table.columns()).contains(column))
+        ? Optional.empty()
+        : definitionsIn(ungrouped, column).findFirst();
+  }
+
+  private static Stream<Expr> definitionsIn(LogicalNode rows, ColumnRef column) {
+    return switch (rows) {
+      case LogicalNode.Extend extend when extend.definitions().containsKey(column) ->
+          Stream.ofNullable(extend.definitions().get(column));
+      default -> LogicalNodes.inputs(rows).stream().flatMap(below -> definitionsIn(below, column));
+    };
   }
 
   private boolean isGrouped(Expr expr) {
@@ -97,6 +120,10 @@ final class Grouping {
 
   /** Returns a bit for each key that a group's set lacks, with the last key's as the lowest. */
   private Expr missing(List<Expr> arguments) {
+    Set<ColumnRef> read = Exprs.columns(arguments);
+    if (!sets.keys().containsAll(arguments) && !read.isEmpty() && read.stream().noneMatch(input::contains)) {
+      throw SqlException.unsupported("GROUPING of an outer query's columns");
+    }
     if (!sets.keys().containsAll(arguments)) {
       throw Errors.of(
           SqlState.GROUPING_ERROR,

@@ -1,0 +1,12 @@
+# R95: a column of `USING` did not count as grouped
+
+**Found by** running the queries of PostgreSQL's regression suite.
+
+**How it showed.** `SELECT k FROM a FULL JOIN b USING (k) GROUP BY a.k, b.k` gave `42803`. So did a `LEFT JOIN` of different types.
+
+**Cause.** Without grouping sets, the merged column is computed below the aggregate, and nothing said what it is made of.
+
+**Fix.** Where that column is no key, it is computed again from keys. Only queries that were refused get another plan.
+`GROUPING` of an outer query's columns gave the same code, and now gives `0A000`, as such an aggregate does.
+
+**Test.** `aggregate-by-the-sides-of-using.case`.
