@@ -43,6 +43,21 @@ final class ViewDraft {
   }
 
   Relation.View view() {
-    return new Relation.View(id, name, columns, definition, plan, options, indexKey, building, starts, layoutVersion, inheritance, defaults, graph, defects, oldOperators);
+    return new Relation.View(
+        id,
+        name,
+        columns,
+        definition,
+        plan,
+        options,
+        indexKey,
+        building,
+        starts,
+        layoutVersion,
+        inheritance,
+        defaults,
+        graph,
+        defects,
+        oldOperators);
   }
 }

@@ -1,8 +1,5 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.logical.LogicalNodes;
-import java.util.stream.Stream;
-import java.util.Optional;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
@@ -13,12 +10,15 @@ import io.tidemark.sql.bind.Terms;
 import io.tidemark.sql.bind.scalar.Aggregates;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
+import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Groups the rows of a SELECT, and rewrites its expressions to read the groups. */
 final class Grouping {
@@ -87,17 +87,19 @@ final class Grouping {
       return mergedValueOf(column)
           .filter(value -> keys.keySet().containsAll(Exprs.columns(List.of(value))))
           .map(this::rewrite)
-          .orElseThrow(() -> Errors.of(
-          SqlState.GROUPING_ERROR,
-          "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
-          input.nameOf(column).orElseThrow()));
+          .orElseThrow(() ->
+              Errors.of(
+                  SqlState.GROUPING_ERROR,
+                  "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
+                  input.nameOf(column).orElseThrow()));
     }
     return expr.mapChildren(this::rewrite);
   }
 
   /** Returns what a column of USING is made of. No table has such a column. */
   private Optional<Expr> mergedValueOf(ColumnRef column) {
-    return input.tables().stream().anyMatch(table -> OutputColumn.values(table.columns()).contains(column))
+    return input.tables().stream()
+            .anyMatch(table -> OutputColumn.values(table.columns()).contains(column))
         ? Optional.empty()
         : definitionsIn(ungrouped, column).findFirst();
   }
@@ -121,7 +123,9 @@ final class Grouping {
   /** Returns a bit for each key that a group's set lacks, with the last key's as the lowest. */
   private Expr missing(List<Expr> arguments) {
     Set<ColumnRef> read = Exprs.columns(arguments);
-    if (!sets.keys().containsAll(arguments) && !read.isEmpty() && read.stream().noneMatch(input::contains)) {
+    if (!sets.keys().containsAll(arguments)
+        && !read.isEmpty()
+        && read.stream().noneMatch(input::contains)) {
       throw SqlException.unsupported("GROUPING of an outer query's columns");
     }
     if (!sets.keys().containsAll(arguments)) {
