@@ -29,7 +29,7 @@ public record RestorePoint(
             .removing(catalog.builds().stream().map(Build::id).toList())
             .rewriting(relation ->
                 relation instanceof Relation.View view && view.isSink()
-                    ? view.withOptions(Sink.of(view).pausing().options())
+                    ? view.withOptions(Sink.of(view).restored().options())
                     : relation)
             .rewritingBackups(backup -> backup.withPaused(true));
     return new RestorePoint(

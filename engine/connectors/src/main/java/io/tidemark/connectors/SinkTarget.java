@@ -54,6 +54,18 @@ public interface SinkTarget {
     /** Fails if the target has lost changes of this slice. So do the other calls. */
     CompletableFuture<?> verify();
 
+    /**
+     * Fails if the target can be shown to have lost the changes of the slice's last epoch. This is
+     * for a position that was stored without the place of its changes.
+     */
+    CompletableFuture<?> verifyLastEpoch(long epoch);
+
+    /**
+     * Returns why consumers have long been unable to read what was committed, if so. It may be
+     * called during other calls.
+     */
+    Optional<String> holdup();
+
     /** Writes changes and a position, all or nothing. After a failure it is not known which. */
     CompletableFuture<?> commit(Iterator<Changes> changes, String position);
 

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 public record Sink(String name, List<Column> columns, Map<String, String> options) {
   public static final String CONNECTOR = "connector";
   public static final String KEY = "key";
+  public static final String PROGRESS_TOPIC = "progress_topic";
+  public static final String DEFAULT_PROGRESS_TOPIC = "_tidemark_sink_progress";
   private static final String ENVELOPE = "envelope";
   static final String SNAPSHOT = "snapshot";
   private static final String MAX_BACKLOG = "max_backlog";
@@ -27,6 +29,9 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
   private static final String PAUSED = "paused";
 
   private static final String RESUMES = "resumes";
+
+  /** How a sink is paused that has run in this cluster. A restore and release 0.4.0 say "true". */
+  private static final String AFTER_RUNNING = "after running";
 
   /** The options that mean the same for every connector. */
   public static final List<String> COMMON_OPTIONS =
@@ -122,6 +127,15 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
     return "-t" + Integer.toHexString(topicHash());
   }
 
+  /** Returns what stands before that suffix, by which other sinks find this one's positions. */
+  public String progressTag() {
+    return progressTag(options.getOrDefault(PROGRESS_TOPIC, DEFAULT_PROGRESS_TOPIC));
+  }
+
+  public static String progressTag(String progressTopic) {
+    return "-p" + Integer.toHexString(progressTopic.hashCode());
+  }
+
   private int topicHash() {
     return options.getOrDefault("topic", "").hashCode();
   }
@@ -140,8 +154,18 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
     return changed(Map.of(PAUSED, "", RESUMES, "")).options;
   }
 
-  public Sink pausing() {
+  Sink pausing() {
+    return isPaused() ? this : changed(Map.of(PAUSED, AFTER_RUNNING));
+  }
+
+  /** Returns the sink as a restored cluster starts with it. */
+  public Sink restored() {
     return changed(Map.of(PAUSED, "true"));
+  }
+
+  /** Returns whether it may have been paused ever since a restore. */
+  public boolean mayAwaitFirstResume() {
+    return isPaused() && !AFTER_RUNNING.equals(options.get(PAUSED));
   }
 
   Sink resuming() {

@@ -87,10 +87,63 @@ class SinkHistoriesTest {
 
   @Test
   void aSinkGoesOnFromAPositionOfRelease040() {
-    // As after an upgrade, the position then lies before the cluster's first own epoch.
+    upgradeFrom040();
+
+    assertThatItSendsTheNextRow();
+  }
+
+  @Test
+  void aSinkStopsIfItsTopicLacksTheLastEpochThatRelease040HasSent() {
+    upgradeFrom040();
+    topics.of("out").clear();
+
+    run("INSERT INTO stock VALUES (9)");
+    nodes.simulation.runFor(Duration.ofSeconds(7));
+
+    assertThat(status()).isEqualTo("stopped records are lost");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, true", "true, false"})
+  void aPausedSinkMendsItsTopicUnlessThatMayStillBeTheOriginals(boolean isRestored, boolean hasRun) {
+    run("ALTER SINK out PAUSE");
+    if (isRestored) {
+      restoreFromBackup();
+    }
+    if (hasRun) {
+      run("ALTER SINK out RESUME");
+    }
+    run("ALTER SINK out PAUSE");
+    topics.away = true;
+    nodes.simulation.runFor(Duration.ofSeconds(7));
+
+    topics.hanging.add("out");
+    topics.away = false;
+    nodes.simulation.runFor(Duration.ofSeconds(12));
+
+    assertThat(topics.hanging.isEmpty()).isEqualTo(!isRestored || hasRun);
+    assertThat(status()).isEqualTo("paused null");
+  }
+
+  @Test
+  void aSinkWhoseConsumersAreHeldUpSaysSoAndGoesOnSending() {
+    topics.holdup = "held up";
+    run("INSERT INTO stock VALUES (2)");
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(status()).isEqualTo("unreachable held up");
+    assertThat(topics.rowsAt("out", Long.MAX_VALUE)).containsExactly("1", "2");
+  }
+
+  private void restoreFromBackup() {
     run(Backups.create("1 day"));
     nodes.simulation.runFor(Duration.ofSeconds(10));
     new Backups(nodes.simulation, nodes.cluster).restore(Long.MAX_VALUE);
+  }
+
+  private void upgradeFrom040() {
+    // As after an upgrade, the position then lies before the cluster's first own epoch.
+    restoreFromBackup();
     run("ALTER SINK out RESUME");
     long history =
         Codec.decode(
@@ -101,8 +154,6 @@ class SinkHistoriesTest {
             .identity()
             .history();
     rewritePositionsAsOf040(Long.toString(history));
-
-    assertThatItSendsTheNextRow();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.simulation;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
@@ -40,6 +42,12 @@ final class SinkTopics {
   boolean flaky;
 
   boolean away;
+
+  /** The topics that have lost a marker, until a writer verifies them. */
+  final Set<String> hanging = new HashSet<>();
+
+  /** What writers say of their consumers. */
+  String holdup;
 
   /** Writers that begin to open wait for this. */
   CompletableFuture<?> gate = CompletableFuture.completedFuture(true);
@@ -151,7 +159,21 @@ final class SinkTopics {
 
     @Override
     public CompletableFuture<?> verify() {
-      return call(() -> slice);
+      return call(() -> hanging.remove(sink.options().get("topic")));
+    }
+
+    @Override
+    public CompletableFuture<?> verifyLastEpoch(long epoch) {
+      return call(() ->
+          of(sink.options().get("topic")).stream()
+              .filter(change -> change.epoch == epoch)
+              .findAny()
+              .orElseThrow(() -> new SinkFailure(SinkFailure.Kind.LASTING, "records are lost")));
+    }
+
+    @Override
+    public Optional<String> holdup() {
+      return Optional.ofNullable(holdup);
     }
 
     @Override

@@ -240,8 +240,9 @@ public final class SinkSupervisor {
 
   private SinkProgress begin(Relation.View view) {
     RelationId id = view.id();
+    Sink sink = Sink.of(view);
     String name =
-        HexFormat.of().toHexDigits(random) + "-" + id.value() + Sink.of(view).identitySuffix();
+        HexFormat.of().toHexDigits(random) + "-" + id.value() + sink.progressTag() + sink.identitySuffix();
     return new SinkProgress(
         id,
         id,

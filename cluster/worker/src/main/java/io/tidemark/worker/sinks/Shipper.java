@@ -87,6 +87,15 @@ final class Shipper {
     boolean maySend() {
       return !sink.isPaused() && progress.stop() == null;
     }
+
+    /**
+     * Even a paused sink has writers, which end the transactions that dead workers or brokers have
+     * left open. One that was just restored would fence the cluster that it was copied from.
+     */
+    boolean mayHaveWriter() {
+      return progress.stop() == null
+          && (progress.identity().earlierHistories().isEmpty() || !sink.mayAwaitFirstResume());
+    }
   }
 
   /** A writer that has opened and found a position, but may not send yet. */
@@ -150,6 +159,8 @@ final class Shipper {
       if (position == null) {
         // A sink that was dropped may still have a writer, on a worker that has not heard of that.
         await(now, requireNonNull(writer).fenceEarlierSinks(now.ship.allSinks()), _ -> {});
+      } else if (position.isOfRelease040() && OutboxFormat.isOfChunk(position.key())) {
+        await(now, requireNonNull(writer).verifyLastEpoch(position.epoch()), _ -> {});
       }
     }
     SinkProgress progress = now.progress;
@@ -211,6 +222,8 @@ final class Shipper {
               sentKey,
               sentCopies,
               Math.min(transactionBytes, now.memoryBytes / GROWTH)));
+    } else if (now.mayHaveWriter()) {
+      verifyIfDue(now, writer);
     }
   }
 
@@ -218,14 +231,8 @@ final class Shipper {
     return Arrays.compareUnsigned(key, other) >= 0 ? key : other;
   }
 
-  /**
-   * Even a paused sink opens its writers, which ends the transactions of dead workers. A restored
-   * one must not, since it would fence the cluster that it was copied from.
-   */
   private boolean mayOpen(Order now) {
-    return (now.maySend()
-            || (now.progress.stop() == null
-                && now.progress.identity().earlierHistories().isEmpty()))
+    return now.mayHaveWriter()
         && (failure == null
             || (failure.kind() != SinkFailure.Kind.LASTING
                 && platform.clock().nanos() - failedNanos >= RETRY_NANOS));
@@ -300,9 +307,7 @@ final class Shipper {
   private void send(Order now, SinkTarget.SliceWriter to, SinkTransaction transaction) {
     if (transaction.isEmpty()) {
       failure = null;
-      if (platform.clock().nanos() - calledNanos >= IDLE_CHECK_NANOS) {
-        await(now, to.verify(), _ -> {});
-      }
+      verifyIfDue(now, to);
       return;
     }
     SinkPosition end = transaction.end(now.progress.identity().history(), now.ship);
@@ -317,6 +322,12 @@ final class Shipper {
           backlog.sent(transaction);
           transactionBytes = Math.min(MAX_TRANSACTION_BYTES, 4 * transactionBytes);
         });
+  }
+
+  private void verifyIfDue(Order now, SinkTarget.SliceWriter idle) {
+    if (platform.clock().nanos() - calledNanos >= IDLE_CHECK_NANOS) {
+      await(now, idle.verify(), _ -> {});
+    }
   }
 
   private <T> void await(Order now, CompletableFuture<T> call, Consumer<T> then) {
@@ -357,6 +368,13 @@ final class Shipper {
     isBusy = false;
   }
 
+  private @Nullable String trouble() {
+    if (failure != null) {
+      return failure.getMessage();
+    }
+    return writer == null ? null : writer.holdup().orElse(null);
+  }
+
   private void report(Order now, long sentEpoch, long backlogBytes, long owedBytes) {
     platform
         .network()
@@ -369,7 +387,7 @@ final class Shipper {
                 sentEpoch,
                 backlogBytes,
                 owedBytes,
-                failure == null ? null : failure.getMessage(),
+                trouble(),
                 failure != null && failure.kind() == SinkFailure.Kind.LASTING,
                 resumes,
                 unconfirmed == null ? null : unconfirmed.opening));

@@ -61,9 +61,9 @@ public final class KafkaSink implements SinkTarget {
     topic = KafkaSource.topic(options, "topic");
     progressTopic =
         options
-            .optionalText("progress_topic")
-            .map(_ -> KafkaSource.topic(options, "progress_topic"))
-            .orElse("_tidemark_sink_progress");
+            .optionalText(Sink.PROGRESS_TOPIC)
+            .map(_ -> KafkaSource.topic(options, Sink.PROGRESS_TOPIC))
+            .orElse(Sink.DEFAULT_PROGRESS_TOPIC);
     if (topic.equals(progressTopic)) {
       throw options.invalid("topic", "another one than progress_topic");
     }
@@ -88,10 +88,11 @@ public final class KafkaSink implements SinkTarget {
             progress.requireKeptForGood();
             SequencedMap<String, String> positions = new LinkedHashMap<>();
             if (!slices.isEmpty() && progress.exists()) {
-              progress
-                  .read(slices, topicId, progress.claimedEnd())
-                  .progress()
-                  .forEach((slice, found) -> positions.put(slice, found.position()));
+              positions.putAll(progress.readOwn(slices, topicId, progress.claimedEnd()).positions());
+            }
+            if (!slices.isEmpty()) {
+              TopicNeighbours neighbours = new TopicNeighbours(this, asked);
+              positions.putAll(neighbours.positionsElsewhere(neighbours.slices(), topicId));
             }
             return positions;
           }

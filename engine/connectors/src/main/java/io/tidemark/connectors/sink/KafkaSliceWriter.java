@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import org.apache.kafka.common.TopicPartition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one slice with Kafka's transactional producer, on a thread of its own. */
 final class KafkaSliceWriter implements SinkTarget.SliceWriter {
-  private static final String EPOCH_HEADER = "tidemark-epoch";
+  static final String EPOCH_HEADER = "tidemark-epoch";
   private static final long CHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final KafkaSink sink;
@@ -42,6 +43,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   private @Nullable SinkBrokers brokers;
   private @Nullable TargetTopic target;
   private long checkedNanos;
+  private @Nullable String committedPosition;
+  private volatile @Nullable String holdup;
   private final Map<String, String> foundPositions = new TreeMap<>();
 
   /** The slices of any sinks that had written to the topic before this one. */
@@ -58,25 +61,24 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     return sink.run(
         () -> {
           brokers = new SinkBrokers(sink);
-          target = new TargetTopic(sink, brokers, new SliceMarkers(sink, brokers, slice));
+          target = new TargetTopic(sink, brokers, new SliceMarkers(sink, brokers, slice), this::endOrphan);
           encoder = sink.newEncoder();
           ProgressTopic.Contents found = takeOver(new ProgressTopic(sink, brokers), target);
           requireSameKeys(found);
-          found.progress().forEach((name, each) -> foundPositions.put(name, each.position()));
+          TopicNeighbours others = new TopicNeighbours(sink, brokers);
+          List<String> known = others.slices();
+          foundPositions.putAll(others.positionsElsewhere(known, target.id()));
+          foundPositions.putAll(found.positions());
+          committedPosition = found.positions().get(slice);
           SliceProgress own = found.progress().get(slice);
           if (own == null) {
             neighbours.addAll(found.slices());
             // These may have had another progress topic.
-            brokers.knownSlices().stream()
-                .filter(name -> Identity.sinkOf(name).endsWith(sink.identitySuffix))
-                .forEach(neighbours::add);
-          } else if (own.marks().isEmpty()) {
+            neighbours.addAll(known);
+          } else if (own.marks() == null) {
             // Release 0.4.0 noted neither where its records lie nor their keys' schema, and the
             // brokers or the registry may lose those before the next record.
-            Map<Integer, SliceProgress.Mark> marks = target.marksOfEverything();
-            try (KafkaTransaction transaction = begin()) {
-              finish(transaction, marks, own.position());
-            }
+            commitMarks(target.marksOfEverything());
           } else {
             target.committed(own.marks());
           }
@@ -109,15 +111,46 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
             new ByteArraySerializer(),
             new ByteArraySerializer());
     producer.initTransactions();
-    // Any broker may claim to lead, but only the true leader can have a record acknowledged.
-    long end;
-    try (KafkaTransaction transaction = begin()) {
-      end = transaction.commit(ProgressTopic.noteOfOpening(sink, slice, topic.id()));
-    }
+    long end = trueEndAt(progress.noteOfOpening(slice, topic.id()));
     try {
-      return progress.read(List.of(slice), topic.id(), end);
+      return progress.readOwn(List.of(slice), topic.id(), end);
     } catch (KafkaException | ExecutionException e) {
       throw sink.failureOf(e, sink.progressTopic);
+    }
+  }
+
+  /** Any broker may claim to lead, but only the true leader can have a record acknowledged. */
+  private long trueEndAt(ProducerRecord<byte[], byte[]> note) throws ExecutionException, InterruptedException {
+    try (KafkaTransaction transaction = begin()) {
+      return transaction.commit(note);
+    }
+  }
+
+  /**
+   * Ends another sink's transaction that has lost its marker, as that one's position says. Only a
+   * sink's first slice does, since the fence of a second would abort what the first is committing.
+   */
+  private void endOrphan(Holdups.Holdup orphan) throws ExecutionException, InterruptedException {
+    if (!slice.endsWith("-0")) {
+      return;
+    }
+    SinkBrokers asked = requireNonNull(brokers);
+    TopicPartition partition = new TopicPartition(sink.topic, orphan.partition());
+    String owner = SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).orElse(null);
+    if (owner == null || Identity.sinkOf(owner).equals(Identity.sinkOf(slice))) {
+      return;
+    }
+    ProgressTopic progress =
+        new ProgressTopic(sink, asked, new TopicNeighbours(sink, asked).progressTopicOf(owner));
+    SliceMarkers markers = new SliceMarkers(sink, asked, owner);
+    var end = markers.fence();
+    ProgressTopic.Contents found =
+        progress.read(List.of(owner), requireNonNull(target).id(), trueEndAt(progress.emptyNote()));
+    SliceProgress last = found.progress().get(owner);
+    Map<Integer, SliceProgress.Mark> marks = last == null ? Map.of() : last.marks();
+    if (marks != null && found.slices().contains(owner)) {
+      markers.endHanging(
+          end, List.of(partition), each -> SliceProgress.endIn(marks, each.partition()));
     }
   }
 
@@ -172,8 +205,31 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
         thread);
   }
 
+  @Override
+  public CompletableFuture<?> verifyLastEpoch(long epoch) {
+    return sink.run(
+        () -> {
+          SinkBrokers asked = requireNonNull(brokers);
+          long producerId = new SliceMarkers(sink, asked, slice).producerId();
+          if (new EpochSearch(sink, asked, producerId, epoch).provesLoss()) {
+            throw new SinkFailure(
+                SinkFailure.Kind.LASTING,
+                "the brokers have lost records of epoch %d that were sent to topic %s; drop the sink and create it again"
+                    .formatted(epoch, sink.topic));
+          }
+          return slice;
+        },
+        thread);
+  }
+
+  @Override
+  public Optional<String> holdup() {
+    return Optional.ofNullable(holdup);
+  }
+
   private void verifyTarget() throws ExecutionException, InterruptedException {
     requireNonNull(target).verify();
+    holdup = target.holdup().orElse(null);
     checkedNanos = System.nanoTime();
   }
 
@@ -185,6 +241,10 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
           if (System.nanoTime() - checkedNanos >= CHECK_NANOS
               || !requireNonNull(target).isReadable()) {
             verifyTarget();
+          }
+          var later = requireNonNull(target).marksOverMarkers();
+          if (later.isPresent()) {
+            commitMarks(later.get());
           }
           try (KafkaTransaction transaction = begin()) {
             while (changes.hasNext()) {
@@ -202,6 +262,14 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
         sink, requireNonNull(producer), requireNonNull(target).partitions(), bufferBytes);
   }
 
+  /** Gives the present position other marks. */
+  private void commitMarks(Map<Integer, SliceProgress.Mark> marks)
+      throws ExecutionException, InterruptedException {
+    try (KafkaTransaction transaction = begin()) {
+      finish(transaction, marks, requireNonNull(committedPosition));
+    }
+  }
+
   private void finish(
       KafkaTransaction transaction, Map<Integer, SliceProgress.Mark> marks, String position)
       throws ExecutionException, InterruptedException {
@@ -210,6 +278,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
             requireNonNull(target).id(), requireNonNull(encoder).keySchemaId(), marks, position);
     var _ = transaction.commit(ProgressTopic.record(sink, slice, progress.text()));
     target.committed(marks);
+    committedPosition = position;
   }
 
   private void encode(Changes changes, KafkaTransaction out)

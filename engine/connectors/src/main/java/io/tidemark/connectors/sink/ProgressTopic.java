@@ -46,22 +46,43 @@ final class ProgressTopic {
    *
    * @param progress the latest comes last
    * @param slices also those that have opened, but sent nothing
+   * @param strangers the slices that wrote another topic, which may have had the same name
    */
-  record Contents(SequencedMap<String, SliceProgress> progress, Set<String> slices) {}
+  record Contents(
+      SequencedMap<String, SliceProgress> progress, Set<String> slices, Set<String> strangers) {
+    SequencedMap<String, String> positions() {
+      SequencedMap<String, String> positions = new LinkedHashMap<>();
+      progress.forEach((slice, found) -> positions.put(slice, found.position()));
+      return positions;
+    }
+  }
 
   ProgressTopic(KafkaSink sink, SinkBrokers brokers) {
+    this(sink, brokers, sink.progressTopic);
+  }
+
+  /** Takes the name of any sink's progress topic. */
+  ProgressTopic(KafkaSink sink, SinkBrokers brokers, String name) {
     this.sink = sink;
     this.brokers = brokers;
-    partition = new TopicPartition(sink.progressTopic, 0);
+    partition = new TopicPartition(name, 0);
   }
 
   static ProducerRecord<byte[], byte[]> record(KafkaSink sink, String key, String value) {
-    return new ProducerRecord<>(sink.progressTopic, 0, key.getBytes(UTF_8), value.getBytes(UTF_8));
+    return record(sink.progressTopic, key, value);
   }
 
-  static ProducerRecord<byte[], byte[]> noteOfOpening(
-      KafkaSink sink, String slice, String topicId) {
-    return record(sink, slice + OPENED, topicId);
+  private static ProducerRecord<byte[], byte[]> record(String topic, String key, String value) {
+    return new ProducerRecord<>(topic, 0, key.getBytes(UTF_8), value.getBytes(UTF_8));
+  }
+
+  ProducerRecord<byte[], byte[]> noteOfOpening(String slice, String topicId) {
+    return record(partition.topic(), slice + OPENED, topicId);
+  }
+
+  /** Returns a record that says nothing of any slice. */
+  ProducerRecord<byte[], byte[]> emptyNote() {
+    return record(partition.topic(), "end", "");
   }
 
   boolean exists() throws ExecutionException, InterruptedException {
@@ -116,23 +137,14 @@ final class ProgressTopic {
 
   /** Asks where it ends. A broker that has lost the lead without knowing it names too little. */
   long claimedEnd() throws ExecutionException, InterruptedException {
-    return offsetOf(OffsetSpec.latest());
-  }
-
-  private long offsetOf(OffsetSpec which) throws ExecutionException, InterruptedException {
-    return brokers
-        .admin
-        .listOffsets(Map.of(partition, which))
-        .partitionResult(partition)
-        .get()
-        .offset();
+    return brokers.offsetOf(partition, OffsetSpec.latest());
   }
 
   /** Reads back from an offset, until it has the progress of some slices or all there is. */
   Contents read(List<String> slices, String topicId, long endOffset)
       throws ExecutionException, InterruptedException {
     ProgressScan scan = new ProgressScan();
-    long first = offsetOf(OffsetSpec.earliest());
+    long first = brokers.offsetOf(partition, OffsetSpec.earliest());
     try (BrokerLogs logs = new BrokerLogs(sink)) {
       long end = endOffset;
       for (long window = FIRST_WINDOW; end > first && !scan.hasAll(slices); window *= 16) {
@@ -141,16 +153,26 @@ final class ProgressTopic {
         end = start;
       }
     }
-    Contents contents = new Contents(new LinkedHashMap<>(), new HashSet<>());
+    Contents contents = new Contents(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
     for (ProgressScan.Entry entry : scan.entries()) {
       if (entry.value().startsWith(topicId)) {
         contents.slices.add(sliceOf(entry.key()));
         if (!entry.key().endsWith(OPENED)) {
           contents.progress.put(entry.key(), SliceProgress.parse(entry.value()));
         }
-      } else if (slices.contains(entry.key())) {
-        throw sink.recreated();
+      } else {
+        contents.strangers.add(entry.key());
       }
+    }
+    return contents;
+  }
+
+  /** Reads likewise for the sink's own slices, which cannot go on in another topic. */
+  Contents readOwn(List<String> slices, String topicId, long endOffset)
+      throws ExecutionException, InterruptedException {
+    Contents contents = read(slices, topicId, endOffset);
+    if (slices.stream().anyMatch(contents.strangers::contains)) {
+      throw sink.recreated();
     }
     return contents;
   }

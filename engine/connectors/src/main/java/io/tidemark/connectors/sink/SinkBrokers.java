@@ -1,5 +1,8 @@
 package io.tidemark.connectors.sink;
 
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.plan.SinkProgress;
 import java.time.Duration;
@@ -35,6 +38,9 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Asks a sink's brokers about topics and writers. All calls block. */
 final class SinkBrokers implements AutoCloseable {
+  /** An open transaction may be the one that writes a lost commit again. A fence would abort it. */
+  private static final Duration GRACE = Duration.ofSeconds(1);
+
   final Admin admin;
   private final KafkaSink sink;
 
@@ -76,6 +82,11 @@ final class SinkBrokers implements AutoCloseable {
     return admin.listOffsets(asked, new ListOffsetsOptions(isolation)).all().get();
   }
 
+  long offsetOf(TopicPartition partition, OffsetSpec which)
+      throws ExecutionException, InterruptedException {
+    return admin.listOffsets(Map.of(partition, which)).partitionResult(partition).get().offset();
+  }
+
   Node node(int id) throws ExecutionException, InterruptedException {
     return admin.describeCluster().nodes().get().stream()
         .filter(node -> node.id() == id)
@@ -83,10 +94,15 @@ final class SinkBrokers implements AutoCloseable {
         .orElseThrow(Errors.BROKER_NOT_AVAILABLE::exception);
   }
 
-  /** Returns the names of all slices that have lately had a writer. That takes Kafka 3.0. */
-  List<String> knownSlices() throws ExecutionException, InterruptedException {
+  /**
+   * Returns the names of the slices that have lately had a writer. That takes Kafka 3.0.
+   *
+   * @param producerIds those that are wanted, or none for all
+   */
+  List<String> knownSlices(List<Long> producerIds) throws ExecutionException, InterruptedException {
     List<TransactionListing> listings = new ArrayList<>();
-    for (var answer : admin.listTransactions().byBrokerId().get().entrySet()) {
+    var wanted = new ListTransactionsOptions().filterProducerIds(producerIds);
+    for (var answer : admin.listTransactions(wanted).byBrokerId().get().entrySet()) {
       try {
         unless(answer.getValue(), UnsupportedVersionException.class).ifPresent(listings::addAll);
       } catch (ExecutionException e) {
@@ -116,10 +132,16 @@ final class SinkBrokers implements AutoCloseable {
    */
   void fence(Collection<String> slices) throws ExecutionException, InterruptedException {
     // All slices of a new sink do this at once, and would hold each other up over the same one.
-    List<String> left = new ArrayList<>(slices);
-    Collections.shuffle(left);
-    for (left = unfenced(left); !left.isEmpty(); left = unfenced(left)) {
-      String next = left.removeLast();
+    List<String> shuffled = new ArrayList<>(slices);
+    Collections.shuffle(shuffled);
+    long startedNanos = System.nanoTime();
+    for (var left = unfenced(shuffled); !left.isEmpty(); left = unfenced(left.keySet())) {
+      if (left.containsValue(TransactionState.ONGOING)
+          && System.nanoTime() - startedNanos < GRACE.toNanos()) {
+        Thread.sleep(GRACE.dividedBy(20));
+        continue;
+      }
+      String next = left.pollLastEntry().getKey();
       var _ =
           unless(
               admin.fenceProducers(List.of(next)).producerId(next), AuthorizationException.class);
@@ -130,10 +152,10 @@ final class SinkBrokers implements AutoCloseable {
    * A writer commits as it opens, so an id that has had no transaction since it was fenced has
    * none.
    */
-  private List<String> unfenced(List<String> slices)
+  private SequencedMap<String, TransactionState> unfenced(Collection<String> slices)
       throws ExecutionException, InterruptedException {
     DescribeTransactionsResult answers = admin.describeTransactions(slices);
-    List<String> found = new ArrayList<>();
+    SequencedMap<String, TransactionState> found = new LinkedHashMap<>();
     for (String slice : slices) {
       try {
         unless(
@@ -141,12 +163,12 @@ final class SinkBrokers implements AutoCloseable {
                 TransactionalIdNotFoundException.class,
                 AuthorizationException.class)
             .filter(description -> description.state() != TransactionState.EMPTY)
-            .ifPresent(_ -> found.add(slice));
+            .ifPresent(description -> found.put(slice, description.state()));
       } catch (ExecutionException e) {
         if (!(e.getCause() instanceof UnsupportedVersionException)) {
           throw e;
         }
-        found.add(slice);
+        found.put(slice, TransactionState.UNKNOWN);
       }
     }
     return found;

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.sink;
 
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
+import org.apache.kafka.common.protocol.Errors;
 import io.tidemark.connectors.SinkFailure;
 import java.util.Collection;
 import java.util.HashMap;
@@ -31,6 +34,7 @@ final class SliceMarkers {
   private final KafkaSink sink;
   private final SinkBrokers brokers;
   private final String slice;
+  private boolean isBlind;
 
   SliceMarkers(KafkaSink sink, SinkBrokers brokers, String slice) {
     this.sink = sink;
@@ -66,12 +70,56 @@ final class SliceMarkers {
     if (hangingIn(partitions).isEmpty()) {
       return;
     }
+    endHanging(fence(), partitions, committedEnds);
+    throw new SinkFailure(
+        SinkFailure.Kind.PASSING,
+        "the brokers had lost the end of a transaction, which has been written again");
+  }
+
+  /** Returns whether the brokers have refused to show it the open transactions. */
+  boolean isBlind() {
+    return isBlind;
+  }
+
+  /** Aborts whatever the slice may have open in some partitions, which fences its writer. */
+  void abortIn(List<TopicPartition> partitions) throws ExecutionException, InterruptedException {
+    writeMarkers(fence().setCommitted(false), partitions);
+  }
+
+  /** Returns the slice whose transaction begins at an offset, if its coordinator is done with it. */
+  static Optional<String> ownerOfHanging(SinkBrokers brokers, TopicPartition partition, long offset)
+      throws ExecutionException, InterruptedException {
+    List<Long> producers =
+        producersOf(brokers, List.of(partition)).orElse(Map.of()).values().stream()
+            .flatMap(state -> state.activeProducers().stream())
+            .filter(producer -> producer.currentTransactionStartOffset().orElse(-1) == offset)
+            .map(ProducerState::producerId)
+            .toList();
+    for (String slice : producers.isEmpty() ? List.<String>of() : brokers.knownSlices(producers)) {
+      var transaction = brokers.admin.describeTransactions(List.of(slice)).description(slice).get();
+      if (producers.contains(transaction.producerId())
+          && !transaction.topicPartitions().contains(partition)) {
+        return Optional.of(slice);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Takes the slice from its writer, and returns the request that ends a transaction as it. */
+  EndTxnRequestData fence() throws ExecutionException, InterruptedException {
     FenceProducersResult fenced = brokers.admin.fenceProducers(List.of(slice));
-    EndTxnRequestData end =
-        new EndTxnRequestData()
-            .setTransactionalId(slice)
-            .setProducerId(fenced.producerId(slice).get())
-            .setProducerEpoch(fenced.epochId(slice).get());
+    return new EndTxnRequestData()
+        .setTransactionalId(slice)
+        .setProducerId(fenced.producerId(slice).get())
+        .setProducerEpoch(fenced.epochId(slice).get());
+  }
+
+  /** Ends what hangs after a {@link #fence}, as {@link #mend} does. */
+  void endHanging(
+      EndTxnRequestData end,
+      Collection<TopicPartition> partitions,
+      ToLongFunction<TopicPartition> committedEnds)
+      throws ExecutionException, InterruptedException {
     // Before the fence, it may have been a successor's transaction that was open.
     Map<Boolean, List<TopicPartition>> byOutcome =
         hangingIn(partitions).entrySet().stream()
@@ -79,27 +127,42 @@ final class SliceMarkers {
                 Collectors.groupingBy(
                     start -> start.getValue() < committedEnds.applyAsLong(start.getKey()),
                     Collectors.mapping(Map.Entry::getKey, Collectors.toList())));
-    try (BrokerLogs logs = new BrokerLogs(sink)) {
-      for (var outcome : byOutcome.entrySet()) {
-        Node coordinator = brokers.node(awaitEnd().orElseThrow().coordinatorId());
-        logs.writeMarkers(coordinator, end.setCommitted(outcome.getKey()), outcome.getValue());
-      }
+    for (var outcome : byOutcome.entrySet()) {
+      writeMarkers(end.setCommitted(outcome.getKey()), outcome.getValue());
     }
-    throw new SinkFailure(
-        SinkFailure.Kind.PASSING,
-        "the brokers had lost the end of a transaction, which has been written again");
+  }
+
+  private void writeMarkers(EndTxnRequestData end, List<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    Node coordinator =
+        brokers.node(
+            awaitEnd().orElseThrow(Errors.COORDINATOR_NOT_AVAILABLE::exception).coordinatorId());
+    try (BrokerLogs logs = new BrokerLogs(sink)) {
+      logs.writeMarkers(coordinator, end, partitions);
+    }
+  }
+
+  long producerId() throws ExecutionException, InterruptedException {
+    return awaitEnd().map(TransactionDescription::producerId).orElse(RecordBatch.NO_PRODUCER_ID);
+  }
+
+  private static Optional<Map<TopicPartition, PartitionProducerState>> producersOf(
+      SinkBrokers brokers, Collection<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    return SinkBrokers.unless(
+        brokers.admin.describeProducers(partitions).all(),
+        AuthorizationException.class,
+        UnsupportedVersionException.class);
   }
 
   /** Returns where a transaction of the slice begins that has not ended, as far as it may see. */
   private Map<TopicPartition, Long> hangingIn(Collection<TopicPartition> partitions)
       throws ExecutionException, InterruptedException {
-    long producerId =
-        awaitEnd().map(TransactionDescription::producerId).orElse(RecordBatch.NO_PRODUCER_ID);
+    long producerId = producerId();
     Map<TopicPartition, Long> starts = new HashMap<>();
-    SinkBrokers.unless(
-            brokers.admin.describeProducers(partitions).all(),
-            AuthorizationException.class,
-            UnsupportedVersionException.class)
+    var producers = producersOf(brokers, partitions);
+    isBlind = producers.isEmpty();
+    producers
         .orElse(Map.of())
         .forEach((partition, state) ->
             state.activeProducers().stream()

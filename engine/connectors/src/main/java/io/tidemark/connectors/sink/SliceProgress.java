@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SinkFailure;
 import java.util.Map;
 import java.util.SortedMap;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the engine's own text
  */
 record SliceProgress(
-    String topicId, @Nullable Integer keySchemaId, Map<Integer, Mark> marks, String position) {
+    String topicId, @Nullable Integer keySchemaId, @Nullable Map<Integer, Mark> marks, String position) {
   private static final Pattern TEXT =
       Pattern.compile("(\\S+)(?: key=(-?\\d+))?(?: sent=(\\S*))? (.*)");
   private static final Pattern MARK = Pattern.compile("(\\d+):(-?\\d+):(<?)(\\d+)");
@@ -56,14 +57,20 @@ record SliceProgress(
     return new SliceProgress(
         parts.group(1),
         parts.group(2) == null ? null : Integer.valueOf(parts.group(2)),
-        marks,
+        parts.group(3) == null ? null : marks,
         parts.group(4));
+  }
+
+  /** Returns where a slice's committed records end in a partition, given its marks. */
+  static long endIn(Map<Integer, Mark> marks, int partition) {
+    Mark mark = marks.get(partition);
+    return mark == null ? 0 : mark.offset;
   }
 
   String text() {
     return topicId
         + (keySchemaId == null ? "" : " key=" + keySchemaId)
-        + marks.entrySet().stream()
+        + requireNonNull(marks).entrySet().stream()
             .map(each -> each.getKey() + ":" + each.getValue().text())
             .collect(Collectors.joining(",", " sent=", " "))
         + position;

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.sink;
 
+import java.time.Duration;
+import java.util.ArrayList;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.sink.SliceProgress.Mark;
 import java.util.Collection;
@@ -25,6 +27,8 @@ import org.apache.kafka.common.TopicPartition;
  * block.
  */
 final class TargetTopic {
+  private static final long WATCH_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final KafkaSink sink;
   private final SinkBrokers brokers;
   private final SliceMarkers markers;
@@ -37,8 +41,13 @@ final class TargetTopic {
   /** The partitions in which consumers have not yet been seen to get all that was sent. */
   private final Set<Integer> unreadable = new TreeSet<>();
 
-  TargetTopic(KafkaSink sink, SinkBrokers brokers, SliceMarkers markers)
+  private final Holdups holdups = new Holdups();
+  private final Holdups.Remedy remedy;
+  private long watchedNanos = System.nanoTime() - WATCH_NANOS;
+
+  TargetTopic(KafkaSink sink, SinkBrokers brokers, SliceMarkers markers, Holdups.Remedy remedy)
       throws ExecutionException, InterruptedException {
+    this.remedy = remedy;
     this.markers = markers;
     this.sink = sink;
     this.brokers = brokers;
@@ -76,13 +85,22 @@ final class TargetTopic {
 
   /** Returns whether consumers can read all that was sent, so that it surely has its markers. */
   boolean isReadable() throws ExecutionException, InterruptedException {
-    endsOf(unreadable, IsolationLevel.READ_COMMITTED)
-        .forEach((partition, stable) -> {
-          if (stable.offset() >= sentEnd(partition)) {
-            unreadable.remove(partition);
-          }
-        });
+    var _ = stableEndsOf(unreadable);
     return unreadable.isEmpty();
+  }
+
+  /** Asks how far consumers can read, and notes where that is all that was sent. */
+  private Map<Integer, Mark> stableEndsOf(Collection<Integer> partitions)
+      throws ExecutionException, InterruptedException {
+    Map<Integer, Mark> ends = endsOf(partitions, IsolationLevel.READ_COMMITTED);
+    ends.forEach((partition, stable) -> {
+      if (stable.offset() >= sentEnd(partition)) {
+        unreadable.remove(partition);
+      } else {
+        unreadable.add(partition);
+      }
+    });
+    return ends;
   }
 
   /** Fails unless it is still the same topic, with all that was sent. */
@@ -120,22 +138,46 @@ final class TargetTopic {
             .map(Map.Entry::getKey)
             .toList();
     if (!changed.isEmpty()) {
-      requireCommitted(changed);
+      requireCommitted(changed, ends);
     }
     verified = ends;
+    watchConsumers(ends);
+  }
+
+  /** Notes where consumers stand still before some ends, and tries to free them. */
+  private void watchConsumers(Map<Integer, Mark> ends)
+      throws ExecutionException, InterruptedException {
+    if (System.nanoTime() - watchedNanos >= WATCH_NANOS) {
+      watchedNanos = System.nanoTime();
+      stableEndsOf(ends.keySet())
+          .forEach((partition, stable) ->
+              holdups.note(partition, SliceProgress.endIn(ends, partition), stable.offset()));
+      holdups.tryThoseDue(remedy);
+    }
+  }
+
+  /** Returns why consumers have long been unable to read what was sent, as last verified. */
+  Optional<String> holdup() {
+    return holdups.in(unreadable, KafkaSink.TIMEOUT).map(this::describe);
+  }
+
+  private String describe(Holdups.Holdup holdup) {
+    return "consumers cannot read past offset %d in partition %d of topic %s, since a transaction is open there; %s"
+        .formatted(
+            holdup.offset(),
+            holdup.partition(),
+            sink.topic,
+            markers.isBlind()
+                ? "give the sink's login Read on the topic, so that it can tell whether that is its own"
+                : "if its producer does not end it, kafka-transactions.sh abort does");
   }
 
   /** Fails unless consumers get what was sent to some partitions, and nothing that was aborted. */
-  private void requireCommitted(List<Integer> partitions)
+  private void requireCommitted(List<Integer> partitions, Map<Integer, Mark> ends)
       throws ExecutionException, InterruptedException {
     markers.mend(
         partitions.stream().map(this::partition).toList(), each -> sentEnd(each.partition()));
-    Patience patience = new Patience();
-    while (!isReadable()) {
-      patience.pause(
-          "consumers cannot read what was sent to the partitions %s of topic %s, since a transaction is open there; a sink ends its own only if it may read the topic"
-              .formatted(unreadable, sink.topic));
-    }
+    awaitConsumers(partitions, ends);
     try (BrokerLogs logs = new BrokerLogs(sink)) {
       for (int number : partitions) {
         Mark mark = sent.get(number);
@@ -150,18 +192,79 @@ final class TargetTopic {
   }
 
   /**
+   * Waits until consumers can read what was sent. A slice that cannot see whose transactions are
+   * open waits for all before some ends. One that stays open after its own records may be an aborted
+   * one of its own, which the next commit would take in, so it aborts that once more.
+   */
+  private void awaitConsumers(List<Integer> partitions, Map<Integer, Mark> ends)
+      throws ExecutionException, InterruptedException {
+    Map<Integer, Mark> wanted = markers.isBlind() ? ends : sent;
+    List<Integer> held = new ArrayList<>(partitions);
+    Patience patience = new Patience();
+    while (true) {
+      Map<Integer, Mark> stable = stableEndsOf(held);
+      held.removeIf(each -> SliceProgress.endIn(stable, each) >= SliceProgress.endIn(wanted, each));
+      if (held.isEmpty()) {
+        return;
+      }
+      watchConsumers(ends);
+      try {
+        patience.pause(
+            holdups
+                .in(held, Duration.ZERO)
+                .map(this::describe)
+                .orElse("a transaction is open in topic " + sink.topic));
+      } catch (SinkFailure timeIsUp) {
+        held.removeAll(unreadable);
+        if (markers.isBlind() && !held.isEmpty()) {
+          markers.abortIn(held.stream().map(this::partition).toList());
+        }
+        throw timeIsUp;
+      }
+    }
+  }
+
+  /**
+   * Returns marks that lie after the last markers too, if the slice needs those before it sends
+   * more. One that cannot read its records back has no other way to notice that a marker was lost,
+   * once the next transaction has been aborted in its place.
+   */
+  Optional<Map<Integer, Mark>> marksOverMarkers() throws ExecutionException, InterruptedException {
+    Map<Integer, Mark> exact = new TreeMap<>(sent);
+    exact.values().removeIf(mark -> !mark.isExact());
+    if (!markers.isBlind() || exact.isEmpty()) {
+      return Optional.empty();
+    }
+    var _ = markers.awaitEnd();
+    Map<Integer, Mark> marks = new TreeMap<>(sent);
+    marks.putAll(endsUnderVerifiedLeaders(exact.keySet()));
+    return Optional.of(marks);
+  }
+
+  /** Under another leader records may be lost already, or hide the loss of earlier ones. */
+  private Map<Integer, Mark> endsUnderVerifiedLeaders(Set<Integer> partitions)
+      throws ExecutionException, InterruptedException {
+    Map<Integer, Mark> ends = endsOf(partitions, IsolationLevel.READ_UNCOMMITTED);
+    ends.forEach((partition, end) -> {
+      if (!hasVerifiedLeader(partition, end)) {
+        throw leaderChanges(partition);
+      }
+    });
+    return ends;
+  }
+
+  /**
    * Returns the marks after some more records, which are not committed yet.
    *
    * @param offsets by partition, the offset after the last of them
    */
   Map<Integer, Mark> marksWith(Map<Integer, Long> offsets)
       throws ExecutionException, InterruptedException {
-    Map<Integer, Mark> ends = endsOf(offsets.keySet(), IsolationLevel.READ_UNCOMMITTED);
+    Map<Integer, Mark> ends = endsUnderVerifiedLeaders(offsets.keySet());
     Map<Integer, Mark> marks = new TreeMap<>(sent);
     offsets.forEach((partition, offset) -> {
       Mark end = ends.get(partition);
-      // Under another leader these records may be lost already, or hide the loss of earlier ones.
-      if (end == null || !hasVerifiedLeader(partition, end) || end.offset() < offset) {
+      if (end == null || end.offset() < offset) {
         throw leaderChanges(partition);
       }
       marks.put(partition, new Mark(end.leaderEpoch(), offset, true));
@@ -221,8 +324,7 @@ final class TargetTopic {
   }
 
   private long sentEnd(int partition) {
-    Mark mark = sent.get(partition);
-    return mark == null ? 0 : mark.offset();
+    return SliceProgress.endIn(sent, partition);
   }
 
   private SinkFailure leaderChanges(int partition) {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import io.tidemark.plan.Sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,35 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
 
       assertThat(positionOf(sink, "tidemark-upgraded-0")).contains("1 7 3 42 AAAAAAAAACoD 0");
     }
+  }
+
+  @Test
+  void aSinkThatComesBackFindsASuccessorThatHadAnotherProgressTopic() {
+    KafkaSink sink = newSink("succeeded");
+    String successor = "tidemark-b" + Sink.progressTag("another") + sink.identitySuffix + "-0";
+    send(sink, "tidemark-revived-0", 1, "own");
+    send(sink(kafka.address(), sink.topic, "another"), successor, 1, "later");
+
+    assertThat(opened(sink, "tidemark-revived-0").foundPositions())
+        .containsEntry(successor, "later");
+    assertThat(sink.positions(List.of("tidemark-revived-0")).join().values())
+        .containsExactly("own", "later");
+  }
+
+  @Test
+  void anEpochThatTheTopicLacksIsLostUnlessRetentionMayHaveRemovedIt() {
+    KafkaSink sink = newSink("searched");
+    SliceWriter writer = send(sink, "tidemark-searched-0", 1, "of epoch 1");
+    send(sink, "tidemark-searched-1", 3000, "of epoch 1");
+
+    writer.verifyLastEpoch(1).join();
+    // Its producer's id is new, as after a week without a transaction.
+    opened(sink, "tidemark-searched-2").verifyLastEpoch(1).join();
+    assertThatThrownBy(writer.verifyLastEpoch(2)::join)
+        .hasMessageContaining("have lost records of epoch 2");
+
+    kafka.expire(sink.topic, 2);
+    opened(sink, "tidemark-searched-0").verifyLastEpoch(2).join();
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.tidemark.connectors.sink;
 
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import java.util.stream.Stream;
+import io.tidemark.plan.Sink;
+import io.tidemark.connectors.SinkTarget.Changes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -96,19 +100,7 @@ class LostMarkersTest extends SliceWriterFixture {
   void aLoginThatMayNotReadItsTopicGoesOn() throws Exception {
     KafkaSink sink = newSink("unread");
     send(sink, "tidemark-unread-0", 3, "first");
-    try (SinkBrokers brokers = new SinkBrokers(sink)) {
-      var topic = new ResourcePattern(ResourceType.TOPIC, "unread", PatternType.LITERAL);
-      var write =
-          new AccessControlEntry(
-              "User:ANONYMOUS", "*", AclOperation.WRITE, AclPermissionType.ALLOW);
-      brokers.admin.createAcls(List.of(new AclBinding(topic, write))).all().get();
-      var partitions = List.of(new TopicPartition("unread", 0));
-      while (SinkBrokers.unless(
-              brokers.admin.describeProducers(partitions).all(), AuthorizationException.class)
-          .isPresent()) {
-        Thread.sleep(10);
-      }
-    }
+    setReadable(sink, false);
 
     send(sink, "tidemark-unread-0", 3, "second");
 
@@ -148,10 +140,93 @@ class LostMarkersTest extends SliceWriterFixture {
     assertThat(positionOf(sink, "tidemark-old-0")).contains("position");
     assertThat(positionOf(sink, "tidemark-old-0")).contains("position");
 
-    crash(sink, "old", _ -> 0);
+    crash(sink, _ -> 0, "old");
 
     assertThatThrownBy(() -> positionOf(sink, "tidemark-old-0"))
         .hasMessageContaining("have lost records");
+  }
+
+  /** The cases share one crash, and wait side by side. */
+  @Test
+  void aSuccessorEndsTheTransactionsOfSinksThatAreGoneAsTheyHadEnded() throws Exception {
+    KafkaSink committed = newSink("orphan");
+    KafkaSink aborted = newSink("orphan-aborted");
+    KafkaSink moved = newSink("orphan-moved");
+    KafkaSink foreign = newSink("foreign");
+    send(committed, "tidemark-orphan-3", 3, "sent");
+    send(aborted, "tidemark-orphan-4", 3, "sent");
+    abortOneRecord(aborted, "tidemark-orphan-4");
+    String elsewhere = "tidemark-x" + Sink.progressTag("other") + moved.identitySuffix + "-1";
+    send(sink(kafka.address(), moved.topic, "other"), elsewhere, 3, "sent");
+    abortOneRecord(foreign, "no-sink");
+
+    crashAndLoseLastMarker(committed, committed.topic, aborted.topic, moved.topic, foreign.topic);
+    List<SliceWriter> successors =
+        Stream.of(committed, aborted, moved, foreign)
+            .map(sink -> send(sink, "tidemark-after-" + sink.topic + "-0", 2, "sent"))
+            .toList();
+    TestTopic.await(() -> {
+      successors.forEach(writer -> writer.verify().join());
+      return successors.getLast().holdup().isPresent();
+    });
+
+    assertThat(successors.getLast().holdup().orElseThrow())
+        .contains("offset 0 in partition 0 of topic foreign", "kafka-transactions.sh");
+    assertThat(successors.subList(0, 3)).allMatch(writer -> writer.holdup().isEmpty());
+    assertThat(Stream.of(committed, aborted, moved).map(LostMarkersTest::readableRecords))
+        .containsExactly(5, 5, 5);
+  }
+
+  @Test
+  void aLoginThatMayNotReadItsTopicNeitherLosesNorRepeatsRecordsInSilence() throws Exception {
+    KafkaSink losing = newSink("blind-commit");
+    KafkaSink repeating = newSink("blind-abort");
+    setReadable(losing, false);
+    setReadable(repeating, false);
+    SliceWriter writer = send(losing, "tidemark-blind-0", 3, "sent");
+    // It begins its next transaction, of which the crash leaves only the abort.
+    var failing = Stream.<Changes>generate(() -> {
+      throw new IllegalStateException("the broker has crashed");
+    });
+    assertThatThrownBy(writer.commit(failing.iterator(), "next")::join)
+        .hasMessageContaining("crashed");
+    send(repeating, "tidemark-blind-1", 3, "first");
+    abortOneRecord(repeating, "tidemark-blind-1");
+
+    crashAndLoseLastMarker(losing, losing.topic, repeating.topic);
+    abortOneRecord(losing, "tidemark-blind-0");
+    send(repeating, "tidemark-blind-1", 2, "second");
+
+    setReadable(repeating, true);
+    assertSoftly(softly -> {
+      softly.assertThat(readableRecords(repeating)).isEqualTo(5);
+      softly
+          .assertThatThrownBy(() -> positionOf(losing, "tidemark-blind-0"))
+          .hasMessageContaining("have lost records");
+    });
+  }
+
+  /** A topic that has an ACL allows only what that names. */
+  private static void setReadable(KafkaSink sink, boolean isReadable) throws Exception {
+    try (SinkBrokers brokers = new SinkBrokers(sink)) {
+      var onlyWrite =
+          new AclBinding(
+              new ResourcePattern(ResourceType.TOPIC, sink.topic, PatternType.LITERAL),
+              new AccessControlEntry(
+                  "User:ANONYMOUS", "*", AclOperation.WRITE, AclPermissionType.ALLOW));
+      if (isReadable) {
+        brokers.admin.deleteAcls(List.of(onlyWrite.toFilter())).all().get();
+      } else {
+        brokers.admin.createAcls(List.of(onlyWrite)).all().get();
+      }
+      var partitions = List.of(new TopicPartition(sink.topic, 0));
+      while (SinkBrokers.unless(
+                  brokers.admin.describeProducers(partitions).all(), AuthorizationException.class)
+              .isPresent()
+          != isReadable) {
+        Thread.sleep(10);
+      }
+    }
   }
 
   private static void abortOneRecord(KafkaSink sink, String slice) throws Exception {
@@ -161,11 +236,11 @@ class LostMarkersTest extends SliceWriterFixture {
     }
   }
 
-  private static void crashAndLoseLastMarker(KafkaSink sink, String topic) throws Exception {
-    crash(sink, topic, bytes -> bytes - MARKER_BYTES);
+  private static void crashAndLoseLastMarker(KafkaSink sink, String... topics) throws Exception {
+    crash(sink, bytes -> bytes - MARKER_BYTES, topics);
   }
 
-  private static void crash(KafkaSink sink, String topic, LongUnaryOperator keptBytes)
+  private static void crash(KafkaSink sink, LongUnaryOperator keptBytes, String... topics)
       throws Exception {
     try (SinkBrokers brokers = new SinkBrokers(sink)) {
       var ending =
@@ -177,9 +252,11 @@ class LostMarkersTest extends SliceWriterFixture {
       }
     }
     kafka.kill();
+    for (String topic : topics) {
     Path log = kafka.logDir().resolve(topic + "-0/00000000000000000000.log");
     try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
       file.truncate(keptBytes.applyAsLong(file.size()));
+    }
     }
     kafka.restart();
   }

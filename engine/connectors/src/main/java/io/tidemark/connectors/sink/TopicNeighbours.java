@@ -1,0 +1,65 @@
+package io.tidemark.connectors.sink;
+
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.SinkProgress.Identity;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.common.errors.AuthorizationException;
+
+/**
+ * Finds the slices of any sinks that write one topic, whatever their progress topics. A slice's
+ * name has a hash of either topic's. All calls block.
+ */
+record TopicNeighbours(KafkaSink sink, SinkBrokers brokers) {
+  /** Returns those that have lately had a writer, but for those of release 0.4.0. */
+  List<String> slices() throws ExecutionException, InterruptedException {
+    return brokers.knownSlices(List.of()).stream()
+        .filter(name -> Identity.sinkOf(name).endsWith(sink.identitySuffix))
+        .toList();
+  }
+
+  /** Reads the positions of those slices that have other progress topics, as far as it may. */
+  SequencedMap<String, String> positionsElsewhere(List<String> slices, String topicId)
+      throws ExecutionException, InterruptedException {
+    SequencedMap<String, String> positions = new LinkedHashMap<>();
+    for (var group : byOtherProgressTopic(slices).entrySet()) {
+      ProgressTopic topic = new ProgressTopic(sink, brokers, group.getKey());
+      try {
+        positions.putAll(topic.read(group.getValue(), topicId, topic.claimedEnd()).positions());
+      } catch (ExecutionException e) {
+        if (!(e.getCause() instanceof AuthorizationException)) {
+          throw e;
+        }
+      }
+    }
+    return positions;
+  }
+
+  /** Returns where to look for a slice's position. */
+  String progressTopicOf(String slice) throws ExecutionException, InterruptedException {
+    return byOtherProgressTopic(List.of(slice)).keySet().stream()
+        .findFirst()
+        .orElse(sink.progressTopic);
+  }
+
+  private Map<String, List<String>> byOtherProgressTopic(List<String> slices)
+      throws ExecutionException, InterruptedException {
+    Map<String, List<String>> groups = new TreeMap<>();
+    List<String> others = slices.stream().filter(name -> !uses(name, sink.progressTopic)).toList();
+    if (!others.isEmpty()) {
+      for (String topic : brokers.admin.listTopics().names().get()) {
+        groups.put(topic, others.stream().filter(name -> uses(name, topic)).toList());
+      }
+    }
+    groups.values().removeIf(List::isEmpty);
+    return groups;
+  }
+
+  private boolean uses(String slice, String progressTopic) {
+    return Identity.sinkOf(slice).endsWith(Sink.progressTag(progressTopic) + sink.identitySuffix);
+  }
+}
