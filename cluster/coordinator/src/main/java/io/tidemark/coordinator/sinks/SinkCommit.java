@@ -65,7 +65,7 @@ record SinkCommit(
   }
 
   /** The commit that began the second span may have ended the first, and skipped numbers. */
-  static boolean firstIsKnownIn(List<Span> spans, long epoch) {
+  private static boolean firstIsKnownIn(List<Span> spans, long epoch) {
     return !spans.isEmpty()
         && !spans.getFirst().open()
         && Timings.isKnownIn(

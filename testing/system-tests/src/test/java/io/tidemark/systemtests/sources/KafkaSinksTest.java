@@ -381,16 +381,21 @@ class KafkaSinksTest {
     }
   }
 
-  /** Reads the view at one epoch, and waits until the sinks have passed a later one. */
+  /** Reads the view at one epoch, and waits until the sinks have passed ten later ones. */
   private static void sample(Map<Long, List<String>> samples) throws Exception {
     KafkaCluster.await(() -> all.query("SELECT count(*) FROM counts"), "50");
     List<String> rows =
         List.of(all.query("SELECT current_epoch(), k, n FROM counts").split(",", -1));
     long epoch = Long.parseLong(rows.getFirst().split("\\|", 2)[0]);
     samples.put(epoch, rows.stream().map(row -> row.split("\\|", 2)[1]).sorted().toList());
+    // A recovery skips numbers, so only epochs that were seen can be counted.
+    for (int seen = 0; seen < 10; seen++) {
+      all.await("SELECT current_epoch() > " + epoch, "t");
+      epoch = Long.parseLong(all.query("SELECT current_epoch()"));
+    }
     all.await(
         "SELECT min(sent_epoch) > %d FROM tidemark.sinks WHERE name IN ('ids', 'changes')"
-            .formatted(epoch + 10),
+            .formatted(epoch),
         "t");
   }
 
