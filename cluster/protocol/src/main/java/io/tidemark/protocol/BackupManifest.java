@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param chains one for each shard
  * @param contents null if some shard's pieces do not reach the round's epoch
  * @param loss the last one that was noticed
+ * @param audited where the next leader goes on checking the objects
  */
 @Stored("continuous-backup-manifest")
 public record BackupManifest(
@@ -28,7 +29,8 @@ public record BackupManifest(
     List<Chain> chains,
     List<BackupPiece> pieces,
     @Nullable Contents contents,
-    @Nullable Loss loss) {
+    @Nullable Loss loss,
+    @Nullable Audited audited) {
   public static final int FORMAT = 1;
 
   /**
@@ -67,6 +69,20 @@ public record BackupManifest(
    * @param next the point after that, once there is one
    */
   public record Loss(Point upTo, String cause, @Nullable Point next) {}
+
+  /**
+   * How far the checks of the objects have got. Each goes from the newest manifest down.
+   *
+   * @param nextSought the manifest whose objects are next looked for
+   * @param ofNewest for the objects that the newest point needs
+   * @param ofOlder for the others
+   */
+  public record Audited(long nextSought, ReadBack ofNewest, ReadBack ofOlder) {
+    public static final Audited NOTHING = new Audited(0, new ReadBack(0, ""), new ReadBack(0, ""));
+  }
+
+  /** Says that a manifest's objects have been read back up to a name. */
+  public record ReadBack(long manifest, String lastObject) {}
 
   /**
    * An epoch that can be restored.

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.runtime.ObjectStore.Listed;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.SecretOptions;
 import io.tidemark.runtime.ObjectStore;
@@ -196,23 +197,27 @@ public record BackupPrefix(ObjectStore store) {
         .toList();
   }
 
-  /** Returns the names of the manifests and data objects with numbers in a range, page by page. */
-  public Stream<String> namesWithin(long first, long last) {
-    String end = dataName(last + 1, 0, 0);
-    return Stream.concat(
-        pages(MANIFESTS, manifestFile(last + 1), PAGE_NAMES)
-            .takeWhile(name -> name.compareTo(manifestName(first)) <= 0),
-        pages(DATA, fileName(first, 0, 0).substring(0, DIGITS), LONG_PAGE_NAMES)
-            .takeWhile(name -> name.compareTo(end) < 0));
+  /** Lists the manifests with numbers in a range, page by page. */
+  public Stream<Listed> manifestsWithin(long first, long last) {
+    return pages(MANIFESTS, manifestFile(last + 1), PAGE_NAMES)
+        .takeWhile(each -> each.name().compareTo(manifestName(first)) <= 0);
   }
 
-  private Stream<String> pages(String folder, String after, int size) {
+  /** Lists the data objects likewise. */
+  public Stream<Listed> dataWithin(long first, long last) {
+    String end = dataName(last + 1, 0, 0);
+    return pages(DATA, fileName(first, 0, 0).substring(0, DIGITS), LONG_PAGE_NAMES)
+        .takeWhile(each -> each.name().compareTo(end) < 0);
+  }
+
+  private Stream<Listed> pages(String folder, String after, int size) {
     return Stream.iterate(
-            store.list(folder, after, size),
+            store.listWithTimes(folder, after, size),
             page -> !page.isEmpty(),
-            page -> page.size() < size ? List.of() : store.list(folder, page.getLast(), size))
+            page -> page.size() < size ? List.of() : store.listWithTimes(folder, page.getLast().name(), size))
         .flatMap(List::stream)
-        .map(name -> folder + "/" + name);
+        .filter(each -> OWN_NAME.matcher(each.name()).matches())
+        .map(each -> new Listed(folder + "/" + each.name(), each.writtenMillis()));
   }
 
   /** Returns the number by which a data object is collected. */

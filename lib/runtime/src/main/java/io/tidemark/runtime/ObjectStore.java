@@ -8,6 +8,9 @@ import java.util.List;
  * ObjectStoreFailure}.
  */
 public interface ObjectStore {
+  /** An object, and when it was last written by the store's own clock. */
+  record Listed(String name, long writtenMillis) {}
+
   /**
    * Writes a whole object durably, or returns false if there is one of that name. A call that fails
    * may still take effect, even later.
@@ -20,7 +23,12 @@ public interface ObjectStore {
   byte[] read(String name, int offset, int length);
 
   /** Returns the first names in a folder that sort after the given one, all without the folder. */
-  List<String> list(String folder, String after, int limit);
+  default List<String> list(String folder, String after, int limit) {
+    return listWithTimes(folder, after, limit).stream().map(Listed::name).toList();
+  }
+
+  /** Lists as {@link #list} does. */
+  List<Listed> listWithTimes(String folder, String after, int limit);
 
   /** Deletes an object if it exists. */
   void delete(String name);

@@ -1,5 +1,7 @@
 package io.tidemark.fakes;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
@@ -17,6 +19,7 @@ public final class SimulatedObjectStore implements ObjectStore {
 
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final Set<String> refused = new HashSet<>();
+  private final Map<String, Long> overwrites = new HashMap<>();
   private final Simulation simulation;
   private double failingShare;
   private Consumer<String> meddler = _ -> {};
@@ -33,6 +36,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** Has all reads of an object refused. */
   public void refuse(String name) {
     refused.add(name);
+  }
+
+  /** Replaces an object as another client would, so that it is listed as written later. */
+  public void overwrite(String name, byte[] contents) {
+    objects.put(name, contents);
+    overwrites.merge(name, 1L, Long::sum);
   }
 
   /** Lets a test act as another client does, just before each call on an object or a folder. */
@@ -72,12 +81,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   @Override
-  public List<String> list(String folder, String after, int limit) {
+  public List<Listed> listWithTimes(String folder, String after, int limit) {
     begin(folder, () -> {});
     return objects.tailMap(folder + "/" + after, false).keySet().stream()
         .takeWhile(name -> name.startsWith(folder + "/"))
         .limit(limit)
-        .map(name -> name.substring(folder.length() + 1))
+        .map(name -> new Listed(name.substring(folder.length() + 1), overwrites.getOrDefault(name, 0L)))
         .toList();
   }
 

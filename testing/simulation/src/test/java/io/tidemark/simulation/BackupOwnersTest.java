@@ -56,7 +56,7 @@ class BackupOwnersTest extends BackupStory {
             last.newest(),
             last.chains(),
             last.pieces(),
-            last.contents(),
+            last.contents(), null,
             null));
   }
 

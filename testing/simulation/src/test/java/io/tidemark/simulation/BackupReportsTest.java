@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.BackupManifest;
@@ -37,6 +38,49 @@ class BackupReportsTest extends BackupStory {
     assertThat(payments.query("SELECT error FROM tidemark.backups").getFirst()).contains(name);
     assertThat(oldestMillis()).isLessThanOrEqualTo(newest.timeMillis());
     assertThatTheOldestPointRestores();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theChecksGoOnWhereTheyWereAfterEachRestartOrOutage(boolean restarts) {
+    String name = firstBase();
+    outgrowTwoPasses();
+    backups.store.objects().get(name)[0] ^= 1;
+
+    for (int round = 0; round < 12 && tip().loss() == null; round++) {
+      if (restarts) {
+        payments.startOn(payments.copyDisks());
+      } else {
+        backups.store.setFailingShare(1);
+        pay(1, 5);
+        backups.store.setFailingShare(0);
+      }
+      pay(1, 12);
+    }
+
+    assertThat(tip().loss()).isNotNull();
+    assertThat(tip().loss().cause()).contains(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anObjectThatWasWrittenAgainDoesNotWaitForItsTurn(boolean isManifest) {
+    String name = isManifest ? BackupPrefix.manifestName(tip().oldest().number()) : firstBase();
+    outgrowTwoPasses();
+    AtomicBoolean hadItsTurn = new AtomicBoolean();
+    backups.store.beforeEachCall(called -> hadItsTurn.compareAndSet(false, called.equals(name)));
+    payments.simulation.await("its turn", Duration.ofMinutes(5), hadItsTurn::get);
+
+    backups.store.overwrite(name, new byte[backups.store.objects().get(name).length]);
+    pay(0, 28);
+
+    assertThat(payments.query("SELECT error FROM tidemark.backups").getFirst()).contains(name);
+  }
+
+  private void outgrowTwoPasses() {
+    while (backups.store.objects().size() < 400) {
+      pay(1, 3);
+    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.backup;
 
+import io.tidemark.protocol.BackupManifest.Audited;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.BackupManifest;
@@ -24,15 +25,22 @@ final class BackupAudit {
 
   private @Nullable Pass pass;
   private long passedNanos;
+  private Audited reached;
   private @Nullable String error;
 
   private record Pass(Point oldest, Point newest, CompletableFuture<Optional<Loss>> found) {}
 
-  BackupAudit(BackupContext context, BackupPrefix prefix) {
+  BackupAudit(BackupContext context, BackupPrefix prefix, @Nullable Audited start) {
     this.context = context;
     this.prefix = prefix;
-    checks = new ObjectChecks(prefix);
+    reached = start == null ? Audited.NOTHING : start;
+    checks = new ObjectChecks(prefix, reached);
     passedNanos = context.nanos() - PAUSE_NANOS;
+  }
+
+  /** Returns how far the last pass has got. */
+  Audited reached() {
+    return reached;
   }
 
   /** Returns why the store refused the last pass, if it did. */
@@ -54,6 +62,7 @@ final class BackupAudit {
     }
     Pass ended = pass;
     pass = null;
+    reached = checks.reached();
     passedNanos = context.nanos();
     error = null;
     try {

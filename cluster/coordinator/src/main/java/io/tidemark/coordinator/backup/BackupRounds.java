@@ -59,14 +59,14 @@ final class BackupRounds {
 
   private record StoredCatalog(long version, long number, CompletableFuture<BackupExtent> extent) {}
 
-  BackupRounds(BackupContext context, BackupDefinition backup, BackupManifest last) {
+  BackupRounds(BackupContext context, BackupDefinition backup, BackupManifest last, BackupAudit audit) {
     this.context = context;
     this.backup = backup;
     this.last = last;
     lastLoss = last.loss();
     prefix = context.prefixOf(backup);
     chains = new BackupChains(last.chains());
-    audit = new BackupAudit(context, prefix);
+    this.audit = audit;
     probes = new BackupOrders(context, backup, Kind.PROBE);
     deltas = new BackupOrders(context, backup, Kind.DELTAS);
     bases = new BackupOrders(context, backup, Kind.BASES);
@@ -169,6 +169,7 @@ final class BackupRounds {
       lastLoss = new BackupManifest.Loss(lastLoss.upTo(), lastLoss.cause(), newest);
     }
     BackupManifest.Loss loss = lastLoss;
+    BackupManifest.Audited audited = audit.reached();
     CompletableFuture<Optional<Contents>> contents =
         isPoint
             ? store(ended.catalog)
@@ -187,7 +188,7 @@ final class BackupRounds {
                   reached,
                   pieces,
                   found.orElse(null),
-                  loss);
+                  loss, audited);
           prefix.append(manifest);
           // After a long freeze, the number may be free only because a new owner has collected it.
           prefix.requireManifest(number - 1);

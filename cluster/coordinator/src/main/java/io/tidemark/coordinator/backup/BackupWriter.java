@@ -38,6 +38,9 @@ final class BackupWriter {
   private @Nullable BackupRounds rounds;
   private BackupCollector collector;
 
+  /** It outlasts failures, which may come more often than its first pass can end. */
+  private @Nullable BackupAudit lastAudit;
+
   /** The newest manifest that is known. */
   private @Nullable BackupManifest known;
 
@@ -82,7 +85,8 @@ final class BackupWriter {
         audit(rounds);
       } else if (claiming != null) {
         if (claiming.isDone()) {
-          rounds = new BackupRounds(context, backup, ObjectStoreFailure.resultOf(claiming));
+          lastAudit = null;
+          goOnFrom(ObjectStoreFailure.resultOf(claiming));
           unrecorded = null;
         }
       } else if (reading != null) {
@@ -96,6 +100,13 @@ final class BackupWriter {
     } catch (ObjectStoreFailure e) {
       fail(e);
     }
+  }
+
+  private void goOnFrom(BackupManifest last) {
+    if (lastAudit == null) {
+      lastAudit = new BackupAudit(context, context.prefixOf(backup), last.audited());
+    }
+    rounds = new BackupRounds(context, backup, last, lastAudit);
   }
 
   /**
@@ -129,6 +140,10 @@ final class BackupWriter {
     Optional<String> refusal = standing.flatMap(found -> context.refusal(backup, found));
     isRead = true;
     isRefused = refusal.isPresent();
+    if (tip == null || known == null || tip.lastNumber() < known.number()) {
+      // The numbers of manifests that the store has lost will be used again.
+      lastAudit = null;
+    }
     known = tip == null || isRefused ? null : tip.manifest();
     if (refusal.isPresent()) {
       throw new ObjectStoreFailure(refusal.get(), false);
@@ -138,7 +153,7 @@ final class BackupWriter {
         && unrecorded == null
         && tip.manifest().author().isRememberedBy(context.state().placement().lineage())
         && tip.manifest().number() == tip.lastNumber()) {
-      rounds = new BackupRounds(context, backup, tip.manifest());
+      goOnFrom(tip.manifest());
     } else {
       claim(tip);
     }
@@ -162,7 +177,7 @@ final class BackupWriter {
               null,
               chains,
               List.of(),
-              null,
+              null, null,
               null);
     } else {
       BackupManifest old = tip.manifest();
@@ -180,7 +195,7 @@ final class BackupWriter {
               null,
               unrecorded == null || old.newest() == null
                   ? old.loss()
-                  : new BackupManifest.Loss(old.newest(), unrecorded.cause(), null));
+                  : new BackupManifest.Loss(old.newest(), unrecorded.cause(), null), old.audited());
     }
     BackupPrefix prefix = context.prefixOf(backup);
     long random = context.platform().newRandom().nextLong();

@@ -1,5 +1,11 @@
 package io.tidemark.coordinator.backup;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Set;
+import java.util.HashSet;
+import io.tidemark.runtime.ObjectStore.Listed;
+import io.tidemark.protocol.BackupManifest.Audited;
+import io.tidemark.protocol.BackupManifest.ReadBack;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupManifest.Point;
@@ -24,11 +30,15 @@ final class ObjectChecks {
   private static final int BYTES_PER_PASS = 4 << 20;
 
   private static final int REQUEST_COST_BYTES = 32 << 10;
+  private static final int MOST_REWRITTEN = 50_000;
 
   private final BackupPrefix prefix;
   private final NavigableMap<Long, int[]> nameHashesByManifest = new TreeMap<>();
-  private final Turn ofNewest = new Turn();
-  private final Turn ofOlder = new Turn();
+  private final Turn ofNewest;
+  private final Turn ofOlder;
+
+  /** Objects that are intact although they were written again, as by a copy. */
+  private final Set<Listed> cleared = new HashSet<>();
 
   /** The search for older objects goes on from this manifest down. */
   private long nextSought;
@@ -38,8 +48,15 @@ final class ObjectChecks {
   /** The objects with numbers in a range, which the manifests up to a last one name. */
   private record Wanted(long first, long end, long lastManifest) {}
 
-  ObjectChecks(BackupPrefix prefix) {
+  ObjectChecks(BackupPrefix prefix, Audited start) {
     this.prefix = prefix;
+    nextSought = start.nextSought();
+    ofNewest = new Turn(start.ofNewest());
+    ofOlder = new Turn(start.ofOlder());
+  }
+
+  Audited reached() {
+    return new Audited(nextSought, ofNewest.reached, ofOlder.reached);
   }
 
   /** Runs a pass, which throws an {@link ObjectStoreFailure} at the first object that fails. */
@@ -47,7 +64,7 @@ final class ObjectChecks {
     Wanted current = new Wanted(newest.firstNeeded(), Long.MAX_VALUE, newest.number());
     nameHashesByManifest.headMap(current.first).clear();
     lookFor(current, current.first, current.lastManifest, nameHashesByManifest);
-    ofNewest.readBack(current);
+    ofNewest.advance(current);
     Wanted older = new Wanted(oldest.firstNeeded(), newest.firstNeeded(), newest.number());
     if (older.first < older.end) {
       long last = nextSought < older.first ? older.lastManifest : nextSought;
@@ -55,7 +72,7 @@ final class ObjectChecks {
       // There are too many to keep their names.
       lookFor(older, first, last, new TreeMap<>());
       nextSought = first - 1;
-      ofOlder.readBack(older);
+      ofOlder.advance(older);
     }
   }
 
@@ -64,18 +81,36 @@ final class ObjectChecks {
     return suspect;
   }
 
-  /** Only a read that fails proves a loss, since a listing may be out of date. */
+  /**
+   * Only a read that fails proves a loss, since a listing may be out of date. An object that was
+   * written after the manifest which names it is read at once, since a backup never does that.
+   */
   private void lookFor(Wanted wanted, long first, long last, Map<Long, int[]> knownNames) {
-    int[] listed = prefix.namesWithin(first, last).mapToInt(String::hashCode).sorted().toArray();
-    IntPredicate isListed = hash -> Arrays.binarySearch(listed, hash) >= 0;
+    ObjectListing listing = new ObjectListing(prefix, first, last, MOST_REWRITTEN);
+    long leftBytes = BYTES_PER_PASS;
     for (long number = last; number >= first; number--) {
       int[] needed = knownNames.get(number);
-      if (needed == null || !Arrays.stream(needed).allMatch(isListed)) {
-        var names = objectsOf(number, wanted).keySet();
+      boolean isTouched =
+          needed != null
+              && (listing.isRewritten(number) || !cleared.containsAll(listing.writtenAfter(number, needed)));
+      if (needed == null
+          || !Arrays.stream(needed).allMatch(listing::has)
+          || (leftBytes > 0 && isTouched)) {
+        leftBytes -= isTouched ? REQUEST_COST_BYTES : 0;
+        Map<String, List<BackupExtent>> objects = objectsOf(number, wanted);
+        var names = objects.keySet();
         for (String name : names) {
-          if (!isListed.test(name.hashCode())) {
+          if (!listing.has(name.hashCode())) {
             suspect = BackupPrefix.numberOf(name);
             prefix.require(name);
+          }
+          List<Listed> rewritten = listing.writtenAfter(number, name.hashCode());
+          if (leftBytes > 0 && !cleared.containsAll(rewritten)) {
+            leftBytes -= readBack(name, requireNonNull(objects.get(name)));
+            if (cleared.size() == MOST_REWRITTEN) {
+              cleared.clear();
+            }
+            cleared.addAll(rewritten);
           }
         }
         knownNames.put(
@@ -88,7 +123,7 @@ final class ObjectChecks {
   }
 
   /** Returns the wanted extents that a manifest names, by their objects. */
-  private Map<String, List<BackupExtent>> objectsOf(long number, Wanted wanted) {
+  private NavigableMap<String, List<BackupExtent>> objectsOf(long number, Wanted wanted) {
     suspect = number;
     BackupManifest manifest = prefix.manifest(number);
     return Stream.concat(
@@ -96,33 +131,40 @@ final class ObjectChecks {
             Stream.ofNullable(manifest.contents()).map(BackupManifest.Contents::catalog))
         .filter(extent -> BackupPrefix.numberOf(extent.object()) >= wanted.first)
         .filter(extent -> BackupPrefix.numberOf(extent.object()) < wanted.end)
-        .collect(Collectors.groupingBy(BackupExtent::object));
+        .collect(Collectors.groupingBy(BackupExtent::object, TreeMap::new, Collectors.toList()));
+  }
+
+  /** Checks an object's contents, and returns what that has cost. */
+  private long readBack(String name, List<BackupExtent> extents) {
+    suspect = BackupPrefix.numberOf(name);
+    byte[] bytes = prefix.store().read(name);
+    extents.forEach(extent -> extent.check(bytes));
+    return (long) REQUEST_COST_BYTES + bytes.length;
   }
 
   /** Reads objects back from the newest down, so that it ends however fast workers write more. */
   private final class Turn {
-    private final NavigableMap<String, List<BackupExtent>> unread = new TreeMap<>();
-    private long nextManifest;
+    private ReadBack reached;
 
-    void readBack(Wanted wanted) {
-      unread.keySet().removeIf(name -> BackupPrefix.numberOf(name) < wanted.first);
-      if (unread.isEmpty() && nextManifest < wanted.first) {
-        nextManifest = wanted.lastManifest;
+    Turn(ReadBack reached) {
+      this.reached = reached;
+    }
+
+    void advance(Wanted wanted) {
+      if (reached.manifest() < wanted.first) {
+        reached = new ReadBack(wanted.lastManifest, "");
       }
-      for (long left = BYTES_PER_PASS; left > 0; left -= REQUEST_COST_BYTES) {
-        Map.Entry<String, List<BackupExtent>> object = unread.firstEntry();
-        if (object != null) {
-          suspect = BackupPrefix.numberOf(object.getKey());
-          byte[] bytes = prefix.store().read(object.getKey());
-          object.getValue().forEach(extent -> extent.check(bytes));
-          unread.remove(object.getKey());
-          left -= bytes.length;
-        } else if (nextManifest >= wanted.first) {
-          unread.putAll(objectsOf(nextManifest, wanted));
-          nextManifest--;
-        } else {
-          return;
+      for (long left = BYTES_PER_PASS; left > 0 && reached.manifest() >= wanted.first; ) {
+        long number = reached.manifest();
+        left -= REQUEST_COST_BYTES;
+        for (var object : objectsOf(number, wanted).tailMap(reached.lastObject(), false).entrySet()) {
+          if (left <= 0) {
+            return;
+          }
+          left -= readBack(object.getKey(), object.getValue());
+          reached = new ReadBack(number, object.getKey());
         }
+        reached = new ReadBack(number - 1, "");
       }
     }
   }

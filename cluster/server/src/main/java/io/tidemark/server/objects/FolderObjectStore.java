@@ -65,7 +65,7 @@ record FolderObjectStore(Path root) implements ObjectStore {
 
   /** It also deletes the drafts that killed nodes have left. */
   @Override
-  public List<String> list(String folder, String after, int limit) {
+  public List<Listed> listWithTimes(String folder, String after, int limit) {
     try (Stream<Path> entries = Files.list(root.resolve(folder))) {
       List<String> names = entries.map(file -> file.getFileName().toString()).sorted().toList();
       long abandonedMillis = System.currentTimeMillis() - ABANDONED_AFTER.toMillis();
@@ -77,6 +77,7 @@ record FolderObjectStore(Path root) implements ObjectStore {
       return names.stream()
           .filter(name -> !name.endsWith(DRAFT) && name.compareTo(after) > 0)
           .limit(limit)
+          .map(name -> new Listed(name, root.resolve(folder, name).toFile().lastModified()))
           .toList();
     } catch (NoSuchFileException _) {
       return List.of();

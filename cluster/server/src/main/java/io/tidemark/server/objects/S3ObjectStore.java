@@ -137,14 +137,15 @@ final class S3ObjectStore implements ObjectStore {
 
   /** Directory buckets and some servers do not sort their listings, and so are listed whole. */
   @Override
-  public List<String> list(String folder, String after, int limit) {
-    List<String> first = listAsSent(folder, after, limit);
-    return Comparators.isInOrder(first, Comparator.naturalOrder())
+  public List<Listed> listWithTimes(String folder, String after, int limit) {
+    Comparator<Listed> byName = Comparator.comparing(Listed::name);
+    List<Listed> first = listAsSent(folder, after, limit);
+    return Comparators.isInOrder(first, byName)
         ? first
-        : listAsSent(folder, after, Integer.MAX_VALUE).stream().sorted().limit(limit).toList();
+        : listAsSent(folder, after, Integer.MAX_VALUE).stream().sorted(byName).limit(limit).toList();
   }
 
-  private List<String> listAsSent(String folder, String after, int limit) {
+  private List<Listed> listAsSent(String folder, String after, int limit) {
     String start = prefix + folder + "/";
     return call(
         "list",
@@ -158,12 +159,17 @@ final class S3ObjectStore implements ObjectStore {
                         .startAfter(after.isEmpty() ? null : start + after))
                 .contents()
                 .stream()
-                .map(S3Object::key)
-                .map(key -> key.substring(start.length()))
+                .map(object -> listed(object, start))
                 // A server may ignore where it is to start.
-                .filter(name -> name.compareTo(after) > 0)
+                .filter(each -> each.name().compareTo(after) > 0)
                 .limit(limit)
                 .toList());
+  }
+
+  private static Listed listed(S3Object object, String start) {
+    return new Listed(
+        object.key().substring(start.length()),
+        object.lastModified() == null ? 0 : object.lastModified().toEpochMilli());
   }
 
   @Override
