@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -14,6 +15,25 @@ class SinksOnShortDisksTest {
       "CREATE SINK %s FROM %s WITH (connector = 'simulated', topic = '%1$s', envelope = 'upsert', key = 'id')";
 
   private final Payments nodes = new Payments(SimulatedCluster.Shape.small(3));
+
+  @Test
+  void aBriefShortageSparesABacklogThatIsAllThatGrows() {
+    nodes.runAndWait("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    nodes.runAndWait("INSERT INTO notes VALUES (1, '')");
+    nodes.runAndWait(SINK.formatted("out", "notes"));
+    nodes.runAndWait("ALTER SINK out PAUSE");
+    for (int n = 0; n < 20; n++) {
+      nodes.runAndWait("UPDATE notes SET body = repeat(md5('%d'), 30)".formatted(n));
+    }
+
+    nodes.disk(1).setCapacity(nodes.disk(1).usedBytes() * 107 / 100);
+    nodes.simulation.runFor(Duration.ofSeconds(5));
+    nodes.disk(1).setCapacity(1 << 30);
+    nodes.runAndWait("ALTER SINK out RESUME");
+    nodes.simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(nodes.cluster.topics.of("out")).hasSize(21);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 6})

@@ -43,6 +43,7 @@ final class DiskHogs {
   private final Clock clock;
   private final SortedMap<NodeId, Sizes> sizesByWorker = new TreeMap<>();
   private final Set<NodeId> shortOfDisk = new TreeSet<>();
+  private Set<RelationId> exempt = Set.of();
 
   /** One worker's bytes of each relation: now, and at intervals during the last minute. */
   private static final class Sizes {
@@ -72,7 +73,12 @@ final class DiskHogs {
         all.addAll(sizes.racing.keySet());
       }
     }
+    all.removeAll(exempt);
     return all;
+  }
+
+  void exempt(Set<RelationId> relations) {
+    exempt = relations;
   }
 
   /**

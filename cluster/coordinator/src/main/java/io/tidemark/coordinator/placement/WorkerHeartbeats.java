@@ -63,6 +63,11 @@ public final class WorkerHeartbeats {
     diskHogs = new DiskHogs(clock);
   }
 
+  /** Names the relations for which no source waits, since they give way if a disk stays short. */
+  public void exemptFromHogs(Set<RelationId> relations) {
+    diskHogs.exempt(relations);
+  }
+
   /** Returns the relations that are about to fill the disk of a worker that is up. */
   public Set<RelationId> diskHogs() {
     return diskHogs.on(this::isUp);

@@ -4,7 +4,7 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
-import java.util.HashSet;
+import org.jspecify.annotations.Nullable;
 import java.util.Set;
 
 /** Chooses the backlogs that are deleted, because sources and writes would wait for the disks. */
@@ -14,7 +14,7 @@ final class BacklogRoom {
 
   private final Clock clock;
   private final WorkerHeartbeats workers;
-  private final Set<RelationId> chosen = new HashSet<>();
+  private @Nullable RelationId chosen;
   private long chosenNanos;
 
   BacklogRoom(Clock clock, WorkerHeartbeats workers) {
@@ -25,20 +25,17 @@ final class BacklogRoom {
 
   /** Takes the sinks whose backlogs may grow, by the ids of their first versions. */
   void review(Set<RelationId> sinks) {
-    chosen.clear();
-    if (sinks.isEmpty()) {
-      return;
-    }
-    workers.diskHogs().stream().filter(sinks::contains).forEach(chosen::add);
-    if (chosen.isEmpty() && clock.nanos() - chosenNanos >= PAUSE_NANOS) {
-      workers.largestOnAShortDisk(sinks).ifPresent(chosen::add);
-    }
-    if (!chosen.isEmpty()) {
+    workers.exemptFromHogs(sinks);
+    chosen =
+        sinks.isEmpty() || clock.nanos() - chosenNanos < PAUSE_NANOS
+            ? null
+            : workers.largestOnAShortDisk(sinks).orElse(null);
+    if (chosen != null) {
       chosenNanos = clock.nanos();
     }
   }
 
   boolean mustGiveWay(RelationId sink) {
-    return chosen.contains(sink);
+    return sink.equals(chosen);
   }
 }
