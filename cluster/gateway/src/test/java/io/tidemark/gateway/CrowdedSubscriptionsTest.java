@@ -1,5 +1,9 @@
 package io.tidemark.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.concurrent.Executors;
+import java.io.IOException;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Admission;
@@ -9,6 +13,55 @@ import org.junit.jupiter.api.Test;
 
 class CrowdedSubscriptionsTest extends GatewayFixture {
   private static final String SCAN = "SUBSCRIBE (SELECT count(*) FROM notes WHERE n <> %d)";
+
+  @Test
+  void feedsThatBecomeTooCostlyAreRefusedSoThatOthersGoOn() throws Exception {
+    cluster.answersScans = true;
+    cluster.epochRises = false;
+    List<WireClient> all = new ArrayList<>();
+    try (var epochs = Executors.newSingleThreadScheduledExecutor()) {
+      while (all.size() < 200) {
+        all.add(connect());
+        all.getLast().message('Q', SCAN.formatted(all.size())).send();
+        assertThat(nextCommitOrError(all.getLast())).contains("commit");
+      }
+      cluster.scanTime = Duration.ofMillis(700);
+      long began = System.nanoTime();
+      var _ = epochs.scheduleAtFixedRate(cluster.epoch::incrementAndGet, 0, 100, MILLISECONDS);
+
+      try (WireClient late = all.remove(150)) {
+        assertThat(late.untilReady()).endsWith("ERROR 53000", "ready I");
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).as("the wait, within a stream's patience").isLessThan(Duration.ofSeconds(18));
+      long refusedAt = cluster.epoch.get();
+      cluster.scanTime = Duration.ZERO;
+      int survivors = 0;
+      for (WireClient each : all) {
+        survivors += passes(each, refusedAt) ? 1 : 0;
+      }
+      assertThat(survivors).isGreaterThan(4);
+    } finally {
+      for (WireClient each : all) {
+        each.close();
+      }
+    }
+  }
+
+  private static boolean passes(WireClient subscriber, long epoch) throws IOException {
+    String next = nextCommitOrError(subscriber);
+    while (next.contains("commit") && Long.parseLong(next.replaceAll("\\D", "")) <= epoch) {
+      next = nextCommitOrError(subscriber);
+    }
+    return next.contains("commit");
+  }
+
+  private static String nextCommitOrError(WireClient subscriber) throws IOException {
+    String next = subscriber.next();
+    while (!next.contains("commit") && !next.contains("ERROR")) {
+      next = subscriber.next();
+    }
+    return next;
+  }
 
   @Test
   void aNewcomerWhoseTurnDoesNotComeIsRefusedForOverload() throws Exception {

@@ -1,5 +1,8 @@
 package io.tidemark.gateway;
 
+import io.tidemark.query.wire.WireReader;
+import io.tidemark.query.wire.RequestKind;
+import java.util.concurrent.TimeUnit;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
@@ -82,6 +85,10 @@ final class FakeCluster implements Cluster {
   /** Gets the answer to the next confirmation, to deliver when it likes. */
   final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
 
+  /** Whether reads get an answer after {@link #scanTime}, unless they ask for changed rows. */
+  volatile boolean answersScans;
+
+  volatile Duration scanTime = Duration.ZERO;
   volatile boolean shardsSilent;
   volatile boolean replicasTrail;
   volatile Runnable atEachLocalRead = () -> {};
@@ -294,6 +301,11 @@ final class FakeCluster implements Cluster {
 
     @Override
     public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
+      if (answersScans && RequestKind.read(new WireReader(request)) != RequestKind.READ_CHANGED) {
+        return CompletableFuture.supplyAsync(
+            () -> Requests.create(QueryMemory.DETACHED).read(request, shard(), _ -> null),
+            CompletableFuture.delayedExecutor(scanTime.toMillis(), TimeUnit.MILLISECONDS));
+      }
       CompletableFuture<byte[]> answer = new CompletableFuture<>();
       reads.add(answer);
       return answer;

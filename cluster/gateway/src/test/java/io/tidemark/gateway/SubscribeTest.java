@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.dataflow.heap.HeapShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Catalog;
@@ -98,6 +99,23 @@ class SubscribeTest extends GatewayFixture {
             .asString()
             .contains("insert" + delimiter + n + delimiter + "number " + n);
       }
+    }
+  }
+
+  @Test
+  void aKeptResultIsReadAgainIfTheShardsAreSlowToFindTheChanges() throws Exception {
+    cluster.answersScans = true;
+    cluster.stored = new HeapShard();
+    client.message('Q', "SUBSCRIBE (SELECT label FROM notes WHERE label <> '')").send();
+    nextEpoch(client);
+    try (WireClient writer = connect()) {
+      writer.query("INSERT INTO notes VALUES (1, 'flagged')");
+      cluster.epoch.incrementAndGet();
+
+      assertThat(untilCommit(client)).singleElement().asString().contains("insert", "flagged");
+      until(() -> cluster.reads.getFirst().isCancelled());
+    } finally {
+      cluster.reads.forEach(read -> read.cancel(false));
     }
   }
 

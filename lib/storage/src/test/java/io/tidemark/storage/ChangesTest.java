@@ -1,5 +1,9 @@
 package io.tidemark.storage;
 
+import io.tidemark.storage.TableId;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,6 +51,30 @@ class ChangesTest extends StoreStory {
     settle();
 
     assertThat(strides(held)).hasSizeGreaterThan(100).allMatch(rows -> rows <= 256);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aStepDoesNotPassOverAllRowsThatTheEarlierEpochLacks(boolean isOrdered) {
+    TableId loaded = new TableId(STOCK.relation(), 1, isOrdered);
+    long held = commit().epoch();
+    for (List<String> some : Lists.partition(Rows.keys(100_000), 1000)) {
+      Rows.putAll(shard(), loaded, some, _ -> "x");
+      commit(held);
+      simulation.runFor(Duration.ofMillis(250));
+    }
+    settle();
+
+    ShardReader changes = shard().snapshot(shard().head()).changedSince(held, false);
+    BytesVector keys = new BytesVector();
+    int found = 0;
+    byte[] after = null;
+    do {
+      after = changes.stride(loaded, KeyRange.ALL, after, 4, keys, new BytesVector()).lastKey();
+      found += keys.size;
+    } while (after != null);
+    assertThat(found).isEqualTo(100_000);
   }
 
   /** Returns how many rows each step has looked at, to find the one that has changed. */

@@ -1,5 +1,8 @@
 package io.tidemark.gateway.subscribe;
 
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 import io.tidemark.router.Snapshot;
@@ -9,7 +12,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.codec.RowCodec;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,9 @@ final class Differences {
   /** A result up to this size is kept, for new subscribers and to compare the next one with. */
   static final long KEPT_BYTES = 1 << 20;
 
-  private final Executor thread;
+  private static final Duration HEAD_START = Duration.ofSeconds(1);
+
+  private final ScheduledExecutorService thread;
   private final LongSupplier makeRoom;
 
   /** What all running readings have gathered. */
@@ -28,7 +32,7 @@ final class Differences {
   record Position(Followed query, Snapshot epoch, @Nullable Rows result) {}
 
   /** {@code makeRoom} returns the most that all readings may gather. */
-  Differences(Executor thread, LongSupplier makeRoom) {
+  Differences(ScheduledExecutorService thread, LongSupplier makeRoom) {
     this.thread = thread;
     this.makeRoom = makeRoom;
   }
@@ -52,28 +56,68 @@ final class Differences {
       Position from, Followed query, Snapshot epoch, boolean rereads, Runnable progress) {
     Followed.Planned planned = query.planned();
     Rows kept = from.result();
-    if (planned.linear() != null
-        && planned.linear().equals(from.query().planned().linear())
-        && planned.query().mayScan()
-        && !(rereads && kept != null)) {
-      return add(query, query.openChanged(from.epoch(), epoch, false), 1, new Rows(), progress)
-          .thenCompose(
-              rows -> add(query, query.openChanged(from.epoch(), epoch, true), -1, rows, progress));
+    Search search = new Search(from, query, epoch, progress);
+    if (planned.linear() == null
+        || !planned.linear().equals(from.query().planned().linear())
+        || !planned.query().mayScan()
+        || (rereads && kept != null)) {
+      return search.byResults();
     }
-    CompletableFuture<Rows> later = add(query, query.open(epoch), 1, new Rows(), progress);
-    if (kept == null) {
-      return later.thenCompose(
-          rows -> add(from.query(), from.query().open(from.epoch()), -1, rows, progress));
-    }
-    return later.thenApply(rows -> {
-      rows.addAll(kept, -1);
-      return rows;
-    });
+    return kept == null ? search.byChangedRows() : search.byEither();
   }
 
-  private CompletableFuture<Rows> add(
-      Followed query, Cursor cursor, int sign, Rows into, Runnable progress) {
-    return new Reading(query, cursor, sign, into, Long.MAX_VALUE, progress).start();
+  /** The ways to find one difference. */
+  private final class Search {
+    private final CompletableFuture<Rows> first = new CompletableFuture<>();
+    private final Position from;
+    private final Followed query;
+    private final Snapshot epoch;
+    private final Runnable progress;
+
+    Search(Position from, Followed query, Snapshot epoch, Runnable progress) {
+      this.from = from;
+      this.query = query;
+      this.epoch = epoch;
+      this.progress = progress;
+    }
+
+    CompletableFuture<Rows> byChangedRows() {
+      return add(query, query.openChanged(from.epoch(), epoch, false), 1, new Rows())
+          .thenCompose(rows -> add(query, query.openChanged(from.epoch(), epoch, true), -1, rows));
+    }
+
+    CompletableFuture<Rows> byResults() {
+      Rows kept = from.result();
+      CompletableFuture<Rows> later = add(query, query.open(epoch), 1, new Rows());
+      if (kept == null) {
+        return later.thenCompose(rows -> add(from.query(), from.query().open(from.epoch()), -1, rows));
+      }
+      return later.thenApply(rows -> {
+        rows.addAll(kept, -1);
+        return rows;
+      });
+    }
+
+    /**
+     * Shards that no longer know which rows have changed read all of them four times, where the
+     * query reads them once. Only the time that they take shows that, and it may have other causes.
+     */
+    CompletableFuture<Rows> byEither() {
+      var _ =
+          byChangedRows()
+              .handle((rows, failure) ->
+                  failure == null ? first.complete(rows) : first.completeExceptionally(failure));
+      var other =
+          thread.schedule(
+              () -> byResults().thenAccept(first::complete), HEAD_START.toNanos(), TimeUnit.NANOSECONDS);
+      return first.whenComplete((_, _) -> other.cancel(false));
+    }
+
+    private CompletableFuture<Rows> add(Followed planned, Cursor cursor, int sign, Rows into) {
+      Reading reading = new Reading(planned, cursor, sign, into, Long.MAX_VALUE, progress);
+      var _ = first.whenComplete((_, _) -> reading.abandon());
+      return reading.start();
+    }
   }
 
   /** Adds a cursor's rows to a multiset, until they end or it has passed a size. */
@@ -103,8 +147,17 @@ final class Differences {
       return result;
     }
 
+    void abandon() {
+      if (result.cancel(false)) {
+        end();
+      }
+    }
+
     @Override
     public void run() {
+      if (result.isDone()) {
+        return;
+      }
       try {
         progress.run();
         if (advance()) {

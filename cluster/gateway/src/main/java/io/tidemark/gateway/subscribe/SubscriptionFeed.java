@@ -26,7 +26,7 @@ final class SubscriptionFeed {
   /** Subscribers hear of the epoch this often even if nothing changes. */
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
+  static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Set<SqlState> PASSING =
       Set.of(
           SqlState.CANNOT_CONNECT_NOW, SqlState.INSUFFICIENT_RESOURCES, SqlState.SNAPSHOT_TOO_OLD);
@@ -116,7 +116,7 @@ final class SubscriptionFeed {
 
   /** Drops the subscribers that are gone or stalled, and returns whether any are left. */
   boolean tidy() {
-    if (System.nanoTime() - workedNanos > PATIENCE.toNanos()) {
+    if (hasLostPatience()) {
       close(noEpoch());
     }
     for (Mailbox subscriber : subscribers) {
@@ -134,12 +134,19 @@ final class SubscriptionFeed {
     return !closed;
   }
 
+  boolean hasLostPatience() {
+    return System.nanoTime() - workedNanos > PATIENCE.toNanos();
+  }
+
   /** A step may take longer than the patience, as long as its reads are answered. */
   private void progress() {
     if (closed) {
       throw Subscription.ended();
     }
     workedNanos = System.nanoTime();
+    if (scans()) {
+      all.pace.worked();
+    }
   }
 
   private static SqlException noEpoch() {

@@ -47,6 +47,7 @@ public final class Subscriptions implements AutoCloseable {
 
   final Capacity capacity;
   final Differences differences;
+  final ScanPace pace = new ScanPace();
 
   /** What the updates take that some subscriber has yet to send. */
   final AtomicLong usedBytes = new AtomicLong();
@@ -168,7 +169,7 @@ public final class Subscriptions implements AutoCloseable {
 
   private void tick() {
     if (++ticks % TICKS_PER_TIDYING == 0) {
-      refuseLateNewcomers();
+      refuseExcess();
       feeds.values().removeIf(feed -> !feed.tidy());
     }
     ticking = !feeds.isEmpty();
@@ -185,12 +186,25 @@ public final class Subscriptions implements AutoCloseable {
     }
   }
 
-  /** Feeds that run queue behind them, and would starve. Those that are next in line may stay. */
-  private void refuseLateNewcomers() {
+  /**
+   * Refuses new feeds whose turn is late, since those that run queue behind them. Those are refused
+   * as soon only if a round would outlast their patience. Those that are next in line may stay.
+   */
+  private void refuseExcess() {
     long nanos = System.nanoTime();
+    boolean isBusy = pace.isSteady();
+    // A few long scans say nothing of what the others cost.
+    boolean isSwamped =
+        isBusy
+            && pace.recentScans() > SCANS_AT_ONCE
+            && pace.nanosFor(waitingToScan.size()) > SubscriptionFeed.PATIENCE.toNanos();
+    waitingToScan.stream()
+        .filter(feed -> isBusy && feed.hasLostPatience())
+        .forEach(feed -> feed.close(Admission.REFUSAL));
     waitingToScan.stream()
         .skip(SCANS_AT_ONCE)
-        .filter(feed -> feed.isNew() && nanos - feed.queuedNanos > Admission.MAX_WAIT_NANOS)
+        .filter(feed -> isSwamped || feed.isNew())
+        .filter(feed -> nanos - feed.queuedNanos > Admission.MAX_WAIT_NANOS)
         .forEach(feed -> feed.close(Admission.REFUSAL));
     waitingToScan.removeIf(SubscriptionFeed::isClosed);
   }
@@ -205,6 +219,7 @@ public final class Subscriptions implements AutoCloseable {
                   () -> {
                     feed.busy = false;
                     scans--;
+                    pace.ended();
                     startScans();
                   },
                   thread);

@@ -140,18 +140,32 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     if (owner == null || Identity.sinkOf(owner).equals(Identity.sinkOf(slice))) {
       return;
     }
-    ProgressTopic progress =
-        new ProgressTopic(sink, asked, new TopicNeighbours(sink, asked).progressTopicOf(owner));
     SliceMarkers markers = new SliceMarkers(sink, asked, owner);
     var end = markers.fence();
-    ProgressTopic.Contents found =
-        progress.read(List.of(owner), requireNonNull(target).id(), trueEndAt(progress.emptyNote()));
-    SliceProgress last = found.progress().get(owner);
-    Map<Integer, SliceProgress.Mark> marks = last == null ? Map.of() : last.marks();
-    if (marks != null && found.slices().contains(owner)) {
+    Map<Integer, SliceProgress.Mark> marks = marksOf(owner);
+    if (marks != null) {
       markers.endHanging(
           end, List.of(partition), each -> SliceProgress.endIn(marks, each.partition()));
     }
+  }
+
+  /** Reads where the committed records of a fenced slice end, or returns null if nothing tells. */
+  private @Nullable Map<Integer, SliceProgress.Mark> marksOf(String other)
+      throws ExecutionException, InterruptedException {
+    SinkBrokers asked = requireNonNull(brokers);
+    Set<String> visible = asked.admin.listTopics().names().get();
+    for (String name : new TopicNeighbours(sink, asked).progressTopicsOf(other)) {
+      if (visible.contains(name)) {
+        ProgressTopic progress = new ProgressTopic(sink, asked, name);
+        ProgressTopic.Contents found =
+            progress.read(List.of(other), requireNonNull(target).id(), trueEndAt(progress.emptyNote()));
+        if (found.slices().contains(other)) {
+          SliceProgress last = found.progress().get(other);
+          return last == null ? Map.of() : last.marks();
+        }
+      }
+    }
+    return null;
   }
 
   /** A key with other bytes is another key to Kafka, and goes to another partition. */

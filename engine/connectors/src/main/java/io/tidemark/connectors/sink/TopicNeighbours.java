@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import java.util.stream.Stream;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress.Identity;
 import java.util.LinkedHashMap;
@@ -39,11 +40,13 @@ record TopicNeighbours(KafkaSink sink, SinkBrokers brokers) {
     return positions;
   }
 
-  /** Returns where to look for a slice's position. */
-  String progressTopicOf(String slice) throws ExecutionException, InterruptedException {
-    return byOtherProgressTopic(List.of(slice)).keySet().stream()
-        .findFirst()
-        .orElse(sink.progressTopic);
+  /** Returns where to look for a slice's position. A name of release 0.4.0 does not tell. */
+  List<String> progressTopicsOf(String slice) throws ExecutionException, InterruptedException {
+    return Stream.concat(
+            byOtherProgressTopic(List.of(slice)).keySet().stream(),
+            Stream.of(sink.progressTopic, Sink.DEFAULT_PROGRESS_TOPIC))
+        .distinct()
+        .toList();
   }
 
   private Map<String, List<String>> byOtherProgressTopic(List<String> slices)

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import java.util.stream.IntStream;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
@@ -149,7 +150,14 @@ final class ChangeReader implements ShardReader {
       BytesVector keys,
       BytesVector values) {
     boolean moreMine = shown.scanPage(table, range, after, limit, myKeys, myValues);
-    boolean moreTheirs = other.scanPage(table, range, after, limit, theirKeys, theirValues);
+    byte[] last = moreMine ? myKeys.bytes(myKeys.size - 1) : null;
+    // A scan of the other epoch would pass over all later rows that it lacks, for every page.
+    if (!table.ordered()) {
+      return lookUpPage(table, last, keys, values);
+    }
+    KeyRange covered =
+        last == null ? range : new KeyRange(range.from(), Arrays.copyOf(last, last.length + 1));
+    boolean moreTheirs = other.scanPage(table, covered, after, limit, theirKeys, theirValues);
     Comparator<byte[]> order = ScanOrder.of(table);
     int theirs = 0;
     for (int mine = 0; mine < myKeys.size; mine++) {
@@ -168,7 +176,26 @@ final class ChangeReader implements ShardReader {
       }
       theirs += isInBoth ? 1 : 0;
     }
-    return new Stride(moreMine ? myKeys.bytes(myKeys.size - 1) : null, myKeys.size);
+    return new Stride(last, myKeys.size);
+  }
+
+  /** Compares the shown epoch's page key by key, since its table has no ranges. */
+  private Stride lookUpPage(
+      TableId table, byte @Nullable [] last, BytesVector keys, BytesVector values) {
+    for (int first = 0; first < myKeys.size; first += KEYS_PER_GET) {
+      int end = Math.min(myKeys.size, first + KEYS_PER_GET);
+      theirKeys.clear();
+      theirValues.clear();
+      IntStream.range(first, end).forEach(row -> theirKeys.addFrom(myKeys, row));
+      other.get(table, theirKeys, theirValues);
+      for (int row = first; row < end; row++) {
+        if (theirValues.isNull(row - first) || !same(myValues, row, theirValues, row - first)) {
+          keys.addFrom(myKeys, row);
+          values.addFrom(myValues, row);
+        }
+      }
+    }
+    return new Stride(last, myKeys.size);
   }
 
   /** Returns the keys that were put between the epochs in scan order, if the undo log has them. */
