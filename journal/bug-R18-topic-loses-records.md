@@ -35,9 +35,36 @@ A position of 0.4.0 gets the partitions' ends as its marks when it is first open
 
 **Cost.** One more round trip for each transaction, and four under a backlog. An opening reads one batch of each partition, and waits behind any transaction that is open before its marks.
 
-**What is left.** Kafka shows open and aborted transactions only to a login that may read the topic. Without that right, a sink shows `unreachable` while its transaction hangs,
-but misses one that has shared the next one's fate. Demanding the right would stop sinks that followed the manual of 0.4.0.
-Nothing tells what the topic held before this release first opens it, since 0.4.0 noted no offsets, and retention or compaction may rightly have removed any record.
+## Paused and dropped sinks
 
-A tester of this fix found that a slice mends only its own transactions, and only while it runs. A dropped sink's hangs for good, and its successor shows `running` behind it.
-A paused sink's hangs until its writer opens again. Not tried yet: checking while paused, ending the transactions of the sinks that a slice fences, and an error whenever what was sent stays unreadable.
+A tester of that fix found that a slice mended only its own transactions, and only while it ran. A dropped sink's hung for good, and its successor showed `running` behind it.
+
+**Fix.** A paused sink checks its topic as an idle one does. So does a restored one once it has been resumed, which its option `paused` now tells.
+Each slice notes where consumers stand still (`Holdups`), and reports that after 10 s if its own records wait there. It goes on sending, or another producer's long transactions would throttle it.
+After 4 s, a sink's first slice asks whose transaction that is. If it is another sink's, and its coordinator is done with it, the slice fences that one, reads its position, and writes the marker.
+
+Only one slice does so, since a second one's fence would abort the commit. For the same reason, a new sink's fences now give open transactions a second to end.
+A mender that dies between its two requests still leaves an abort. A living sink then notices that and stops, but nobody does for a dropped one.
+
+**A wrong guess.** We first looked for the position in one progress topic. A run under load then dropped a sink of 0.4.0, whose name does not lead to its progress topic, and gave the successor another. The default is now tried too.
+
+## A login that may not read its topic
+
+Kafka shows open and aborted transactions only to a login with `Read`, and demanding that would stop sinks that followed the manual of 0.4.0. So such a slice does without seeing them:
+
+- Before each transaction it commits marks that lie after the last one's markers. The loss of a marker then shows as the loss of records does.
+- After an opening or a new leader it waits until nothing earlier is open. Where something stays open after its own records, it writes an abort marker, which is harmless there.
+
+A position without marks had also been taken for one of 0.4.0, although an empty snapshot leaves one. A hanging abort after it would have been committed.
+
+## Records lost under 0.4.0
+
+Such a position names only the last epoch that was sent. `EpochSearch` reads each partition backwards for a record of it. The slice stops if there is none, and no gap or trimmed start can explain that.
+
+**Test.** Two cases in `LostMarkersTest`, `KafkaSliceWriterTest.anEpochThatTheTopicLacks…`, and three in `SinkHistoriesTest`. All failed with the fixes taken out.
+On real processes, a plain sink, one without `Read` and one on a compacted topic went through an upgrade and three kills of the broker under load, and none stopped.
+
+**Cost.** One more question a second for each slice. Without `Read`, twice the transactions. A paused sink shows an error while its brokers are away.
+
+**What is left.** A loss under 0.4.0 that spared some record of the last epoch, or after which that release went on. Only folding the whole topic and comparing it with the relation would show that,
+and retention, compaction or another producer may rightly make them differ.

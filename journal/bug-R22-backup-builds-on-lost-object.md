@@ -32,5 +32,16 @@ rule has deleted. Such a loss needs no new bases. The manifests note the first p
 
 **Cost.** Up to twice the reads, and a new state for programs that look at it.
 
-**What is left.** Only reading an object shows damage within it, so in a large backup that is found late, or not before the object has passed `keep`. Reading all of the newest point each hour
+## Failovers, and objects that were written again
+
+The checks began again at each new leader, and even at each passing failure of the store, so they might never reach the oldest objects. Each manifest now says how far they have got.
+
+A backup never writes an object after the manifest that names it. So one that a listing shows as newer is read at once, as is a manifest that is newer than the next. That finds what another program has cut or overwritten
+within a pass. It goes by the store's clock alone, and proves nothing by itself, since a copy changes the times too.
+
+**Test.** `BackupReportsTest.theChecksGoOn…` and `anObjectThatWasWrittenAgain…`.
+
+**Cost.** Manifests gain a field. A listing of a folder asks for each file's time.
+
+**What is left.** Only reading an object shows damage that leaves its time alone, so in a large backup that is found late, or not before the object has passed `keep`. Reading all of the newest point each hour
 would still leave an hour, and cost up to 72 times the state in downloads each day. The loss of an old object can take a nineteenth of `keep` to show.

@@ -22,3 +22,8 @@ Positions now name their cluster, and a slice also shows the leader those of van
 `aSinkThatLostCommitsBringBackStopsIfItsSuccessorHasWrittenToItsTopic` failed first.
 
 [Pins](bug-R26-lost-pin-reads-another-history.md) had the same fault.
+
+**A successor with another progress topic.** This was a lead, which we reproduced both with a restore and with an old disk. A sink's name now has a hash of its progress topic. So the brokers' list of
+transactional ids leads to the positions of all sinks of a topic (`TopicNeighbours`). `KafkaSliceWriterTest.aSinkThatComesBackFindsASuccessor…` failed with that taken out. Each opening now needs that list, and so all brokers that coordinate transactions.
+
+**Left.** The brokers forget an id after a week, and those of 0.4.0 have no hash. The topic's own records would show a successor, but do not tell it from a sink that runs beside this one.

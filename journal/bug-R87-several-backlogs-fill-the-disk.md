@@ -15,3 +15,7 @@ That also covers one backlog that has grown slowly for days. Giving up all at on
 the live rows alone. It now waits for 30 s, and compares them with all of the node's files. The test's check of that wait failed first. The comparison has no test of its own.
 
 **Cost.** Writes can be refused for half a minute or more, until the space is free.
+
+**A second rule.** A tester lost a backlog of 12 kB to a shortage of 5 s, as under 0.4.0. The first rule, for a backlog that grows fast, had stayed beside the new one, and acted on a single report.
+It is gone. No source waits for such a backlog either, since that wait lasts until 16% are free, and nothing would end it. `aBriefShortageSparesABacklogThatIsAllThatGrows` tests the shortage.
+A backlog that grows fast now takes the disk down to 8% and beyond, where it used to go at 25%.

@@ -1,5 +1,6 @@
 """A backup goes on showing points that need a damaged object, until that object's turn comes to be read back.
 
+The damage leaves the object's time as it was, as a failing disk does.
 Right: within two passes it says so. CONTROL=1 removes the object instead, which a listing shows at once.
 """
 import os
@@ -21,7 +22,9 @@ def check(rig):
     if os.environ.get("CONTROL"):
         last.unlink()
     else:
-        last.write_bytes(bytes(last.stat().st_size))
+        intact = last.stat()
+        last.write_bytes(bytes(intact.st_size))
+        os.utime(last, ns=(intact.st_atime_ns, intact.st_mtime_ns))
     if not until(lambda: s.read("SELECT 1 FROM tidemark.backups WHERE error <> ''"), 45):
         raise Short(f"45 s later the backup shows {s.read('SELECT state, age, error FROM tidemark.backups')}")
     return s.read("SELECT state, error FROM tidemark.backups")

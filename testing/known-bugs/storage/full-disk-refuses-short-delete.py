@@ -5,27 +5,13 @@ Needs the right to mount a tmpfs.
 One node on 160 MiB gets rows of 96 kB until it refuses them with 53000. Then: DELETE 100 of them, between BEGIN and COMMIT.
 Wrong: the DELETE gets 53000 too. CONTROL=1 has a view count the rows, in place of the index.
 """
-import os, subprocess, time
-from rig import Session, Short, SqlError, bar, until
+import os
+from rig import Short, bar, until
+from small_disk import node_on
 
 
 def check(rig):
-    disk = rig.folder / "disk"
-    disk.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160m", "tmpfs", disk], check=True)
-    rig.cleanups.append(lambda: (time.sleep(1), subprocess.run(["umount", disk])))
-    rig.spawn("node", ["bin/tidemark", "node", "--name", "a", "--cluster-id", "full", "--data-dir", disk / "a", "--create-cluster", "--no-warm-up",
-                       "--memory", "1g", "--shards", 4, "--listen", rig.base + 1, "--sql", rig.base, "--coordinators", f"a=127.0.0.1:{rig.base + 1}"])
-
-    def connect():
-        try:
-            session = Session(rig.base)
-            session.read("CREATE TABLE t (id bigint PRIMARY KEY, n bigint, v text)")
-            return session
-        except (OSError, SqlError):
-            return None
-
-    sql = until(connect, 60)
+    _, sql = node_on(rig, "160m", "CREATE TABLE t (id bigint PRIMARY KEY, n bigint, v text)")
     control = os.environ.get("CONTROL")
     sql.read("CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t" if control else "CREATE INDEX ON t (n)")
     for first in range(0, 3000, 20):
