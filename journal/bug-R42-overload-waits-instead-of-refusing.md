@@ -19,5 +19,9 @@ The first session that waits for a text's plan pays for the text, as [a waiting 
 
 **Cost.** A burst that the gateway would have worked off in 20 s is now partly refused. A new text can be refused inside a transaction too.
 
-**Left.** Feeds that become costly after they have begun still starve each other, and end with `57P03`. The 31 other errors above were not traced.
+**Feeds that become costly later** starved each other, and ended with `57P03`. `ScanPace` now tells how long the queue would take, once scans have worked for 5 s without a pause. If that is over a stream's
+patience of 20 s, the rule for newcomers holds for all. Refusing any feed after 5 s would have ended streams in a failover or after a large write.
+`feedsThatBecomeTooCostlyAreRefusedSoThatOthersGoOn` got `57P03` without the fix. Behind a few scans of many seconds each, the `53000` still takes 20 s.
+
+**Left.** The 31 other errors above were not traced.
 Nor did we reproduce [the point queries that waited 35 s](cost-of-the-foundations.md) while the host withheld the CPUs.

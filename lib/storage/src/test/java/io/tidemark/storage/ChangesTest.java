@@ -71,7 +71,7 @@ class ChangesTest extends StoreStory {
     int found = 0;
     byte[] after = null;
     do {
-      after = changes.stride(loaded, KeyRange.ALL, after, 4, keys, new BytesVector()).lastKey();
+      after = changes.stride(loaded, KeyRange.ALL, after, 1, keys, new BytesVector()).lastKey();
       found += keys.size;
     } while (after != null);
     assertThat(found).isEqualTo(100_000);
