@@ -1,14 +1,14 @@
 package io.tidemark.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Admission;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 
 class CrowdedSubscriptionsTest extends GatewayFixture {
@@ -32,7 +32,9 @@ class CrowdedSubscriptionsTest extends GatewayFixture {
       try (WireClient late = all.remove(150)) {
         assertThat(late.untilReady()).endsWith("ERROR 53000", "ready I");
       }
-      assertThat(Duration.ofNanos(System.nanoTime() - began)).as("the wait, within a stream's patience").isLessThan(Duration.ofSeconds(18));
+      assertThat(Duration.ofNanos(System.nanoTime() - began))
+          .as("the wait, within a stream's patience")
+          .isLessThan(Duration.ofSeconds(18));
       long refusedAt = cluster.epoch.get();
       cluster.scanTime = Duration.ZERO;
       int survivors = 0;

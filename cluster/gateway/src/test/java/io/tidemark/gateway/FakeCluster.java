@@ -1,14 +1,13 @@
 package io.tidemark.gateway;
 
-import io.tidemark.query.wire.WireReader;
-import io.tidemark.query.wire.RequestKind;
-import java.util.concurrent.TimeUnit;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.ViewError;
 import io.tidemark.query.QueryMemory;
+import io.tidemark.query.wire.RequestKind;
+import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.write.Requests;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Cluster.Confirmation;
@@ -34,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;

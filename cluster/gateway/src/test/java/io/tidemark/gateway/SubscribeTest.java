@@ -1,8 +1,8 @@
 package io.tidemark.gateway;
 
-import io.tidemark.dataflow.heap.HeapShard;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Statement;

@@ -1,9 +1,9 @@
 package io.tidemark.protocol;
 
-import io.tidemark.runtime.ObjectStore.Listed;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.SecretOptions;
 import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStore.Listed;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.runtime.codec.Codec;
 import java.nio.ByteBuffer;
@@ -214,7 +214,10 @@ public record BackupPrefix(ObjectStore store) {
     return Stream.iterate(
             store.listWithTimes(folder, after, size),
             page -> !page.isEmpty(),
-            page -> page.size() < size ? List.of() : store.listWithTimes(folder, page.getLast().name(), size))
+            page ->
+                page.size() < size
+                    ? List.of()
+                    : store.listWithTimes(folder, page.getLast().name(), size))
         .flatMap(List::stream)
         .filter(each -> OWN_NAME.matcher(each.name()).matches())
         .map(each -> new Listed(folder + "/" + each.name(), each.writtenMillis()));

@@ -1,13 +1,13 @@
 package io.tidemark.fakes;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -86,7 +86,8 @@ public final class SimulatedObjectStore implements ObjectStore {
     return objects.tailMap(folder + "/" + after, false).keySet().stream()
         .takeWhile(name -> name.startsWith(folder + "/"))
         .limit(limit)
-        .map(name -> new Listed(name.substring(folder.length() + 1), overwrites.getOrDefault(name, 0L)))
+        .map(name ->
+            new Listed(name.substring(folder.length() + 1), overwrites.getOrDefault(name, 0L)))
         .toList();
   }
 

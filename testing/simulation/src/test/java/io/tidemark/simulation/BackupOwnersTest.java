@@ -56,7 +56,8 @@ class BackupOwnersTest extends BackupStory {
             last.newest(),
             last.chains(),
             last.pieces(),
-            last.contents(), null,
+            last.contents(),
+            null,
             null));
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.simulation;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupPrefix;
 import io.tidemark.protocol.ToWorker;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

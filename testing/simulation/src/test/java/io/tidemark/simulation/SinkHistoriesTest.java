@@ -105,7 +105,8 @@ class SinkHistoriesTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, true", "true, false"})
-  void aPausedSinkMendsItsTopicUnlessThatMayStillBeTheOriginals(boolean isRestored, boolean hasRun) {
+  void aPausedSinkMendsItsTopicUnlessThatMayStillBeTheOriginals(
+      boolean isRestored, boolean hasRun) {
     run("ALTER SINK out PAUSE");
     if (isRestored) {
       restoreFromBackup();

@@ -1,7 +1,5 @@
 package io.tidemark.simulation;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
@@ -14,6 +12,7 @@ import io.tidemark.types.Vector;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;

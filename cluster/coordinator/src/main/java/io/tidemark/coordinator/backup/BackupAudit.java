@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.backup;
 
-import io.tidemark.protocol.BackupManifest.Audited;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.BackupManifest;
+import io.tidemark.protocol.BackupManifest.Audited;
 import io.tidemark.protocol.BackupManifest.Loss;
 import io.tidemark.protocol.BackupManifest.Point;
 import io.tidemark.protocol.BackupPrefix;

@@ -59,7 +59,8 @@ final class BackupRounds {
 
   private record StoredCatalog(long version, long number, CompletableFuture<BackupExtent> extent) {}
 
-  BackupRounds(BackupContext context, BackupDefinition backup, BackupManifest last, BackupAudit audit) {
+  BackupRounds(
+      BackupContext context, BackupDefinition backup, BackupManifest last, BackupAudit audit) {
     this.context = context;
     this.backup = backup;
     this.last = last;
@@ -188,7 +189,8 @@ final class BackupRounds {
                   reached,
                   pieces,
                   found.orElse(null),
-                  loss, audited);
+                  loss,
+                  audited);
           prefix.append(manifest);
           // After a long freeze, the number may be free only because a new owner has collected it.
           prefix.requireManifest(number - 1);

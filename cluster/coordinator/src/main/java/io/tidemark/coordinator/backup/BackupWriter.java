@@ -177,7 +177,8 @@ final class BackupWriter {
               null,
               chains,
               List.of(),
-              null, null,
+              null,
+              null,
               null);
     } else {
       BackupManifest old = tip.manifest();
@@ -195,7 +196,8 @@ final class BackupWriter {
               null,
               unrecorded == null || old.newest() == null
                   ? old.loss()
-                  : new BackupManifest.Loss(old.newest(), unrecorded.cause(), null), old.audited());
+                  : new BackupManifest.Loss(old.newest(), unrecorded.cause(), null),
+              old.audited());
     }
     BackupPrefix prefix = context.prefixOf(backup);
     long random = context.platform().newRandom().nextLong();

@@ -1,22 +1,22 @@
 package io.tidemark.coordinator.backup;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Set;
-import java.util.HashSet;
-import io.tidemark.runtime.ObjectStore.Listed;
-import io.tidemark.protocol.BackupManifest.Audited;
-import io.tidemark.protocol.BackupManifest.ReadBack;
+
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupManifest;
+import io.tidemark.protocol.BackupManifest.Audited;
 import io.tidemark.protocol.BackupManifest.Point;
+import io.tidemark.protocol.BackupManifest.ReadBack;
 import io.tidemark.protocol.BackupPrefix;
+import io.tidemark.runtime.ObjectStore.Listed;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -92,7 +92,8 @@ final class ObjectChecks {
       int[] needed = knownNames.get(number);
       boolean isTouched =
           needed != null
-              && (listing.isRewritten(number) || !cleared.containsAll(listing.writtenAfter(number, needed)));
+              && (listing.isRewritten(number)
+                  || !cleared.containsAll(listing.writtenAfter(number, needed)));
       if (needed == null
           || !Arrays.stream(needed).allMatch(listing::has)
           || (leftBytes > 0 && isTouched)) {
@@ -157,7 +158,8 @@ final class ObjectChecks {
       for (long left = BYTES_PER_PASS; left > 0 && reached.manifest() >= wanted.first; ) {
         long number = reached.manifest();
         left -= REQUEST_COST_BYTES;
-        for (var object : objectsOf(number, wanted).tailMap(reached.lastObject(), false).entrySet()) {
+        for (var object :
+            objectsOf(number, wanted).tailMap(reached.lastObject(), false).entrySet()) {
           if (left <= 0) {
             return;
           }

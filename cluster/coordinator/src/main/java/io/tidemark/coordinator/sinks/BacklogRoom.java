@@ -4,8 +4,8 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses the backlogs that are deleted, because sources and writes would wait for the disks. */
 final class BacklogRoom {

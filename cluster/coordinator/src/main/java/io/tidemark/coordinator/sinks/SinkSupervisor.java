@@ -242,7 +242,11 @@ public final class SinkSupervisor {
     RelationId id = view.id();
     Sink sink = Sink.of(view);
     String name =
-        HexFormat.of().toHexDigits(random) + "-" + id.value() + sink.progressTag() + sink.identitySuffix();
+        HexFormat.of().toHexDigits(random)
+            + "-"
+            + id.value()
+            + sink.progressTag()
+            + sink.identitySuffix();
     return new SinkProgress(
         id,
         id,

@@ -21,7 +21,8 @@ class BackupAuditTest {
     BackupAudit audit =
         new BackupAudit(
             new BackupContext(node.platform(), null, null, null, pool::add),
-            new BackupPrefix(simulation.objectStore("empty")), null);
+            new BackupPrefix(simulation.objectStore("empty")),
+            null);
     Point earlier = new Point(2, 20, 200, 1);
     Point later = new Point(4, 40, 400, 3);
 

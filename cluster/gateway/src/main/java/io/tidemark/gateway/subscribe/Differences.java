@@ -1,8 +1,5 @@
 package io.tidemark.gateway.subscribe;
 
-import java.time.Duration;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 import io.tidemark.router.Snapshot;
@@ -11,7 +8,10 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.codec.RowCodec;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +90,8 @@ final class Differences {
       Rows kept = from.result();
       CompletableFuture<Rows> later = add(query, query.open(epoch), 1, new Rows());
       if (kept == null) {
-        return later.thenCompose(rows -> add(from.query(), from.query().open(from.epoch()), -1, rows));
+        return later.thenCompose(
+            rows -> add(from.query(), from.query().open(from.epoch()), -1, rows));
       }
       return later.thenApply(rows -> {
         rows.addAll(kept, -1);
@@ -109,7 +110,9 @@ final class Differences {
                   failure == null ? first.complete(rows) : first.completeExceptionally(failure));
       var other =
           thread.schedule(
-              () -> byResults().thenAccept(first::complete), HEAD_START.toNanos(), TimeUnit.NANOSECONDS);
+              () -> byResults().thenAccept(first::complete),
+              HEAD_START.toNanos(),
+              TimeUnit.NANOSECONDS);
       return first.whenComplete((_, _) -> other.cancel(false));
     }
 

@@ -6,8 +6,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Tells feeds that wait behind too many scans from those that wait for a fault to pass: in the first
- * case scans keep ending. It belongs to the subscriptions' thread.
+ * Tells feeds that wait behind too many scans from those that wait for a fault to pass: in the
+ * first case scans keep ending. It belongs to the subscriptions' thread.
  */
 final class ScanPace {
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();

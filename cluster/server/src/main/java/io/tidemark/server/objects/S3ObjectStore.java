@@ -142,7 +142,10 @@ final class S3ObjectStore implements ObjectStore {
     List<Listed> first = listAsSent(folder, after, limit);
     return Comparators.isInOrder(first, byName)
         ? first
-        : listAsSent(folder, after, Integer.MAX_VALUE).stream().sorted(byName).limit(limit).toList();
+        : listAsSent(folder, after, Integer.MAX_VALUE).stream()
+            .sorted(byName)
+            .limit(limit)
+            .toList();
   }
 
   private List<Listed> listAsSent(String folder, String after, int limit) {

@@ -88,7 +88,8 @@ public final class KafkaSink implements SinkTarget {
             progress.requireKeptForGood();
             SequencedMap<String, String> positions = new LinkedHashMap<>();
             if (!slices.isEmpty() && progress.exists()) {
-              positions.putAll(progress.readOwn(slices, topicId, progress.claimedEnd()).positions());
+              positions.putAll(
+                  progress.readOwn(slices, topicId, progress.claimedEnd()).positions());
             }
             if (!slices.isEmpty()) {
               TopicNeighbours neighbours = new TopicNeighbours(this, asked);

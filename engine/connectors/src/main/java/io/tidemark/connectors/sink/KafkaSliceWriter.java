@@ -1,6 +1,5 @@
 package io.tidemark.connectors.sink;
 
-import org.apache.kafka.common.TopicPartition;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -23,6 +22,7 @@ import java.util.concurrent.Executors;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -61,7 +61,9 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     return sink.run(
         () -> {
           brokers = new SinkBrokers(sink);
-          target = new TargetTopic(sink, brokers, new SliceMarkers(sink, brokers, slice), this::endOrphan);
+          target =
+              new TargetTopic(
+                  sink, brokers, new SliceMarkers(sink, brokers, slice), this::endOrphan);
           encoder = sink.newEncoder();
           ProgressTopic.Contents found = takeOver(new ProgressTopic(sink, brokers), target);
           requireSameKeys(found);
@@ -120,7 +122,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   }
 
   /** Any broker may claim to lead, but only the true leader can have a record acknowledged. */
-  private long trueEndAt(ProducerRecord<byte[], byte[]> note) throws ExecutionException, InterruptedException {
+  private long trueEndAt(ProducerRecord<byte[], byte[]> note)
+      throws ExecutionException, InterruptedException {
     try (KafkaTransaction transaction = begin()) {
       return transaction.commit(note);
     }
@@ -158,7 +161,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       if (visible.contains(name)) {
         ProgressTopic progress = new ProgressTopic(sink, asked, name);
         ProgressTopic.Contents found =
-            progress.read(List.of(other), requireNonNull(target).id(), trueEndAt(progress.emptyNote()));
+            progress.read(
+                List.of(other), requireNonNull(target).id(), trueEndAt(progress.emptyNote()));
         if (found.slices().contains(other)) {
           SliceProgress last = found.progress().get(other);
           return last == null ? Map.of() : last.marks();

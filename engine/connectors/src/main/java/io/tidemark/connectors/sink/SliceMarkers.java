@@ -1,8 +1,5 @@
 package io.tidemark.connectors.sink;
 
-import org.apache.kafka.clients.admin.ProducerState;
-import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
-import org.apache.kafka.common.protocol.Errors;
 import io.tidemark.connectors.SinkFailure;
 import java.util.Collection;
 import java.util.HashMap;
@@ -12,7 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
 import org.apache.kafka.clients.admin.FenceProducersResult;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.IsolationLevel;
@@ -22,6 +21,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -86,7 +86,9 @@ final class SliceMarkers {
     writeMarkers(fence().setCommitted(false), partitions);
   }
 
-  /** Returns the slice whose transaction begins at an offset, if its coordinator is done with it. */
+  /**
+   * Returns the slice whose transaction begins at an offset, if its coordinator is done with it.
+   */
   static Optional<String> ownerOfHanging(SinkBrokers brokers, TopicPartition partition, long offset)
       throws ExecutionException, InterruptedException {
     List<Long> producers =

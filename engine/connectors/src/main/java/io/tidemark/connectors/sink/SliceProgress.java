@@ -1,6 +1,7 @@
 package io.tidemark.connectors.sink;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.SinkFailure;
 import java.util.Map;
 import java.util.SortedMap;
@@ -19,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  * @param position the engine's own text
  */
 record SliceProgress(
-    String topicId, @Nullable Integer keySchemaId, @Nullable Map<Integer, Mark> marks, String position) {
+    String topicId,
+    @Nullable Integer keySchemaId,
+    @Nullable Map<Integer, Mark> marks,
+    String position) {
   private static final Pattern TEXT =
       Pattern.compile("(\\S+)(?: key=(-?\\d+))?(?: sent=(\\S*))? (.*)");
   private static final Pattern MARK = Pattern.compile("(\\d+):(-?\\d+):(<?)(\\d+)");

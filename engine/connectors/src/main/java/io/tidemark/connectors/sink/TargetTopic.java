@@ -1,9 +1,9 @@
 package io.tidemark.connectors.sink;
 
-import java.time.Duration;
-import java.util.ArrayList;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.sink.SliceProgress.Mark;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -193,8 +193,8 @@ final class TargetTopic {
 
   /**
    * Waits until consumers can read what was sent. A slice that cannot see whose transactions are
-   * open waits for all before some ends. One that stays open after its own records may be an aborted
-   * one of its own, which the next commit would take in, so it aborts that once more.
+   * open waits for all before some ends. One that stays open after its own records may be an
+   * aborted one of its own, which the next commit would take in, so it aborts that once more.
    */
   private void awaitConsumers(List<Integer> partitions, Map<Integer, Mark> ends)
       throws ExecutionException, InterruptedException {

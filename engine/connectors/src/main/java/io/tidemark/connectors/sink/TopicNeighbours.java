@@ -1,6 +1,5 @@
 package io.tidemark.connectors.sink;
 
-import java.util.stream.Stream;
 import io.tidemark.plan.Sink;
 import io.tidemark.plan.SinkProgress.Identity;
 import java.util.LinkedHashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.common.errors.AuthorizationException;
 
 /**

@@ -1,11 +1,11 @@
 package io.tidemark.connectors.sink;
 
-import io.tidemark.plan.Sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.SliceWriter;
+import io.tidemark.plan.Sink;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.TcpProxy;

@@ -1,14 +1,13 @@
 package io.tidemark.connectors.sink;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import java.util.stream.Stream;
-import io.tidemark.plan.Sink;
-import io.tidemark.connectors.SinkTarget.Changes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.SinkTarget.SliceWriter;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.plan.Sink;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -185,9 +185,10 @@ class LostMarkersTest extends SliceWriterFixture {
     setReadable(repeating, false);
     SliceWriter writer = send(losing, "tidemark-blind-0", 3, "sent");
     // It begins its next transaction, of which the crash leaves only the abort.
-    var failing = Stream.<Changes>generate(() -> {
-      throw new IllegalStateException("the broker has crashed");
-    });
+    var failing =
+        Stream.<Changes>generate(() -> {
+          throw new IllegalStateException("the broker has crashed");
+        });
     assertThatThrownBy(writer.commit(failing.iterator(), "next")::join)
         .hasMessageContaining("crashed");
     send(repeating, "tidemark-blind-1", 3, "first");
@@ -253,10 +254,10 @@ class LostMarkersTest extends SliceWriterFixture {
     }
     kafka.kill();
     for (String topic : topics) {
-    Path log = kafka.logDir().resolve(topic + "-0/00000000000000000000.log");
-    try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
-      file.truncate(keptBytes.applyAsLong(file.size()));
-    }
+      Path log = kafka.logDir().resolve(topic + "-0/00000000000000000000.log");
+      try (FileChannel file = FileChannel.open(log, StandardOpenOption.WRITE)) {
+        file.truncate(keptBytes.applyAsLong(file.size()));
+      }
     }
     kafka.restart();
   }
