@@ -110,7 +110,9 @@ final class Differences {
                   failure == null ? first.complete(rows) : first.completeExceptionally(failure));
       var other =
           thread.schedule(
-              () -> byResults().thenAccept(first::complete),
+              () -> {
+// If this fails, the changed rows may still come.
+var _ = byResults().thenAccept(first::complete); },
               HEAD_START.toNanos(),
               TimeUnit.NANOSECONDS);
       return first.whenComplete((_, _) -> other.cancel(false));
