@@ -111,8 +111,9 @@ final class Differences {
       var other =
           thread.schedule(
               () -> {
-// If this fails, the changed rows may still come.
-var _ = byResults().thenAccept(first::complete); },
+                // If this fails, the changed rows may still come.
+                var _ = byResults().thenAccept(first::complete);
+              },
               HEAD_START.toNanos(),
               TimeUnit.NANOSECONDS);
       return first.whenComplete((_, _) -> other.cancel(false));
