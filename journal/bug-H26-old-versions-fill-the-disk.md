@@ -28,3 +28,6 @@ next merged or sifted. Punching holes would help with both, but restarts and tra
 
 **Cost.** The later files of a segment have a new version of the directory. A round reads the whole replica twice, and is due once
 old versions take a quarter of the free space. Larger UPDATEs on a full disk are refused.
+
+**A script for what is left.** Beside a program that appends in an endless loop, a client's seventh `DELETE` failed, and `DROP TABLE` got `40003`. When the program stopped at the full disk, the `DROP` freed 25 of 29 MiB.
+The node frees a piece of its headroom and then writes, and the other program comes between. Only writing into blocks that the node already owns would prevent that, for logs, segments and manifests alike. That was not tried.

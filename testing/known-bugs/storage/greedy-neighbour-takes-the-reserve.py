@@ -4,7 +4,7 @@ Needs the right to mount a tmpfs.
 One node on 128 MiB has a table of 20 MB. The other program appends to a file in an endless loop, while a client deletes rows of a small table.
 Right: DROP TABLE commits, and frees at least half of those rows within 40 s. CONTROL=1 has the program stop once the disk is full.
 """
-import os, sys, time
+import sys, time
 from rig import Short, bar, until
 from small_disk import node_on
 
