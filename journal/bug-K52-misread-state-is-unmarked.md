@@ -18,6 +18,8 @@ Only the columns that differ are marked, in the operators that read them. A sour
 
 **Test.** `OldReadingsTest` and `DefectsTest` cover the new classes, and so could not be run before them. A script that upgrades a real cluster of 0.4.0 showed the wrong sum before the fix, and the mark and the repair after it.
 
+**Defaults and imports** came later. `OldDefinitions` links each Protobuf schema as 0.4.0 did and as today, and compares the fields in depth. So an escape such as `\n`, or two imports that agree in what a column uses, mark nothing.
+
 **Cost.** A column is marked even if the source never read a record of the version at fault.
 
 **What is left.** Each of these leaves the same catalog and registry as a view that is right.
@@ -30,4 +32,4 @@ Only the columns that differ are marked, in the operators that read them. A sour
 
 `testing/known-bugs/upgrade/widened-column-keeps-its-nulls.py` shows the last.
 
-Escaped defaults of proto2 and two versions of one import could be found in the registry too. That was not built, nor are pins from before the mark covered.
+Pins from before the mark are not covered.

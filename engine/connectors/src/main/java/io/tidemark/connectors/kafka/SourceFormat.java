@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.protobuf.OldDefinitions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
@@ -208,7 +209,7 @@ final class SourceFormat {
   }
 
   /** Returns what the releases before 0.5.0 read wrongly in events of these schemas. */
-  List<Defect> misreadIn(Versions values, Versions keys) {
+  List<Defect> misreadIn(Versions values, Versions keys, Supplier<Versions> byFirstImports) {
     List<Column> read = fields.stream().map(columns::get).toList();
     SchemaLanguage.Subject<?> subject = language().subject(values, false);
     Set<String> addedEarlier = new HashSet<>(parser.added());
@@ -216,7 +217,7 @@ final class SourceFormat {
     List<Defect> misread =
         new ArrayList<>(
             new OldReadings(read, addedEarlier, parser.rules(), aliases, renames)
-                .in(subject, language().subject(keys, true))
+                .in(subject, language().subject(keys, true), isProtobuf ? OldDefinitions.in(values, byFirstImports.get()) : List.of())
                 .toList());
     MessageJudge judge = new MessageJudge(read, primaryKey, parser, aliases, renames);
     if (isProtobuf

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.protobuf;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -51,11 +52,15 @@ public final class ProtoSchema {
 
   /** Takes the schema's text after those that it imports, and all versions of its subject. */
   ProtoSchema(List<String> texts, MessageVersions versions) {
+    this(texts, versions, ProtoSchema::parse);
+  }
+
+  ProtoSchema(List<String> texts, MessageVersions versions, Function<String, ProtoFileElement> parser) {
     this.versions = versions;
     text = texts.getLast();
     List<Runnable> definitions = new ArrayList<>();
     for (ProtoFileElement file :
-        Stream.concat(BUILT_IN.stream(), texts.stream().map(ProtoSchema::parse)).toList()) {
+        Stream.concat(BUILT_IN.stream(), texts.stream().map(parser)).toList()) {
       outermost.clear();
       declare(file, scopeOf(file), file.getTypes(), outermost, definitions);
     }
@@ -68,8 +73,11 @@ public final class ProtoSchema {
         ESCAPE
             .matcher(text.replaceFirst("^\\uFEFF", ""))
             .replaceAll(escape -> Matcher.quoteReplacement(withoutUnicode(escape.group())));
-    return ProtoParser.Companion.parse(
-        Location.get("schema"), new String(plain.getBytes(UTF_8), ISO_8859_1));
+    return parseAsItIs(new String(plain.getBytes(UTF_8), ISO_8859_1));
+  }
+
+  static ProtoFileElement parseAsItIs(String text) {
+    return ProtoParser.Companion.parse(Location.get("schema"), text);
   }
 
   /** The parser does not know the escapes of code points. */

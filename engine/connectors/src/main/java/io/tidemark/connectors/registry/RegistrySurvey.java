@@ -1,5 +1,6 @@
 package io.tidemark.connectors.registry;
 
+import java.util.function.Function;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.plan.Defect;
@@ -20,12 +21,18 @@ import org.jspecify.annotations.Nullable;
 public final class RegistrySurvey<S> implements SchemaSurvey {
   private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Tells what earlier releases misread. */
+  public interface OldJudge {
+    /** The last gives the values' versions with the imports that release 0.4.0 chose. */
+    List<Defect> misreadIn(Versions values, Versions keys, Supplier<Versions> byFirstImports);
+  }
+
   private final SchemaRegistry registry;
   private final String topic;
   private final SchemaLanguage<S> language;
   private final boolean needsKeys;
   private final Clock clock;
-  private final @Nullable BiFunction<Versions, Versions, List<Defect>> oldJudge;
+  private final @Nullable OldJudge oldJudge;
   private final FilledColumns<S> columns;
   private final Map<String, SubjectVersions> subjects = new HashMap<>();
 
@@ -35,8 +42,7 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
   /**
    * Makes a survey, which asks nothing yet.
    *
-   * @param oldJudge tells what earlier releases misread, from the versions of the values, and those
-   *     of the keys if it needs them. It is null if that is known already.
+   * @param oldJudge is null if its verdict is known already
    */
   public RegistrySurvey(
       SchemaRegistry registry,
@@ -45,7 +51,7 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
       LateRenames renames,
       boolean needsKeys,
       Clock clock,
-      @Nullable BiFunction<Versions, Versions, List<Defect>> oldJudge) {
+      @Nullable OldJudge oldJudge) {
     this.registry = registry;
     this.topic = topic;
     this.language = language;
@@ -82,7 +88,7 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
     return new Findings(
         Set.of(),
         columns.allUnfilledIn(values),
-        oldJudge.apply(values, needsKeys ? round.inAnyContext("-key") : Versions.NONE));
+        oldJudge.misreadIn(values, needsKeys ? inAnyContext("-key", round::named) : Versions.NONE, () -> inAnyContext("-value", name -> new SubjectVersions(registry, name, language.name(), true).ask())));
   }
 
   /** Asks for each subject once. */
@@ -104,18 +110,19 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
     @Override
     public Versions ofTopic() {
       if (values == null) {
-        values = inAnyContext("-value");
+        values = inAnyContext("-value", this::named);
       }
       return values;
     }
 
-    /** Takes the first context that has the subject. */
-    Versions inAnyContext(String suffix) {
-      return registry.contextPrefixes().stream()
-          .map(prefix -> named(prefix + topic + suffix))
-          .filter(versions -> !versions.texts().isEmpty())
-          .findFirst()
-          .orElse(Versions.NONE);
     }
+
+  /** Takes the first context that has the subject. */
+  private Versions inAnyContext(String suffix, Function<String, Versions> bySubject) {
+    return registry.contextPrefixes().stream()
+        .map(prefix -> bySubject.apply(prefix + topic + suffix))
+        .filter(versions -> !versions.texts().isEmpty())
+        .findFirst()
+        .orElse(Versions.NONE);
   }
 }

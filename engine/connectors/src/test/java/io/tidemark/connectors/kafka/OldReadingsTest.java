@@ -31,11 +31,15 @@ class OldReadingsTest {
   }
 
   private List<String> misread(String options, String... texts) {
+    return misread(options, versions(texts), versions(texts));
+  }
+
+  private List<String> misread(String options, Versions values, Versions byFirstImports) {
     Relation.Source source =
         Sources.source(COLUMNS, "topic=t key_version=4 registry=http://localhost format=" + options)
             .widened(COLUMNS, defaults);
     return new SourceFormat(source, new SourceOptions(source.options()))
-        .misreadIn(versions(texts), keys).stream()
+        .misreadIn(values, keys, () -> byFirstImports).stream()
             .map(defect -> Objects.toString(defect.column(), "rows"))
             .toList();
   }
@@ -80,6 +84,25 @@ class OldReadingsTest {
                 "protobuf",
                 "syntax = \"proto3\"; message Event { Sale data = 1; } message Sale { int64 id = 1; int64 cents = 2; }"))
         .containsExactly("rows");
+  }
+
+  @Test
+  void aDefaultIsMarkedIfItsEscapesWereMisread() {
+    String schema = "message Sale { optional int64 id = 1; optional string k = 2 [default = \"%s\"]; }";
+    assertThat(misread("protobuf", schema.formatted("caf\\303\\251"))).containsExactly("k");
+    assertThat(misread("protobuf", schema.formatted("café\\n"))).isEmpty();
+  }
+
+  @Test
+  void anImportIsMarkedWhereItsOlderVersionDiffers() {
+    String schema = "syntax = \"proto3\"; message Sale { Id id = 1; Note k = 2; }";
+    String common = "syntax = \"proto3\"; enum Id { NONE = 0; } message Note { string text = 1; %s }";
+    assertThat(
+            misread(
+                "protobuf",
+                new Versions(List.of(List.of(common.formatted("string by = 2;"), schema)), true),
+                new Versions(List.of(List.of(common.formatted(""), schema)), true)))
+        .containsExactly("k");
   }
 
   @Test
