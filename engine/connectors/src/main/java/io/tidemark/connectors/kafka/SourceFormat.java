@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.protobuf.OldDefinitions;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
@@ -15,6 +14,7 @@ import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.protobuf.MessageJudge;
 import io.tidemark.connectors.protobuf.MessageRows;
+import io.tidemark.connectors.protobuf.OldDefinitions;
 import io.tidemark.connectors.protobuf.ProtobufLanguage;
 import io.tidemark.connectors.protobuf.ProtobufToJson;
 import io.tidemark.connectors.registry.ColumnAliases;
@@ -217,7 +217,10 @@ final class SourceFormat {
     List<Defect> misread =
         new ArrayList<>(
             new OldReadings(read, addedEarlier, parser.rules(), aliases, renames)
-                .in(subject, language().subject(keys, true), isProtobuf ? OldDefinitions.in(values, byFirstImports.get()) : List.of())
+                .in(
+                    subject,
+                    language().subject(keys, true),
+                    isProtobuf ? OldDefinitions.in(values, byFirstImports.get()) : List.of())
                 .toList());
     MessageJudge judge = new MessageJudge(read, primaryKey, parser, aliases, renames);
     if (isProtobuf

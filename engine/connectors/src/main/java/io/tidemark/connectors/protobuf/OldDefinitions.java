@@ -1,9 +1,10 @@
 package io.tidemark.connectors.protobuf;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.connectors.protobuf.MessageType.Field;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.SchemaLanguage.Subject;
@@ -28,10 +29,16 @@ public final class OldDefinitions {
     ProtobufLanguage language = new ProtobufLanguage();
     Subject<ProtoSchema> subject = language.subject(today, false);
     List<FieldHistory> found = new ArrayList<>();
-    for (int version = 0; version < Math.min(today.texts().size(), then.texts().size()); version++) {
+    for (int version = 0;
+        version < Math.min(today.texts().size(), then.texts().size());
+        version++) {
       try {
         ProtoSchema right = subject.parse(today.texts().get(version));
-        ProtoSchema old = new ProtoSchema(then.texts().get(version), new MessageVersions(List.of()), ProtoSchema::parseAsItIs);
+        ProtoSchema old =
+            new ProtoSchema(
+                then.texts().get(version),
+                new MessageVersions(List.of()),
+                ProtoSchema::parseAsItIs);
         for (String row : language.rowsOf(right, false).keySet()) {
           Field[] fields = requireNonNull(right.messages.get(row)).fields;
           Field[] oldFields = requireNonNull(old.messages.get(row)).fields;
@@ -55,15 +62,19 @@ public final class OldDefinitions {
         && field.type() == old.type()
         && field.symbols().equals(old.symbols())
         && haveOneDefault(field, old)
-        && (type == null || oldType == null || !met.add(type)
+        && (type == null
+            || oldType == null
+            || !met.add(type)
             || (type.fields.length == oldType.fields.length
-                && IntStream.range(0, type.fields.length).allMatch(i -> readAlike(type.fields[i], oldType.fields[i], met))));
+                && IntStream.range(0, type.fields.length)
+                    .allMatch(i -> readAlike(type.fields[i], oldType.fields[i], met))));
   }
 
   /** That release took each escaped byte of a string for a character. */
   private static boolean haveOneDefault(Field field, Field old) {
     return Arrays.equals(
         requireNonNullElse(field.declaredDefault(), "").getBytes(ISO_8859_1),
-        requireNonNullElse(old.declaredDefault(), "").getBytes(old.type() == FieldType.STRING ? UTF_8 : ISO_8859_1));
+        requireNonNullElse(old.declaredDefault(), "")
+            .getBytes(old.type() == FieldType.STRING ? UTF_8 : ISO_8859_1));
   }
 }

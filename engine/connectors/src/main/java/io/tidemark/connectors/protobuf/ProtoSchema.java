@@ -1,6 +1,5 @@
 package io.tidemark.connectors.protobuf;
 
-import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,7 +55,8 @@ public final class ProtoSchema {
     this(texts, versions, ProtoSchema::parse);
   }
 
-  ProtoSchema(List<String> texts, MessageVersions versions, Function<String, ProtoFileElement> parser) {
+  ProtoSchema(
+      List<String> texts, MessageVersions versions, Function<String, ProtoFileElement> parser) {
     this.versions = versions;
     text = texts.getLast();
     List<Runnable> definitions = new ArrayList<>();

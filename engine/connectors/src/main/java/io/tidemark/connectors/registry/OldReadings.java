@@ -37,10 +37,11 @@ public record OldReadings(
   public record OldField(FieldHistory history, Collection<String> oldNames, boolean isFloat) {}
 
   /** Also takes the fields that had another default or type then. */
- public Stream<Defect> in(Subject<?> values, Subject<?> keys, List<FieldHistory> redefined) {
+  public Stream<Defect> in(Subject<?> values, Subject<?> keys, List<FieldHistory> redefined) {
     return Stream.of(
             values.oldRows().flatMap(this::inRow),
-            redefined.stream().flatMap(this::inRedefined), inAddedColumns(values),
+            redefined.stream().flatMap(this::inRedefined),
+            inAddedColumns(values),
             keys.oldRows().flatMap(this::inKey))
         .flatMap(some -> some)
         .distinct();
@@ -69,7 +70,8 @@ public record OldReadings(
     return Stream.concat(field.allNames(), aliases.columnsOf(field.name()))
         .flatMap(renames::columnOf)
         .filter(column -> !rules.apartFromKeys().contains(column))
-        .map(column -> of(column, "misread an escaped default, or took an older version of an import, for"));
+        .map(column ->
+            of(column, "misread an escaped default, or took an older version of an import, for"));
   }
 
   /** Returns each column's field. A field's own name goes before its others. */

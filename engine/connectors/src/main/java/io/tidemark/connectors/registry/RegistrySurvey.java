@@ -1,6 +1,5 @@
 package io.tidemark.connectors.registry;
 
-import java.util.function.Function;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.plan.Defect;
@@ -13,7 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +87,13 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
     return new Findings(
         Set.of(),
         columns.allUnfilledIn(values),
-        oldJudge.misreadIn(values, needsKeys ? inAnyContext("-key", round::named) : Versions.NONE, () -> inAnyContext("-value", name -> new SubjectVersions(registry, name, language.name(), true).ask())));
+        oldJudge.misreadIn(
+            values,
+            needsKeys ? inAnyContext("-key", round::named) : Versions.NONE,
+            () ->
+                inAnyContext(
+                    "-value",
+                    name -> new SubjectVersions(registry, name, language.name(), true).ask())));
   }
 
   /** Asks for each subject once. */
@@ -114,8 +119,7 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
       }
       return values;
     }
-
-    }
+  }
 
   /** Takes the first context that has the subject. */
   private Versions inAnyContext(String suffix, Function<String, Versions> bySubject) {

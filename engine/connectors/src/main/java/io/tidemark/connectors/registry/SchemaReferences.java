@@ -35,11 +35,15 @@ final class SchemaReferences {
         .textsOf(entry, context);
   }
 
-  /** Does the same for a version that no record needs, and leaves out those that are gone.
- *
- * @param takesFirst whether the first version of an import counts, as it did in release 0.4.0
- */
-  static List<String> ofVersion(SchemaRegistry registry, JsonNode entry, String context, boolean takesFirst) { return new SchemaReferences(entry, takesFirst, registry::bodyIfItExists).textsOf(entry, context);
+  /**
+   * Does the same for a version that no record needs, and leaves out those that are gone.
+   *
+   * @param takesFirst whether the first version of an import counts, as it did in release 0.4.0
+   */
+  static List<String> ofVersion(
+      SchemaRegistry registry, JsonNode entry, String context, boolean takesFirst) {
+    return new SchemaReferences(entry, takesFirst, registry::bodyIfItExists)
+        .textsOf(entry, context);
   }
 
   private List<String> textsOf(JsonNode entry, String context) {

@@ -15,7 +15,7 @@ final class SubjectVersions {
   private final SchemaRegistry registry;
   private final String subject;
   private final String format;
- private final boolean takesFirstImports;
+  private final boolean takesFirstImports;
   private final Map<Integer, List<String>> byNumber = new HashMap<>();
   private JsonNode latest = MissingNode.getInstance();
   private Versions known = Versions.NONE;
@@ -25,7 +25,8 @@ final class SubjectVersions {
   }
 
   /** See {@link SchemaReferences#ofVersion}. */
-  SubjectVersions(SchemaRegistry registry, String subject, String format, boolean takesFirstImports) {
+  SubjectVersions(
+      SchemaRegistry registry, String subject, String format, boolean takesFirstImports) {
     this.takesFirstImports = takesFirstImports;
     this.registry = registry;
     this.subject = subject;
@@ -66,7 +67,8 @@ final class SubjectVersions {
   private List<String> textsOf(JsonNode version) {
     return version.path("schema").isString()
             && SchemaSearch.formatOf(version).equalsIgnoreCase(format)
-        ? SchemaReferences.ofVersion(registry, version, SchemaSearch.contextOf(subject), takesFirstImports)
+        ? SchemaReferences.ofVersion(
+            registry, version, SchemaSearch.contextOf(subject), takesFirstImports)
         : List.of();
   }
 }

@@ -88,7 +88,8 @@ class OldReadingsTest {
 
   @Test
   void aDefaultIsMarkedIfItsEscapesWereMisread() {
-    String schema = "message Sale { optional int64 id = 1; optional string k = 2 [default = \"%s\"]; }";
+    String schema =
+        "message Sale { optional int64 id = 1; optional string k = 2 [default = \"%s\"]; }";
     assertThat(misread("protobuf", schema.formatted("caf\\303\\251"))).containsExactly("k");
     assertThat(misread("protobuf", schema.formatted("café\\n"))).isEmpty();
   }
@@ -96,7 +97,8 @@ class OldReadingsTest {
   @Test
   void anImportIsMarkedWhereItsOlderVersionDiffers() {
     String schema = "syntax = \"proto3\"; message Sale { Id id = 1; Note k = 2; }";
-    String common = "syntax = \"proto3\"; enum Id { NONE = 0; } message Note { string text = 1; %s }";
+    String common =
+        "syntax = \"proto3\"; enum Id { NONE = 0; } message Note { string text = 1; %s }";
     assertThat(
             misread(
                 "protobuf",
