@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import java.util.Optional;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
@@ -73,6 +74,11 @@ public record EpochPlan(
         watermarks);
   }
 
+  /** Returns one of the permits that expire. They all do so together. */
+  public Optional<ReadingPermit> expiringPermit() {
+    return feeds.stream().map(Feed::permit).filter(ReadingPermit::expires).findFirst();
+  }
+
   /** Returns the positions of the members that have partitions. */
   public BitSet readers() {
     BitSet all = new BitSet();
@@ -143,6 +149,7 @@ public record EpochPlan(
       boolean reading,
       int reservedEvents,
       long horizonMillis,
+      ReadingPermit permit,
       NeededRecords deletes,
       @Nullable LogHoles holes,
       boolean listsStoredRejections,

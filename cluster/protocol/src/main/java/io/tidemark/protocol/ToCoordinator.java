@@ -195,7 +195,6 @@ public sealed interface ToCoordinator {
    * @param opened the newest epoch whose plan it has
    * @param results of the epochs that it has sealed and not yet seen committed
    * @param waitingFor the nodes whose rows or deltas it lacks for the next epoch to commit
-   * @param oldestUnreadMillis for each source, as {@code SourceReader.Backlog} defines it
    * @param writesWaiting whether users' writes wait for the next barrier
    * @param resting whether the open epoch is one of rest, and has had no events here
    * @param hotShards the shards that get many times a typical shard's rows, with how many times
@@ -205,7 +204,7 @@ public sealed interface ToCoordinator {
       long opened,
       List<Sealed> results,
       Wait waitingFor,
-      SortedMap<RelationId, Long> oldestUnreadMillis,
+      SortedMap<RelationId, Unread> unread,
       boolean writesWaiting,
       boolean resting,
       SortedMap<Integer, Integer> hotShards,

@@ -119,6 +119,14 @@ public interface SourceReader extends AutoCloseable {
   /** Returns how far this reader's partitions are behind their logs, ignoring limits. */
   Backlog backlog();
 
+  /**
+   * Returns a record time up to which no more than about so many events wait. It is {@link
+   * #UNLIMITED} if no more wait at all, and may be so if they come at an even rate.
+   */
+  default long millisAfter(long events) {
+    return UNLIMITED;
+  }
+
   /** Returns why reading has stopped for good: going on would skip or repeat events. */
   Optional<String> failure();
 

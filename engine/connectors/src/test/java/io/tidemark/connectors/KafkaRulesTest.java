@@ -357,6 +357,8 @@ class KafkaRulesTest {
     topic.horizonMillis = 30;
     topic.readTo(0, 2);
     assertThat(topic.reader.backlog()).isEqualTo(new Backlog(2, 40));
+    assertThat(topic.reader.millisAfter(1)).isEqualTo(40);
+    assertThat(topic.reader.millisAfter(2)).isEqualTo(Long.MAX_VALUE);
 
     topic.horizonMillis = 40;
     topic.readTo(0, 4);

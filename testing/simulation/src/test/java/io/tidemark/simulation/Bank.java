@@ -4,6 +4,7 @@ import io.tidemark.plan.Catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -115,5 +116,18 @@ final class Bank {
     SortedMap<String, List<String>> expected = new TreeMap<>();
     rows.forEach((query, result) -> expected.put(query, result.sorted().toList()));
     return expected;
+  }
+
+  /** Returns the time of the oldest event past some rows of {@link #OFFSETS}. */
+  long oldestUnread(List<String> offsets, String source) {
+    return offsets.stream()
+        .map(row -> row.split(" ", -1))
+        .filter(fields -> fields[0].equals(source))
+        .map(fields ->
+            logs.get(source).next(Integer.parseInt(fields[1]), Long.parseLong(fields[2])))
+        .filter(Objects::nonNull)
+        .mapToLong(EventLog.Event::timeMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 }

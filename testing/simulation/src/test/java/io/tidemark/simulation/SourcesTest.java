@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,11 +44,11 @@ class SourcesTest {
     // Uncut, the cheques would be done in a second, with more than eight minutes of wires unread.
     List<Long> leads = new ArrayList<>();
     for (List<String> offsets = offsets();
-        oldestUnread(offsets, "wires") < Long.MAX_VALUE;
+        bank.oldestUnread(offsets, "wires") < Long.MAX_VALUE;
         offsets = offsets()) {
       leads.add(
-          Math.min(oldestUnread(offsets, "cheques"), START_MILLIS + 600_000)
-              - oldestUnread(offsets, "wires"));
+          Math.min(bank.oldestUnread(offsets, "cheques"), START_MILLIS + 600_000)
+              - bank.oldestUnread(offsets, "wires"));
       assertThat(simulation.now()).isLessThan(Duration.ofMinutes(11));
       simulation.runFor(Duration.ofMillis(100));
     }
@@ -66,7 +65,7 @@ class SourcesTest {
     wires.append(simulation.random(), START_MILLIS + simulation.now().toMillis());
     simulation.runFor(Duration.ofSeconds(1));
 
-    assertThat(oldestUnread(offsets(), "wires")).isEqualTo(Long.MAX_VALUE);
+    assertThat(bank.oldestUnread(offsets(), "wires")).isEqualTo(Long.MAX_VALUE);
     assertThat(staleness("wires")).isLessThan(Duration.ofSeconds(1));
     assertThat(staleness("balances")).isGreaterThan(Duration.ofSeconds(10));
 
@@ -83,18 +82,6 @@ class SourcesTest {
   private List<String> offsets() {
     return await(
         session().latest().thenCompose(snapshot -> session().query(Bank.OFFSETS, snapshot)));
-  }
-
-  private long oldestUnread(List<String> offsets, String source) {
-    return offsets.stream()
-        .map(row -> row.split(" ", -1))
-        .filter(fields -> fields[0].equals(source))
-        .map(fields ->
-            bank.logs.get(source).next(Integer.parseInt(fields[1]), Long.parseLong(fields[2])))
-        .filter(Objects::nonNull)
-        .mapToLong(EventLog.Event::timeMillis)
-        .min()
-        .orElse(Long.MAX_VALUE);
   }
 
   private <T> T await(CompletableFuture<T> operation) {

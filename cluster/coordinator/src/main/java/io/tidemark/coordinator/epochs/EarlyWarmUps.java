@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
@@ -76,6 +77,7 @@ public final class EarlyWarmUps {
                 true,
                 0,
                 SourceReader.UNLIMITED,
+ ReadingPermit.FREE,
                 NeededRecords.NONE,
                 null,
                 false,

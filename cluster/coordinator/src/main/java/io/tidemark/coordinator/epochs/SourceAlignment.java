@@ -2,6 +2,10 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.TimeUnit;
+import io.tidemark.coordinator.epochs.ReaderReports.Standing;
+import io.tidemark.runtime.Clock;
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.Catalog;
@@ -31,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Cuts a backlog by record time. Sources that meet in a view may read only a window past the one
  * that is furthest behind, so that a replay does not run stock ahead of orders.
+ *
+ * <p>The window only follows what was read so far, and there is none while all keep up. So each
+ * source also needs a {@link ReadingPermit}, which goes by what the others have yet to read.
  *
  * <p>A source that has no part in the backlog goes on for the views that do not need the rest,
  * unless a critical view ties it to that. The views over both then cannot be read until it ends.
@@ -94,32 +101,34 @@ final class SourceAlignment {
    *
    * @param unaligned an error for each view whose sources are not cut at the same time
    */
-  record Cuts(Map<RelationId, Long> horizons, List<ViewError> unaligned) {}
+  record Cuts(Map<RelationId, Long> horizons, Map<RelationId, ReadingPermit> permits, List<ViewError> unaligned) {}
 
   /**
    * Returns each source's horizon for the next epoch.
    *
-   * @param oldestUnreadMillis for the sources that can be read now; the others hold nobody back
+   * @param standings for the sources that can be read now; the others hold nobody back
    */
   Cuts cut(
       Catalog catalog,
-      SortedMap<RelationId, Long> oldestUnreadMillis,
+      SortedMap<RelationId, Standing> standings,
       Map<RelationId, SourceProgress> progress,
       WorkerGroups grid,
-      long nowMillis) {
-    Round round = new Round(catalog, oldestUnreadMillis, progress, grid, nowMillis);
+      Clock clock) {
+    Round round = new Round(catalog, standings, progress, grid, clock);
     groups(catalog).forEach(round::cut);
     cuts = round.nextCuts;
     released = round.nextReleased;
-    return new Cuts(round.horizons, List.copyOf(round.unaligned.values()));
+    return new Cuts(round.horizons, round.permits, List.copyOf(round.unaligned.values()));
   }
 
   /** The planning of one epoch. */
   private final class Round {
     final Catalog catalog;
-    final SortedMap<RelationId, Long> oldest;
+    final SortedMap<RelationId, Standing> standings;
     final Map<RelationId, SourceProgress> progress;
     final long nowMillis;
+    final long nowNanos;
+    final long trustedMillis;
 
     /** How many epochs may be planned before the readers' reports show what a cut has done. */
     final int epochsPerCut;
@@ -128,35 +137,40 @@ final class SourceAlignment {
     final long behindMillis;
 
     final Map<RelationId, Long> horizons = new HashMap<>();
+    final Map<RelationId, ReadingPermit> permits = new HashMap<>();
     final SortedMap<RelationId, ViewError> unaligned = new TreeMap<>();
     final Map<Set<RelationId>, Cut> nextCuts = new HashMap<>();
     final Set<RelationId> nextReleased = new HashSet<>();
 
     Round(
         Catalog catalog,
-        SortedMap<RelationId, Long> oldest,
+        SortedMap<RelationId, Standing> standings,
         Map<RelationId, SourceProgress> progress,
         WorkerGroups grid,
-        long nowMillis) {
+        Clock clock) {
       epochsPerCut = grid.isDirect() ? 1 : Timings.EPOCHS_IN_FLIGHT;
       behindMillis = grid.timings().behindMillis();
       this.catalog = catalog;
-      this.oldest = oldest;
+      this.standings = standings;
       this.progress = progress;
-      this.nowMillis = nowMillis;
+      trustedMillis = grid.timings().trustedMillis();
+      nowMillis = clock.wallMillis();
+      nowNanos = clock.nanos();
     }
 
     void cut(SortedSet<RelationId> group) {
       RelationId last = hindrance(group);
-      long horizon = horizon(group, group.stream().mapToLong(this::oldestOf).min().orElseThrow());
+      long oldestMillis = group.stream().mapToLong(this::oldestOf).min().orElseThrow();
+      long horizon = horizon(group, oldestMillis);
       group.forEach(id -> horizons.put(id, horizon));
+      permit(group, horizon);
       if (horizon == SourceReader.UNLIMITED
           || completeMillis(last) > nowMillis - Timings.DIRECT.healthyLagMillis()) {
         return;
       }
       Set<RelationId> held = new HashSet<>(group);
       held.removeIf(
-          id -> !oldest.containsKey(id) || (!id.equals(last) && hasNoPartIn(id, last, horizon)));
+          id -> !standings.containsKey(id) || (!id.equals(last) && hasNoPartIn(id, last, horizon)));
       SortedSet<RelationId> free = gainers(group, held);
       if (free.isEmpty()) {
         return;
@@ -168,6 +182,39 @@ final class SourceAlignment {
         }
       }
       cut(free);
+    }
+
+    /**
+     * Lets each source go only as far as all the others can follow in a few epochs. Without a
+     * horizon nothing bounds the events that are still to come, so those permits expire.
+     */
+    private void permit(SortedSet<RelationId> group, long horizon) {
+      if (group.size() == 1) {
+        permits.remove(group.first());
+        return;
+      }
+      List<RelationId> byReach =
+          group.stream().sorted(Comparator.comparingLong(this::reach)).toList();
+      long validNanos =
+          horizon == SourceReader.UNLIMITED
+              ? TimeUnit.MILLISECONDS.toNanos(trustedMillis)
+              : ReadingPermit.FOREVER;
+      for (RelationId source : group) {
+        RelationId slowestOther = byReach.get(source.equals(byReach.getFirst()) ? 1 : 0);
+        permits.put(
+            source, new ReadingPermit(reach(slowestOther), nowNanos, validNanos));
+      }
+    }
+
+    /** Returns the record time up to which others may be read without leaving a source behind. */
+    private long reach(RelationId source) {
+      Standing standing = standings.get(source);
+      if (standing != null && standing.isInDoubt()) {
+        return ReadingPermit.NO_EVENTS;
+      }
+      return standing == null || standing.unread().isNothing() || !isBehind(source, behindMillis)
+          ? SourceReader.UNLIMITED
+          : Math.max(standing.unread().nearMillis(), after(oldestOf(source), MIN_WINDOW_MILLIS));
     }
 
     /**
@@ -241,11 +288,12 @@ final class SourceAlignment {
 
     /** Returns those of a view's sources that can be read. */
     private List<RelationId> rootsOf(RelationId view) {
-      return catalog.inputs().rootsOf(view).stream().filter(oldest::containsKey).toList();
+      return catalog.inputs().rootsOf(view).stream().filter(standings::containsKey).toList();
     }
 
     private long oldestOf(RelationId source) {
-      return oldest.getOrDefault(source, SourceReader.UNLIMITED);
+      Standing standing = standings.get(source);
+      return standing == null ? SourceReader.UNLIMITED : standing.unread().oldestMillis();
     }
 
     private long completeMillis(RelationId source) {
@@ -258,12 +306,23 @@ final class SourceAlignment {
       }
       Cut cut = next(cuts.get(group), oldestMillis);
       long window = cut.windowMillis;
-      if (oldestMillis >= nowMillis - Math.max(window, behindMillis)) {
+      long lagMillis = Math.max(window, behindMillis);
+      if (group.size() == 1
+          ? oldestMillis >= nowMillis - lagMillis
+          : group.stream().noneMatch(source -> isBehind(source, lagMillis))) {
         // Nobody is behind. A limit would only hold back producers whose clocks run fast.
         return SourceReader.UNLIMITED;
       }
       nextCuts.put(group, cut);
-      return oldestMillis + window;
+      return after(oldestMillis, window);
+    }
+
+    /** A record from the future does not tell how long it has waited, but the log's ends do. */
+    private boolean isBehind(RelationId source, long byMillis) {
+      long oldestMillis = oldestOf(source);
+      return oldestMillis != SourceReader.UNLIMITED
+          && (oldestMillis > nowMillis ? completeMillis(source) : oldestMillis)
+              < nowMillis - byMillis;
     }
 
     private Cut next(@Nullable Cut last, long oldestMillis) {
@@ -272,12 +331,17 @@ final class SourceAlignment {
         return last.again();
       }
       long window = Math.max(MIN_WINDOW_MILLIS, last == null ? 0 : last.nextWindow(oldestMillis));
-      return new Cut(oldestMillis + window, window, isReached, 1);
+      return new Cut(after(oldestMillis, window), window, isReached, 1);
     }
   }
 
+  /** A record's time may be any number. */
+  private static long after(long millis, long windowMillis) {
+    return Math.min(millis, SourceReader.UNLIMITED - windowMillis) + windowMillis;
+  }
+
   /** Returns the sets of sources that published views tie together. */
-  private List<SortedSet<RelationId>> groups(Catalog catalog) {
+  List<SortedSet<RelationId>> groups(Catalog catalog) {
     if (catalog.version() != groupedVersion) {
       groupedVersion = catalog.version();
       Map<RelationId, RelationId> towardsFirst = new TreeMap<>();

@@ -96,7 +96,7 @@ public final class PlacementLimits {
   public static final long QUIET_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Each epoch syncs six files on three nodes. At this length that is under a gigabyte a day. */
-  public static final long LONGEST_REST_NANOS = Duration.ofSeconds(5).toNanos();
+  public static final long LONGEST_REST_NANOS = Timings.LONGEST_REST.toNanos();
 
   /** How long workers should take to seal an epoch, at most. */
   public static final long SEAL_NANOS = Duration.ofMillis(400).toNanos();

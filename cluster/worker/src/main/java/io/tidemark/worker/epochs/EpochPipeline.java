@@ -2,6 +2,7 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.protocol.Unread;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.Assignment;
@@ -166,9 +167,9 @@ public final class EpochPipeline {
                 ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
                 : awaited(oldest, awaitedLeaders);
     // The lanes share their sources, but one that has yet to enter the generation knows of none.
-    SortedMap<RelationId, Long> oldestUnread =
+    SortedMap<RelationId, Unread> unread =
         pumps.stream()
-            .map(SourcePump::oldestUnreadMillis)
+            .map(SourcePump::unread)
             .min(Comparator.comparingInt(Map::size))
             .orElseThrow();
     return new ToCoordinator.Work(
@@ -176,7 +177,7 @@ public final class EpochPipeline {
         opened,
         List.copyOf(uncommitted),
         waitingFor,
-        oldestUnread,
+        unread,
         writes.hasWaiting(),
         open != null && open.resting,
         open == null ? Collections.emptySortedMap() : open.duties.heat().hotShards(),

@@ -2,6 +2,9 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Unread;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.storage.Store;
@@ -120,7 +123,21 @@ final class SourcePump {
       reservedBytes = 0;
       flushedBytes = 0;
       maxEpochBytes = roomInMemory(next) * membersPerReader(next);
+      if (index == 0 && next.resting) {
+        next.plan.expiringPermit().ifPresent(permit -> renewAtRest(next, permit, Timings.LONGEST_REST));
+      }
       wake();
+    });
+  }
+
+  /** No backlog gathers while this node runs and gets no events, so permits last through a rest. */
+  private void renewAtRest(WorkerEpoch epoch, ReadingPermit permit, Duration left) {
+    Duration step = Duration.ofNanos(permit.validNanos() / 2);
+    context.scope().runLater(lane.loop(), step, () -> {
+      if (epoch.equals(open) && epoch.resting && left.isPositive()) {
+        lane.workerSources().renew(permit);
+        renewAtRest(epoch, permit, left.minus(step));
+      }
     });
   }
 
@@ -153,8 +170,8 @@ final class SourcePump {
   }
 
   /** Safe from any thread. */
-  SortedMap<RelationId, Long> oldestUnreadMillis() {
-    return lane.workerSources().oldestUnreadMillis(generation);
+  SortedMap<RelationId, Unread> unread() {
+    return lane.workerSources().unread(generation);
   }
 
   /** The leader's budget follows the pressure too, but only some epochs later. */

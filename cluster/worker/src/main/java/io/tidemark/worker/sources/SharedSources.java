@@ -1,5 +1,7 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.runtime.Clock;
@@ -28,7 +30,7 @@ public final class SharedSources {
   /** What to do once no poll is under way. It opens an epoch, or has no stamp. */
   private record Turn(@Nullable Stamp stamp, Consumer<WorkerSources> action) {}
 
-  private record Backlog(long generation, long nanos, SortedMap<RelationId, Long> oldestMillis) {}
+  private record Backlog(long generation, long nanos, SortedMap<RelationId, Unread> unread) {}
 
   private final Clock clock;
   private final WorkerSources workerSources;
@@ -101,16 +103,21 @@ public final class SharedSources {
             || backlog.generation != open.generation()
             || clock.nanos() - backlog.nanos > BACKLOG_REFRESH_NANOS)) {
       hasMoved = events > 0;
-      backlog = new Backlog(open.generation(), clock.nanos(), workerSources.oldestUnreadMillis());
+      backlog = new Backlog(open.generation(), clock.nanos(), workerSources.unread());
     }
     takeTurns();
     return workerSources.polling();
   }
 
   /** Returns each source's backlog as a recent poll of the generation left it. It takes no lock. */
-  public SortedMap<RelationId, Long> oldestUnreadMillis(long generation) {
+  public SortedMap<RelationId, Unread> unread(long generation) {
     Backlog latest = backlog;
-    return latest.generation == generation ? latest.oldestMillis : Collections.emptySortedMap();
+    return latest.generation == generation ? latest.unread : Collections.emptySortedMap();
+  }
+
+  /** Lets the open epoch's permits begin anew, unless this one has expired. */
+  public void renew(ReadingPermit permit) {
+    workerSources.renew(permit);
   }
 
   private void takeTurns() {

@@ -3,6 +3,7 @@ package io.tidemark.worker.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourcePosition implements AutoCloseable {
   final PollPace pace = new PollPace();
+  final Intake intake = new Intake();
 
   private final Connectors connectors;
   private final Runnable onArrival;
@@ -223,6 +225,12 @@ final class SourcePosition implements AutoCloseable {
 
   synchronized void limit(SortedMap<Integer, Long> ends) {
     ends.forEach((partition, end) -> reader().limit(partition, end));
+  }
+
+  synchronized Unread unread() {
+    return new Unread(
+        oldestUnreadMillis(),
+        reader == null ? SourceReader.UNLIMITED : reader.millisAfter(intake.fewEpochs()));
   }
 
   synchronized long oldestUnreadMillis() {

@@ -2,6 +2,8 @@ package io.tidemark.worker.sources;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
@@ -57,6 +59,7 @@ final class SourceReading implements AutoCloseable {
   private static final long BETWEEN_MEETINGS_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Clock clock;
+  private final PlanAge planAge;
 
   private Relation.Source source;
   private final SourcePosition live;
@@ -80,16 +83,18 @@ final class SourceReading implements AutoCloseable {
   private boolean reading;
   private int reservedEvents;
   private long horizonMillis;
+  private ReadingPermit permit = ReadingPermit.FREE;
   private long heldNanos;
 
   SourceReading(
       Connectors connectors,
       Clock clock,
       Relation.Source source,
-      Runnable onArrival,
+      Runnable onArrival, PlanAge planAge,
       @Nullable OpeningTime opening) {
     this.opening = opening;
     this.clock = clock;
+    this.planAge = planAge;
     this.source = source;
     live =
         new SourcePosition(
@@ -115,6 +120,8 @@ final class SourceReading implements AutoCloseable {
     reading = feed.reading();
     reservedEvents = feed.reservedEvents();
     horizonMillis = feed.horizonMillis();
+    permit = feed.permit();
+    live.intake.turn();
     chances.incrementAndGet();
     Set<Integer> before = feed.distinctReplays().isEmpty() ? Set.of() : live.positions().keySet();
     source = (Relation.Source) catalog.get(source.id());
@@ -218,7 +225,9 @@ final class SourceReading implements AutoCloseable {
     }
     int events = 0;
     try {
-      events = poll(live, sink.maxEvents(maxEvents), horizonMillis, sink);
+      long limitMillis = Math.min(horizonMillis, planAge.limitMillis(permit));
+      events = poll(live, sink.maxEvents(maxEvents), limitMillis, sink);
+      live.intake.add(events);
       return events;
     } finally {
       endLivePoll(events, chance);
@@ -323,6 +332,10 @@ final class SourceReading implements AutoCloseable {
 
   long horizonMillis() {
     return horizonMillis;
+  }
+
+  Unread unread() {
+    return live.unread();
   }
 
   long oldestUnreadMillis() {

@@ -1,5 +1,7 @@
 package io.tidemark.worker.sources;
 
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -39,6 +41,7 @@ public final class WorkerSources {
   private final Runnable onArrival;
   private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
   private final OpeningTime opening;
+  private final PlanAge planAge;
   private SourceReading[] all = {};
   private Set<RelationId> critical = Set.of();
   private long generation = -1;
@@ -54,6 +57,7 @@ public final class WorkerSources {
     this.connectors = connectors;
     this.clock = clock;
     opening = new OpeningTime(clock);
+    planAge = new PlanAge(clock);
   }
 
   /**
@@ -69,6 +73,7 @@ public final class WorkerSources {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();
     opening.renew();
+    planAge.open(plan, rewinds);
     retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
     for (EpochPlan.Feed feed : plan.feeds()) {
       int[] partitions =
@@ -84,6 +89,7 @@ public final class WorkerSources {
                       clock,
                       (Relation.Source) catalog.get(id),
                       onArrival,
+ planAge,
                       catalog.hasPublishedReader(id) ? null : opening));
       WantedColumns columns = columnsRead.apply(feed.source());
       WatermarkPlan watermark = plan.watermarks().get(feed.source());
@@ -219,10 +225,14 @@ public final class WorkerSources {
     return awake().stream().map(SourceReading::polling).reduce(Polling.NEVER, Polling::atLeast);
   }
 
-  public SortedMap<RelationId, Long> oldestUnreadMillis() {
-    SortedMap<RelationId, Long> oldest = new TreeMap<>();
-    sources.forEach((id, source) -> oldest.put(id, source.oldestUnreadMillis()));
-    return oldest;
+  void renew(ReadingPermit permit) {
+    planAge.renew(permit);
+  }
+
+  SortedMap<RelationId, Unread> unread() {
+    SortedMap<RelationId, Unread> unread = new TreeMap<>();
+    sources.forEach((id, source) -> unread.put(id, source.unread()));
+    return unread;
   }
 
   public List<EpochResult.Reading> readings() {

@@ -2,6 +2,7 @@ package io.tidemark.worker.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededRecords;
@@ -42,12 +43,13 @@ class SourceReadingTest {
             isRead,
             0,
             0,
-            NeededRecords.NONE,
+            ReadingPermit.FREE,
+ NeededRecords.NONE,
             null,
             false,
             List.of());
     try (SourceReading reading =
-        new SourceReading(null, new ManualClock(), source, () -> {}, null)) {
+        new SourceReading(null, new ManualClock(), source, () -> {}, new PlanAge(new ManualClock()), null)) {
       reading.open(
           feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 

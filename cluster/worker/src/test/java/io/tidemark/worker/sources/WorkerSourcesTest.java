@@ -2,6 +2,7 @@ package io.tidemark.worker.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
@@ -238,7 +239,8 @@ class WorkerSourcesTest {
                     true,
                     0,
                     SourceReader.UNLIMITED,
-                    NeededRecords.NONE,
+                    ReadingPermit.FREE,
+ NeededRecords.NONE,
                     null,
                     false,
                     replays))

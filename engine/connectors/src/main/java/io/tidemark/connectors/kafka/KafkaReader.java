@@ -216,6 +216,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public long millisAfter(long events) {
+    return partitions.millisAfter(events);
+  }
+
+  @Override
   public Optional<String> failure() {
     return partitions
         .failure()

@@ -384,6 +384,27 @@ final class PartitionBuffer {
   }
 
   /**
+   * See {@link SourceReader#millisAfter}. Any number may follow the last batch that was fetched.
+   * The first always counts whole, so that late records behind it cannot make reading crawl.
+   */
+  long millisAfter(long events) {
+    if (eventsLeft() <= events) {
+      return SourceReader.UNLIMITED;
+    }
+    if (batches.isEmpty()) {
+      return oldestMillis();
+    }
+    Held last =
+        fetchOffset - position <= events
+            ? batches.getLast()
+            : batches.stream()
+                .filter(held -> held.batch.nextOffset() - position >= events)
+                .findFirst()
+                .orElseGet(batches::getLast);
+    return Math.max(batches.getFirst().batch.maxTimestamp(), last.batch.maxTimestamp());
+  }
+
+  /**
    * Returns when the next record is due. That is its own time, unless most of what follows is
    * earlier: one producer's fast clock must not hold back a whole partition. A few late records
    * have no majority, so they do not pull others ahead either.

@@ -328,6 +328,16 @@ final class Partitions {
     return new Backlog(events, oldestMillis);
   }
 
+  /** See {@link SourceReader#millisAfter}. */
+  synchronized long millisAfter(long events) {
+    List<PartitionBuffer> behind =
+        all().stream().filter(each -> each.eventsLeft() > 0 && obstacleOf(each) == null).toList();
+    return behind.stream()
+        .mapToLong(partition -> partition.millisAfter(Math.ceilDiv(events, behind.size())))
+        .min()
+        .orElse(SourceReader.UNLIMITED);
+  }
+
   synchronized Optional<String> obstacle() {
     for (PartitionBuffer partition : all()) {
       String reason = obstacleOf(partition);

@@ -1,0 +1,140 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.fakes.SimulatedNode;
+import io.tidemark.fakes.Simulation;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Few cheques must not run ahead of many wires, however the backlog has come about. */
+class AlignmentTest {
+  private static final long START_MILLIS = Instant.parse("2026-01-01T00:00:00Z").toEpochMilli();
+  private static final long HOUR_MILLIS = 3_600_000;
+  private static final int BUSY_SECONDS = 30;
+
+  private final Simulation simulation = new Simulation(1);
+  private final Bank bank = new Bank();
+  private final EventLog wires = bank.logs.get("wires");
+  private final EventLog cheques = bank.logs.get("cheques");
+  private final SimulatedCluster cluster = new SimulatedCluster(simulation, 3, bank.logs);
+  private long lastMillis;
+
+  AlignmentTest() {
+    simulation.runFor(Duration.ofSeconds(2));
+    Bank.SCHEMA.forEach(this::define);
+    simulation.runFor(Duration.ofSeconds(4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MILLIS, 0, HOUR_MILLIS})
+  void afterAPauseOfAllNodes(long producersLeadMillis) {
+    simulation.nodes().forEach(SimulatedNode::pause);
+    simulation.runFor(Duration.ofSeconds(BUSY_SECONDS));
+    appendBusySeconds(nowMillis() + producersLeadMillis);
+    simulation.nodes().forEach(SimulatedNode::resume);
+    assertReadTogether();
+  }
+
+  @Test
+  void afterAnOutageFromWhichTheLightSourceIsBackFirst() {
+    wires.setReachable(false);
+    cheques.setReachable(false);
+    simulation.runFor(Duration.ofSeconds(BUSY_SECONDS));
+    appendBusySeconds(nowMillis());
+    cheques.setReachable(true);
+    simulation.runFor(Duration.ofSeconds(1));
+    wires.setReachable(true);
+    assertReadTogether();
+  }
+
+  @Test
+  void afterAResumeOverBackdatedRecords() {
+    define("ALTER SOURCE wires PAUSE");
+    define("ALTER SOURCE cheques PAUSE");
+    simulation.runFor(Duration.ofSeconds(2));
+    appendBusySeconds(nowMillis() - HOUR_MILLIS);
+    define("ALTER SOURCE wires RESUME");
+    define("ALTER SOURCE cheques RESUME");
+    assertReadTogether();
+  }
+
+  @Test
+  void afterAQuietMonth() {
+    simulation.nodes().forEach(SimulatedNode::kill);
+    simulation.runFor(Duration.ofSeconds(BUSY_SECONDS));
+    for (int hours = 720; hours > 1; hours--) {
+      wires.append(simulation.random(), nowMillis() - hours * HOUR_MILLIS);
+      cheques.append(simulation.random(), nowMillis() - hours * HOUR_MILLIS + HOUR_MILLIS / 2);
+    }
+    appendBusySeconds(nowMillis());
+    simulation.nodes().forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertReadTogether();
+  }
+
+  @Test
+  void wrongClocksHoldNothingBackEvenAtRest() {
+    for (long lead : new long[] {HOUR_MILLIS, -HOUR_MILLIS, 0}) {
+      simulation.runFor(Duration.ofSeconds(13));
+      wires.append(simulation.random(), nowMillis() + lead);
+      cheques.append(simulation.random(), nowMillis() - lead);
+      simulation.runFor(Duration.ofMillis(300));
+      List<String> offsets = offsets();
+      assertThat(bank.oldestUnread(offsets, "wires")).isEqualTo(Long.MAX_VALUE);
+      assertThat(bank.oldestUnread(offsets, "cheques")).isEqualTo(Long.MAX_VALUE);
+    }
+  }
+
+  private void appendBusySeconds(long untilMillis) {
+    lastMillis = untilMillis;
+    for (int ago = BUSY_SECONDS - 1; ago >= 0; ago--) {
+      long millis = untilMillis - ago * 1000L;
+      cheques.append(simulation.random(), millis);
+      IntStream.range(0, 2000).forEach(_ -> wires.append(simulation.random(), millis));
+    }
+  }
+
+  /** Three workers may each be left 4,096 events behind, which are six seconds' wires. */
+  private void assertReadTogether() {
+    Duration deadline = simulation.now().plusSeconds(60);
+    long wiresMillis;
+    do {
+      simulation.runFor(Duration.ofMillis(100));
+      List<String> offsets = offsets();
+      wiresMillis = bank.oldestUnread(offsets, "wires");
+      long chequesMillis = Math.min(lastMillis, bank.oldestUnread(offsets, "cheques"));
+      assertThat(chequesMillis - Math.max(wiresMillis, lastMillis - BUSY_SECONDS * 1000))
+          .isLessThan(12_000);
+      assertThat(simulation.now()).isLessThan(deadline);
+    } while (wiresMillis < lastMillis - BUSY_SECONDS * 1000 / 2);
+  }
+
+  private long nowMillis() {
+    return START_MILLIS + simulation.now().toMillis();
+  }
+
+  private void define(String sql) {
+    await(session().define(sql));
+  }
+
+  private List<String> offsets() {
+    return await(
+        session().latest().thenCompose(snapshot -> session().query(Bank.OFFSETS, snapshot)));
+  }
+
+  private <T> T await(CompletableFuture<T> operation) {
+    simulation.await("a statement", Duration.ofMinutes(2), operation::isDone);
+    return operation.join();
+  }
+
+  private Session session() {
+    return cluster.sessionOn(simulation.nodes().getFirst());
+  }
+}
