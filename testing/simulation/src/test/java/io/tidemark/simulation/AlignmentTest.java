@@ -35,6 +35,8 @@ class AlignmentTest {
   @ParameterizedTest
   @ValueSource(longs = {-HOUR_MILLIS, 0, HOUR_MILLIS})
   void afterAPauseOfAllNodes(long producersLeadMillis) {
+    wires.append(simulation.random(), nowMillis() + producersLeadMillis);
+    simulation.runFor(Duration.ofMillis(700));
     simulation.nodes().forEach(SimulatedNode::pause);
     simulation.runFor(Duration.ofSeconds(BUSY_SECONDS));
     appendBusySeconds(nowMillis() + producersLeadMillis);
@@ -60,7 +62,8 @@ class AlignmentTest {
     define("ALTER SOURCE cheques PAUSE");
     simulation.runFor(Duration.ofSeconds(2));
     appendBusySeconds(nowMillis() - HOUR_MILLIS);
-    define("ALTER SOURCE wires RESUME");
+    var _ = session().define("ALTER SOURCE wires RESUME");
+    simulation.runFor(Duration.ofMillis(20));
     define("ALTER SOURCE cheques RESUME");
     assertReadTogether();
   }
@@ -96,7 +99,9 @@ class AlignmentTest {
     lastMillis = untilMillis;
     for (int ago = BUSY_SECONDS - 1; ago >= 0; ago--) {
       long millis = untilMillis - ago * 1000L;
-      cheques.append(simulation.random(), millis);
+      if (ago % 5 == 4) {
+        cheques.append(simulation.random(), millis);
+      }
       IntStream.range(0, 2000).forEach(_ -> wires.append(simulation.random(), millis));
     }
   }
