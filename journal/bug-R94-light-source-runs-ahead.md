@@ -20,6 +20,9 @@
 **Costs.** A group waits an epoch or so for its readers after a recovery or a `RESUME`. After an outage of all its sources, one that stays away holds back the rest for 3 s.
 Two heavy sources with a long history can each gain only what the other has fetched ahead, or a second, in an epoch. That was not measured.
 
+**A second bug on the way.** `CriticalSourcesTest` then failed. A critical source that was let go at the very time of its rival got the same horizon, so the workers kept the two in step for good.
+Separate cuts now never share a horizon.
+
 **Considered and not built.** A horizon by the wall clock in every epoch would hold back fast producers and let slow ones through. A cap on the window would make a quiet month take hours.
 
 **Test.** `AlignmentTest`. Its pauses, its outage and its quiet month fail without the fix. Its `RESUME` passes either way, so only the tester's script shows that form.

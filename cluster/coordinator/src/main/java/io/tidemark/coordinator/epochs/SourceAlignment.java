@@ -137,6 +137,7 @@ final class SourceAlignment {
     final long behindMillis;
 
     final Map<RelationId, Long> horizons = new HashMap<>();
+    final Set<Long> usedHorizons = new HashSet<>();
     final Map<RelationId, ReadingPermit> permits = new HashMap<>();
     final SortedMap<RelationId, ViewError> unaligned = new TreeMap<>();
     final Map<Set<RelationId>, Cut> nextCuts = new HashMap<>();
@@ -161,7 +162,7 @@ final class SourceAlignment {
     void cut(SortedSet<RelationId> group) {
       RelationId last = hindrance(group);
       long oldestMillis = group.stream().mapToLong(this::oldestOf).min().orElseThrow();
-      long horizon = horizon(group, oldestMillis);
+      long horizon = unshared(horizon(group, oldestMillis));
       group.forEach(id -> horizons.put(id, horizon));
       permit(group, horizon);
       if (horizon == SourceReader.UNLIMITED
@@ -315,6 +316,15 @@ final class SourceAlignment {
       }
       nextCuts.put(group, cut);
       return after(oldestMillis, window);
+    }
+
+    /** Workers read sources with equal horizons in step, which must not happen by chance. */
+    private long unshared(long horizon) {
+      long own = horizon;
+      while (own != SourceReader.UNLIMITED && !usedHorizons.add(own)) {
+        own++;
+      }
+      return own;
     }
 
     /** A record from the future does not tell how long it has waited, but the log's ends do. */
