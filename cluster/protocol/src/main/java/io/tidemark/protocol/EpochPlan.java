@@ -1,6 +1,5 @@
 package io.tidemark.protocol;
 
-import java.util.Optional;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.NeededRecords;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

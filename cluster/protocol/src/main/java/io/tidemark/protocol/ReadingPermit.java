@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
 /**
- * Keeps a source from leaving behind those that it meets in views, where their common horizon
- * would let it.
+ * Keeps a source from leaving behind those that it meets in views, where their common horizon would
+ * let it.
  *
  * @param limitMillis events with later record times wait for a later epoch
  * @param issuedNanos when the epoch was planned, by the leader's clock

@@ -4,8 +4,8 @@ import io.tidemark.plan.Catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -123,8 +123,8 @@ final class Bank {
     return offsets.stream()
         .map(row -> row.split(" ", -1))
         .filter(fields -> fields[0].equals(source))
-        .map(fields ->
-            logs.get(source).next(Integer.parseInt(fields[1]), Long.parseLong(fields[2])))
+        .map(
+            fields -> logs.get(source).next(Integer.parseInt(fields[1]), Long.parseLong(fields[2])))
         .filter(Objects::nonNull)
         .mapToLong(EventLog.Event::timeMillis)
         .min()

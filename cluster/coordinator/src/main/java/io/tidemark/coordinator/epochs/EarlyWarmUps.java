@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
@@ -9,6 +8,7 @@ import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToWorker;
@@ -77,7 +77,7 @@ public final class EarlyWarmUps {
                 true,
                 0,
                 SourceReader.UNLIMITED,
- ReadingPermit.FREE,
+                ReadingPermit.FREE,
                 NeededRecords.NONE,
                 null,
                 false,

@@ -2,21 +2,20 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.TimeUnit;
-import io.tidemark.coordinator.epochs.ReaderReports.Standing;
-import io.tidemark.runtime.Clock;
-import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.coordinator.epochs.ReaderReports.Standing;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.RelationState;
 import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewPriority;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.WorkerGroups;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,6 +28,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +101,10 @@ final class SourceAlignment {
    *
    * @param unaligned an error for each view whose sources are not cut at the same time
    */
-  record Cuts(Map<RelationId, Long> horizons, Map<RelationId, ReadingPermit> permits, List<ViewError> unaligned) {}
+  record Cuts(
+      Map<RelationId, Long> horizons,
+      Map<RelationId, ReadingPermit> permits,
+      List<ViewError> unaligned) {}
 
   /**
    * Returns each source's horizon for the next epoch.
@@ -202,8 +205,7 @@ final class SourceAlignment {
               : ReadingPermit.FOREVER;
       for (RelationId source : group) {
         RelationId slowestOther = byReach.get(source.equals(byReach.getFirst()) ? 1 : 0);
-        permits.put(
-            source, new ReadingPermit(reach(slowestOther), nowNanos, validNanos));
+        permits.put(source, new ReadingPermit(reach(slowestOther), nowNanos, validNanos));
       }
     }
 

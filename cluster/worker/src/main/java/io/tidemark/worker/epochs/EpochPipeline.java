@@ -2,7 +2,6 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.Unread;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.Assignment;
@@ -12,6 +11,7 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.protocol.Unread;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;

@@ -2,11 +2,11 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.Timings;
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Unread;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.Unread;
 import io.tidemark.storage.Store;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -124,7 +124,9 @@ final class SourcePump {
       flushedBytes = 0;
       maxEpochBytes = roomInMemory(next) * membersPerReader(next);
       if (index == 0 && next.resting) {
-        next.plan.expiringPermit().ifPresent(permit -> renewAtRest(next, permit, Timings.LONGEST_REST));
+        next.plan
+            .expiringPermit()
+            .ifPresent(permit -> renewAtRest(next, permit, Timings.LONGEST_REST));
       }
       wake();
     });
@@ -133,12 +135,17 @@ final class SourcePump {
   /** No backlog gathers while this node runs and gets no events, so permits last through a rest. */
   private void renewAtRest(WorkerEpoch epoch, ReadingPermit permit, Duration left) {
     Duration step = Duration.ofNanos(permit.validNanos() / 2);
-    context.scope().runLater(lane.loop(), step, () -> {
-      if (epoch.equals(open) && epoch.resting && left.isPositive()) {
-        lane.workerSources().renew(permit);
-        renewAtRest(epoch, permit, left.minus(step));
-      }
-    });
+    context
+        .scope()
+        .runLater(
+            lane.loop(),
+            step,
+            () -> {
+              if (epoch.equals(open) && epoch.resting && left.isPositive()) {
+                lane.workerSources().renew(permit);
+                renewAtRest(epoch, permit, left.minus(step));
+              }
+            });
   }
 
   /** Ends the open epoch, which is this worker's last as a member. */

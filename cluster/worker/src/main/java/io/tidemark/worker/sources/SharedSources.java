@@ -1,9 +1,9 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Unread;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;

@@ -3,7 +3,6 @@ package io.tidemark.worker.sources;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
@@ -14,6 +13,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.WantedColumns;
+import io.tidemark.protocol.Unread;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;

@@ -2,8 +2,6 @@ package io.tidemark.worker.sources;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
@@ -19,6 +17,8 @@ import io.tidemark.plan.WantedColumns;
 import io.tidemark.plan.Watermark;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Unread;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
@@ -90,7 +90,8 @@ final class SourceReading implements AutoCloseable {
       Connectors connectors,
       Clock clock,
       Relation.Source source,
-      Runnable onArrival, PlanAge planAge,
+      Runnable onArrival,
+      PlanAge planAge,
       @Nullable OpeningTime opening) {
     this.opening = opening;
     this.clock = clock;

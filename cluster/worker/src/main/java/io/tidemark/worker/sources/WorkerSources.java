@@ -1,7 +1,5 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Unread;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
@@ -10,6 +8,8 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingPermit;
+import io.tidemark.protocol.Unread;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.TimeSlice;
@@ -89,7 +89,7 @@ public final class WorkerSources {
                       clock,
                       (Relation.Source) catalog.get(id),
                       onArrival,
- planAge,
+                      planAge,
                       catalog.hasPublishedReader(id) ? null : opening));
       WantedColumns columns = columnsRead.apply(feed.source());
       WatermarkPlan watermark = plan.watermarks().get(feed.source());

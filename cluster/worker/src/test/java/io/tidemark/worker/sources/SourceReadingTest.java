@@ -2,13 +2,13 @@ package io.tidemark.worker.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -44,12 +44,13 @@ class SourceReadingTest {
             0,
             0,
             ReadingPermit.FREE,
- NeededRecords.NONE,
+            NeededRecords.NONE,
             null,
             false,
             List.of());
     try (SourceReading reading =
-        new SourceReading(null, new ManualClock(), source, () -> {}, new PlanAge(new ManualClock()), null)) {
+        new SourceReading(
+            null, new ManualClock(), source, () -> {}, new PlanAge(new ManualClock()), null)) {
       reading.open(
           feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 

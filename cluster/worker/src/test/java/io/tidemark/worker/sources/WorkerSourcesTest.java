@@ -2,7 +2,6 @@ package io.tidemark.worker.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
@@ -18,6 +17,7 @@ import io.tidemark.plan.Relation;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
+import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -240,7 +240,7 @@ class WorkerSourcesTest {
                     0,
                     SourceReader.UNLIMITED,
                     ReadingPermit.FREE,
- NeededRecords.NONE,
+                    NeededRecords.NONE,
                     null,
                     false,
                     replays))
