@@ -3,6 +3,9 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.protocol.ToWorker;
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.plan.RelationState;
 import io.tidemark.protocol.RestorePoint;
@@ -97,6 +100,30 @@ class WatermarksTest {
     log.outdateSightings(false);
     send(2, 100);
     assertInTime(20, 20, 50, 100, 100, 100);
+    assertThat(watermark()).isEqualTo("90");
+  }
+
+  @Test
+  void theClusterRestsWhileARiseWaitsForALogThatIsDown() {
+    log.outdateSightings(true);
+    append(0, 100);
+    append(1, 100);
+    pass(10);
+    Set<Long> epochs = new HashSet<>();
+    cluster
+        .simulation
+        .network()
+        .dropIf(envelope -> {
+          if (envelope.message() instanceof ToWorker.Committed notice) {
+            epochs.add(notice.stamp().epoch());
+          }
+          return false;
+        });
+    pass(20);
+    assertThat(epochs).hasSizeBetween(3, 6);
+
+    log.outdateSightings(false);
+    pass(6);
     assertThat(watermark()).isEqualTo("90");
   }
 

@@ -459,7 +459,7 @@ public final class EpochDriver {
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings(), pacing);
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
-        || WatermarkPlanner.isAnyRising(next)
+        || WatermarkPlanner.isAnyRising(next, clock.wallMillis())
         || ViewError.withSuspensions(next.errors(), epoch.planned.catalog()).stream()
             .anyMatch(ViewError::passes)
         || epoch.results.stream()

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which watermark each view has in the epochs of one generation. */
 final class WatermarkPlanner {
+  private static final long SILENT_MILLIS = 5000;
+
   private final SourceWatch watch;
   private final Backfills builds;
   private SortedMap<RelationId, WatermarkPlan> last = Collections.emptySortedMap();
@@ -138,10 +140,17 @@ final class WatermarkPlanner {
             });
   }
 
-  /** Returns whether a watermark needs further epochs to come into force. */
-  static boolean isAnyRising(CommittedEpoch epoch) {
-    return epoch.sources().keySet().stream()
-        .map(epoch::watermarkOf)
-        .anyMatch(progress -> progress.micros() < progress.expectedMicros());
+  /**
+   * Returns whether a watermark needs further epochs to come into force. No epoch helps a rise that
+   * waits for a look at a log that is down.
+   */
+  static boolean isAnyRising(CommittedEpoch epoch, long wallMillis) {
+    return epoch.sources().values().stream()
+        .anyMatch(source -> {
+          WatermarkProgress progress = source.watermark();
+          boolean answers = wallMillis - source.sightedMillis() < SILENT_MILLIS;
+          return progress != null
+              && progress.micros() < (answers ? progress.expectedMicros() : progress.dueMicros());
+        });
   }
 }
