@@ -113,24 +113,41 @@ class KafkaTruncationTest extends TwoBrokers {
   }
 
   /** The copy dates the new leader by its first record that is left, at the source's offset. */
-  @Test
-  void butEventsMayHaveGoneWithTheLastRecordRead() throws Exception {
-    createCompacted("traceless", 3_600_000, List.of(2));
-    put("traceless", "a", 1);
-    site.createSource("traceless", "n INT", site.kafka.address(), "");
-    site.run("CREATE MATERIALIZED VIEW traceless_sum AS SELECT sum(n) FROM traceless");
-    site.cluster.killAll();
-    truncateLog("traceless", 0);
-    put("traceless", "b", 10);
-    put("traceless", "b", 100);
-    compactUntilOnlyOneIsLeft("traceless", "b");
-    move("traceless", 1);
-    site.restart();
-    await(() -> site.source("state", "traceless"), "stopped");
-    assertThat(site.query("TABLE traceless_sum")).isEqualTo("1");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butEventsMayHaveGoneWithTheLastRecordRead(boolean inAnOutage) throws Exception {
+    String name = "traceless_" + inAnOutage;
+    createCompacted(name, 3_600_000, List.of(2));
+    put(name, "a", 1);
+    site.createSource(name, "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW %s_sum AS SELECT sum(n) FROM %s".formatted(name, name));
+    if (inAnOutage) {
+      site.cluster.killAll();
+    } else {
+      pause(name);
+    }
+    truncateLog(name, 0);
+    put(name, "b", 10);
+    put(name, "b", 100);
+    compactUntilOnlyOneIsLeft(name, "b");
+    move(name, 1);
+    if (inAnOutage) {
+      site.restart();
+    } else {
+      site.run("ALTER SOURCE " + name + " RESUME");
+    }
+    await(() -> site.source("state", name), "stopped");
+    assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
 
-    site.run("ALTER SOURCE traceless RESUME WITH (history = 'available')");
-    site.await("TABLE traceless_sum", "101");
+    site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
+    if (inAnOutage) {
+      site.await("TABLE " + name + "_sum", "101");
+    } else {
+      // The leader has seen the truncation itself, which is more than a gap.
+      await(() -> site.source("state", name), "stopped");
+      assertThat(site.source("error", name)).contains("truncated");
+      assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
+    }
   }
 
   @Test
