@@ -26,3 +26,6 @@ Where the log before the offset is still there, as with `start_at`, a search bac
 `testing/known-bugs/sources/lost-event-passes-for-a-fence.py` shows it.
 
 [A transaction that ends behind an open one](gaps.md#counting-fences-across-fetches) gives the same bytes as a loss until the open one ends. The source now stops after that, but has served rows without the record.
+
+**Tried in vain.** A marker without records was allowed to stand only for an inherited fence, which rules out the first reading above. That also stopped harmless logs
+in `FenceSearchTest.fencesPassWhereverTheirTransactionsFollow`, where a transaction begins in a partition and writes nothing there. Nor could it help once `a` writes again.

@@ -11,4 +11,5 @@ Surveying the whole partition again for each part would have needed no checksums
 
 **Cost.** In that case only, the later parts are fetched once more.
 
-**What is left.** [Compaction during an outage](gaps.md#k47-has-no-simple-rule) still stops a source.
+**A relapse.** The [comparison of keys](comparing-keys.md) first came before that second survey, and would have stopped such a read of several partitions under a short `delete.retention.ms`.
+Reading found that, and `SeenDeletesTest.itNeedsNoComparisonOfKeysForThat` was seen to fail for it.

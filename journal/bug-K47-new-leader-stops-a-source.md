@@ -18,3 +18,7 @@ Committing each partition's replicas would find most copies, but not a replaced 
 **Cost.** One more request in that case. A copy that still has some record of our epoch is believed again, so K46 has that case back if it all happens in an outage.
 
 **What is left.** A harmless move to a new replica still stops a resting source, if no record of its last leader was left to copy. [The other forms](gaps.md#k47-has-no-simple-rule) remain too.
+
+**A lead** said that `DeleteRecords` and then a broker's kill had stopped paused sources. On one broker, 24 planned and 180 random histories of writes, pauses, trims and kills stopped none.
+It repeated only for a source that appends, whose last record read had been compacted under a later leader. The trim removes the earlier leaders from the broker's list at once,
+but the log's new start is saved only once a minute. After the kill the log therefore looks like such a new copy, and gives the same answers as if it had been truncated. So that stop stays too.

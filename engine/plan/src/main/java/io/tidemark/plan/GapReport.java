@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param passedOnTrust whether it has passed one by the topic's settings alone, at offsets that it
  *     does not know to be committed
+ * @param surveys whether it looks through a partition ahead of what it delivers
  */
-public record GapReport(List<Question> questions, boolean passedOnTrust) {
-  public static final GapReport NONE = new GapReport(List.of(), false);
+public record GapReport(List<Question> questions, boolean passedOnTrust, boolean surveys) {
+  public static final GapReport NONE = new GapReport(List.of(), false, false);
 
   /**
    * A partition waits at an offset until the leader has found that it still has the keys of its

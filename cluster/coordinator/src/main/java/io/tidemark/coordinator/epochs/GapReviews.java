@@ -123,6 +123,7 @@ public final class GapReviews implements AutoCloseable {
     boolean isMoot =
         !source.equals(state.history().newestCatalog().find(source.id()).orElse(null))
             || !isRead(source)
+ || watch.isDown(source.id())
             || (review.questions.isEmpty()
                 ? !open.isEmpty()
                 : review.questions.stream().noneMatch(open::contains));
@@ -168,8 +169,7 @@ public final class GapReviews implements AutoCloseable {
     settings.inherit(progress.deleteRetentions());
     KeyComparison comparison =
         new KeyComparison(
-            platform,
-            connectors,
+new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom(), connectors),
             source,
             !questions.isEmpty(),
             platform.memory().heapBytes() / HEAP_BYTES_PER_KEY,

@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.random.RandomGenerator;
+import io.tidemark.runtime.Network;
+import io.tidemark.runtime.Clock;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
@@ -7,7 +10,6 @@ import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator.KeyPage;
-import io.tidemark.runtime.Platform;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -30,6 +32,8 @@ final class KeyComparison {
   private static final int NAMED_KEYS = 5;
   private static final long PAUSE_MILLIS = 20;
 
+  record Means(Clock clock, Network network, RandomGenerator random, Connectors connectors) {}
+
   /** What the leader knows at present. */
   record Latest(
       Stamp stamp, Placement placement, SourceProgress progress, SourceMonitor.Found found) {}
@@ -42,8 +46,7 @@ final class KeyComparison {
 
   final Relation.Source source;
 
-  private final Platform platform;
-  private final Connectors connectors;
+  private final Means means;
   private final boolean partitionsWait;
   private final long mostKeys;
   private final Queue<KeyPage> pages = new ConcurrentLinkedQueue<>();
@@ -58,14 +61,12 @@ final class KeyComparison {
    * @param mostKeys about how many it holds at once. A partition with more is read several times.
    */
   KeyComparison(
-      Platform platform,
-      Connectors connectors,
+      Means means,
       Relation.Source source,
       boolean partitionsWait,
       long mostKeys,
       Latest latest) {
-    this.platform = platform;
-    this.connectors = connectors;
+    this.means = means;
     this.source = source;
     this.partitionsWait = partitionsWait;
     this.mostKeys = mostKeys;
@@ -109,7 +110,7 @@ final class KeyComparison {
 
   /** Returns false if there are several partitions, and they have too many keys. */
   private boolean tryTogether(List<Integer> partitions, SortedMap<Integer, Vanished> vanished) {
-    StoredKeys stored = new StoredKeys(platform, this, partitions, false);
+    StoredKeys stored = new StoredKeys(means, this, partitions, false);
     while (stored.hasNext()) {
       UnseenKeys unseen = new UnseenKeys(source, nextPrints(stored));
       if (stored.hasNext() && partitions.size() > 1) {
@@ -139,7 +140,7 @@ final class KeyComparison {
    * is read up to where it ends by then, unless all keys turn up sooner.
    */
   private void read(List<Integer> partitions, UnseenKeys unseen) {
-    try (SourceReader reader = connectors.reader(source, new BitSet())) {
+    try (SourceReader reader = means.connectors.reader(source, new BitSet())) {
       var _ = reader.onArrival(news::release);
       for (int partition : partitions) {
         Latest now = latest;
@@ -177,10 +178,10 @@ final class KeyComparison {
    * on must also have committed the deletes that it had fetched before they expired.
    */
   private void awaitSource(List<Integer> partitions) {
-    long readMillis = platform.clock().wallMillis();
+    long readMillis = means.clock().wallMillis();
     while (latest.found.askedMillis() <= readMillis) {
       pause();
-      readMillis = Math.min(readMillis, platform.clock().wallMillis());
+      readMillis = Math.min(readMillis, means.clock().wallMillis());
     }
     long[] ends = latest.found.ends();
     while (!partitionsWait
@@ -192,7 +193,7 @@ final class KeyComparison {
   /** Notes the rows that were not seen, and have not changed since. */
   private void name(
       List<Integer> partitions, UnseenKeys unseen, SortedMap<Integer, Vanished> vanished) {
-    StoredKeys stored = new StoredKeys(platform, this, partitions, true);
+    StoredKeys stored = new StoredKeys(means, this, partitions, true);
     while (stored.hasNext()) {
       KeyPage page = stored.next();
       for (int row = 0; row < page.prints().length; row++) {

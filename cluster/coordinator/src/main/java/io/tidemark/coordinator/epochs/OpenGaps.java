@@ -15,6 +15,7 @@ public final class OpenGaps {
   private final List<Question> cleared = new ArrayList<>();
   private List<Question> asked = List.of();
   private @Nullable Relation askedAs;
+  private boolean surveys;
 
   /** Counts the epochs in which a reader has passed a gap on trust. */
   private long trustCount;
@@ -25,6 +26,7 @@ public final class OpenGaps {
   /** Takes an epoch's reports, and the source as that epoch had it. */
   void hear(Relation source, List<GapReport> reports) {
     askedAs = source;
+    surveys = reports.stream().anyMatch(GapReport::surveys);
     asked = reports.stream().flatMap(report -> report.questions().stream()).toList();
     cleared.retainAll(asked);
     trustCount += reports.stream().anyMatch(GapReport::passedOnTrust) ? 1 : 0;
@@ -71,9 +73,10 @@ public final class OpenGaps {
 
   /** Returns what some of the source's partitions wait for, or null. */
   public @Nullable String whyHeld(Relation source) {
-    return unanswered(source).isEmpty()
-        ? null
-        : "it waits while its keys are compared with the topic's, since compaction has removed unread records"
+    if (unanswered(source).isEmpty()) {
+      return surveys ? "it waits while it looks through the rest of a compacted partition" : null;
+    }
+    return "it waits while its keys are compared with the topic's, since compaction has removed unread records"
             + (rest == null || rest.trouble == null ? "" : ": " + rest.trouble);
   }
 }

@@ -3,7 +3,6 @@ package io.tidemark.coordinator.epochs;
 import io.tidemark.protocol.ToCoordinator.KeyPage;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
-import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,7 +21,7 @@ final class StoredKeys {
 
   private record Asked(int shard, byte @Nullable [] after, long nanos) {}
 
-  private final Platform platform;
+  private final KeyComparison.Means means;
   private final RandomGenerator random;
   private final KeyComparison comparison;
   private final List<Integer> partitions;
@@ -30,12 +29,12 @@ final class StoredKeys {
   private final Map<Long, Asked> open = new HashMap<>();
   private int nextShard;
 
-  StoredKeys(Platform platform, KeyComparison comparison, List<Integer> partitions, boolean named) {
-    this.platform = platform;
+  StoredKeys(KeyComparison.Means means, KeyComparison comparison, List<Integer> partitions, boolean named) {
+    this.means = means;
     this.comparison = comparison;
     this.partitions = partitions;
     this.named = named;
-    random = platform.newRandom();
+    random = means.random();
   }
 
   boolean hasNext() {
@@ -62,7 +61,7 @@ final class StoredKeys {
       }
       Map.copyOf(open)
           .forEach((id, asked) -> {
-            if (platform.clock().nanos() - asked.nanos > PATIENCE_NANOS) {
+            if (means.clock().nanos() - asked.nanos > PATIENCE_NANOS) {
               ask(id, asked.shard, asked.after);
             }
           });
@@ -70,11 +69,11 @@ final class StoredKeys {
   }
 
   private void ask(long id, int shard, byte @Nullable [] after) {
-    open.put(id, new Asked(shard, after, platform.clock().nanos()));
+    open.put(id, new Asked(shard, after, means.clock().nanos()));
     KeyComparison.Latest latest = comparison.latest();
     List<NodeId> replicas = latest.placement().shards().get(shard).inSync();
     if (!replicas.isEmpty()) {
-      platform
+      means
           .network()
           .send(
               replicas.get(random.nextInt(replicas.size())),

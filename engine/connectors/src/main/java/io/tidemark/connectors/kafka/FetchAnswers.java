@@ -261,23 +261,13 @@ final class FetchAnswers {
       GapSurvey survey =
           holes.surveyFor(
               leader.id(), partition.index, asked.offset(), fetched, data.highWatermark(), first);
-      try {
-        if (survey == null
-            && !holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
-            && gapRule.hasGap(asked, fetched)
-            && !passesGap(
-                asked,
-                fetched,
-                clearance,
-                request ->
-                    new Clearance(request, leader.id(), data.highWatermark(), sent, clearance))) {
+      if (survey == null
+          && !holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
+          && gapRule.hasGap(asked, fetched)) {
+        survey = clearance == null ? holes.surveyOfPart(leader.id(), partition.index, asked.offset()) : clearance.surveyFor(asked.offset());
+        Function<Clearance.Request, Clearance> begin = request -> new Clearance(request, leader.id(), data.highWatermark(), sent, clearance);
+        if (survey == null && !passesGap(asked, fetched, clearance, begin)) {
           return Next.GO_ON;
-        }
-      } catch (UnreadableLog loss) {
-        // It costs another pass, so it is the last resort.
-        survey = holes.surveyOfPart(leader.id(), partition.index, asked.offset());
-        if (survey == null) {
-          throw loss;
         }
       }
       if (survey != null) {
@@ -325,13 +315,7 @@ final class FetchAnswers {
       Function<Clearance.Request, Clearance> begin)
       throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
-    GapSurvey survey = clearance == null ? null : clearance.surveyFor(asked.offset());
-    if (survey != null) {
-      synchronized (partitions) {
-        partition.survey = survey;
-      }
-      return false;
-    } else if (clearance != null && clearance.covers(asked.offset(), fetched)) {
+    if (clearance != null && clearance.covers(asked.offset(), fetched)) {
       return true;
     }
     GapRule.Verdict verdict = gapRule.judge(asked, fetched, clearance);

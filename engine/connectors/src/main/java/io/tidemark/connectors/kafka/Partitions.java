@@ -308,7 +308,7 @@ final class Partitions {
           partition.trustedBefore
               > (partition.index < committed.length ? committed[partition.index] : 0);
     }
-    return new GapReport(questions, trusted);
+    return new GapReport(questions, trusted, all().stream().anyMatch(each -> each.survey != null));
   }
 
   /** See {@link PartitionBuffer#review}. */

@@ -90,7 +90,7 @@ class ClearanceTest implements SourceReader.Sink {
     log = "--.-.-.-" + ".-".repeat(20);
     answer(questions);
     readToEnd();
-    assertThat(reader.gaps()).isEqualTo(new GapReport(List.of(), true));
+    assertThat(reader.gaps()).isEqualTo(new GapReport(List.of(), true, false));
 
     reader.watch(LogHoles.NONE, new long[] {log.length()});
     assertThat(reader.gaps()).isEqualTo(GapReport.NONE);

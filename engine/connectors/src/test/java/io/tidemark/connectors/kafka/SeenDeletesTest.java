@@ -23,8 +23,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SeenDeletesTest implements SourceReader.Sink {
   private static final String LOG = ".-".repeat(40_000);
 
+  private NeededRecords needs = new NeededRecords(2, 1, 2, new long[1], List.of());
+
   @Test
   void theReadGoesOnWhileAllDeletesAreThere() throws IOException {
+    assertThat(readWhileItBecomes(LOG)).isEqualTo(LOG.length());
+  }
+
+  /** The leader would stop it if the topic has several partitions. */
+  @Test
+  void itNeedsNoComparisonOfKeysForThat() throws IOException {
+    needs = needs.clearing(List.of());
     assertThat(readWhileItBecomes(LOG)).isEqualTo(LOG.length());
   }
 
@@ -53,12 +62,13 @@ class SeenDeletesTest implements SourceReader.Sink {
             }
           };
       try (SourceReader reader = source.reader(surroundings, new WantedColumns(new BitSet()))) {
-        reader.needs(new NeededRecords(2, 1, 2, new long[1], List.of()));
+        reader.needs(needs);
         reader.watch(LogHoles.NONE, new long[1]);
         reader.seek(identity, 0, 0);
         TestTopic.await(() -> {
           var _ = reader.poll(5000, SourceReader.UNLIMITED, this);
           return reader.failureKind() == SourceFailure.Kind.RECORDS_GONE
+              || !reader.gaps().questions().isEmpty()
               || reader.position(0) == LOG.length();
         });
         return reader.position(0);
