@@ -241,8 +241,7 @@ new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom
   }
 
   /**
-   * A delete in another partition than its key's row takes no record along, so no comparison shows
-   * it. With several partitions, the settings that were seen must therefore have kept all deletes.
+   * A delete with other key bytes than its row, or in another partition, takes no record along, so no comparison shows it. The settings that were seen must therefore have kept all deletes.
    */
   private static boolean isLoss(Review review, Question question, Latest latest) {
     if (review.vanished.resultNow().containsKey(question.partition())) {
@@ -250,7 +249,6 @@ new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom
           || mustHaveAllKeys(review.comparison.source, latest, question.partition());
     }
     return question.doubt() != null
-        && latest.found().ends().length > 1
         && question.sinceMillis() <= review.deletesGoneMillis;
   }
 

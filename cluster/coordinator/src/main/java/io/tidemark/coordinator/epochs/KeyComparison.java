@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Clock;
@@ -140,7 +141,7 @@ final class KeyComparison {
    * is read up to where it ends by then, unless all keys turn up sooner.
    */
   private void read(List<Integer> partitions, UnseenKeys unseen) {
-    try (SourceReader reader = means.connectors.reader(source, new BitSet())) {
+    try (SourceReader reader = means.connectors.reader(withoutWaits(), new BitSet())) {
       var _ = reader.onArrival(news::release);
       for (int partition : partitions) {
         Latest now = latest;
@@ -156,6 +157,15 @@ final class KeyComparison {
         reader.unassign(partition);
       }
     }
+  }
+
+  /** The source may have passed a record whose schema the registry lacks, and would wait for it now. */
+  private Relation.Source withoutWaits() {
+    Map<String, String> options = new TreeMap<>(source.options());
+    if (options.containsKey("registry") && !"json".equalsIgnoreCase(options.get("format"))) {
+      options.put("unknown_schema", "reject");
+    }
+    return source.with(options, false);
   }
 
   private boolean isAtEnd(SourceReader reader) {

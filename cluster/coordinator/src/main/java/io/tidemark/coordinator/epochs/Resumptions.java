@@ -10,7 +10,6 @@ import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.Statement;
 import io.tidemark.plan.Transactions;
-import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SourceProgress;
@@ -258,12 +257,7 @@ public final class Resumptions {
     if (resume.skipsGaps() && (failure == null || missesRecords(failure))) {
       return skipGaps(source, progress, found);
     }
-    // A trial knows only the settings, while the source will compare its keys at that gap.
     return failure == null
-            || (missesRecords(failure)
-                && Upserts.feed(source)
-                && found.cleanup().known()
-                && progress.deletesGoneMillis() != 0)
         ? GO_ON
         : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));
   }

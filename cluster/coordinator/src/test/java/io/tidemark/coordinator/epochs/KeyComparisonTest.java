@@ -51,7 +51,7 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
   private static final int SHARDS = 40;
   private static final Relation.Source SOURCE =
       new Relation.Source(
-          new RelationId(1), "items", List.of(new Column("k", SqlType.BIGINT)), List.of(0), Map.of(), false);
+          new RelationId(1), "items", List.of(new Column("k", SqlType.BIGINT)), List.of(0), Map.of("format", "avro", "registry", "registry", "unknown_schema", "wait"), false);
 
   private record Row(int key, int partition, int version) {
     Batch asEvent() {
@@ -186,6 +186,7 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
 
   @Override
   public SourceReader reader(Relation.Source source, BitSet columns) {
+    assertThat(source.options()).containsEntry("unknown_schema", "reject");
     return this;
   }
 

@@ -94,7 +94,7 @@ final class Clearance {
   /** Ends the wait if the leader has answered, or the time is up. Returns whether it has. */
   boolean endWait(List<GapReport.Question> cleared, long nowNanos) {
     long waitedNanos = nowNanos - began.nanos();
-    if (phase == Phase.CLEARED || phase == Phase.GIVEN_UP) {
+    if (isOver()) {
       return false;
     } else if (cleared.contains(request.question)) {
       phase = Phase.CLEARED;
@@ -109,7 +109,11 @@ final class Clearance {
 
   /** Returns whether the wait is so long past that the next gap may have another. */
   boolean isSpent(long nowNanos) {
-    return (phase == Phase.CLEARED || phase == Phase.GIVEN_UP) && nowNanos - restsUntilNanos >= 0;
+    return isOver() && nowNanos - restsUntilNanos >= 0;
+  }
+
+  boolean isOver() {
+    return phase == Phase.CLEARED || phase == Phase.GIVEN_UP;
   }
 
   private boolean isCleared(long offset) {

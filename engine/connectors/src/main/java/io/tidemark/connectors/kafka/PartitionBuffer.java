@@ -202,6 +202,11 @@ final class PartitionBuffer {
     return clearance == null || clearance.offset() != fetchOffset ? null : clearance.question();
   }
 
+  /** Returns whether it has nothing to deliver until a gap is cleared. It then holds no other back. */
+  boolean waitsAtGap() {
+    return clearance != null && !clearance.isOver() && position == clearance.offset();
+  }
+
   /** Takes the leader's answers, and forgets a clearance that is of no more use. */
   void review(List<GapReport.Question> cleared, long nowNanos) {
     if (clearance != null && clearance.endWait(cleared, nowNanos)) {

@@ -321,7 +321,7 @@ final class Partitions {
     long oldestMillis = SourceReader.UNLIMITED;
     for (PartitionBuffer partition : all()) {
       events += partition.eventsLeft();
-      if (obstacleOf(partition) == null) {
+      if (obstacleOf(partition) == null && !partition.waitsAtGap()) {
         oldestMillis = Math.min(oldestMillis, partition.oldestMillis());
       }
     }

@@ -72,6 +72,12 @@ class ClearanceTest implements SourceReader.Sink {
   }
 
   @Test
+  void aPartitionThatWaitsHoldsNoOtherBack() {
+    awaitQuestion(2);
+    assertThat(reader.backlog().oldestMillis()).isEqualTo(SourceReader.UNLIMITED);
+  }
+
+  @Test
   void aDeleteThatExpiresAfterTheQuestionNeedsAnother() {
     retentionMillis = 0;
     List<GapReport.Question> first = awaitQuestion(2);
