@@ -11,7 +11,7 @@ but stop sources at ordinary failovers.
 **Fix.** A gap now waits for [a comparison of the stored keys with the topic](comparing-keys.md). That case then stops the source, which names the key.
 A source of an earlier release gets one comparison after the upgrade, which found the delete that 0.1.0 had missed (R35).
 
-**Test.** `KafkaLogTest.afterAnOutageOnlyTheSourcesStopWhoseKeysHaveVanished`, which fails without the comparison, `ClearanceTest` and `KeyComparisonTest`.
+**Test.** `KafkaLogTest.aKeyThatHasVanishedStopsTheSourceWhateverTheSettingsSay`, `ClearanceTest` and `KeyComparisonTest`.
 
 **What is left.** [No comparison shows](comparing-keys.md#what-it-cannot-show) a delete in another partition than its key's row, or of a key that retention had taken.
-`testing/known-bugs/sources/unseen-retention-hides-a-delete-in-another-partition.py` shows the first. It used to stop the source if the setting changed in an outage, as every gap then did.
+`testing/known-bugs/sources/unseen-retention-hides-a-delete-in-another-partition.py` shows the first.

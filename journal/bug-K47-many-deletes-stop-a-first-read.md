@@ -11,5 +11,5 @@ Surveying the whole partition again for each part would have needed no checksums
 
 **Cost.** In that case only, the later parts are fetched once more.
 
-**A relapse.** The [comparison of keys](comparing-keys.md) first came before that second survey, and would have stopped such a read of several partitions under a short `delete.retention.ms`.
+**A relapse.** The [comparison of keys](comparing-keys.md) first came before that second survey, and would have stopped such a read under a short `delete.retention.ms`.
 Reading found that, and `SeenDeletesTest.itNeedsNoComparisonOfKeysForThat` was seen to fail for it.

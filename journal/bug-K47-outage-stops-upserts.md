@@ -1,4 +1,4 @@
-# K47: harmless compaction in an outage stopped upsert sources
+# K47: harmless compaction in an outage stops upsert sources
 
 **Found by** the fix of [K1](bug-K1-missed-compacted-deletes.md), whose known cost it was.
 
@@ -6,9 +6,9 @@
 
 **Cause.** Nobody had seen `delete.retention.ms` meanwhile, so any gap may have held a delete.
 
-**Fix.** The source now [compares its keys with the topic's](comparing-keys.md), and goes on if all are there.
+**Tried, and taken back.** At b413ebb8 the source went on if [a comparison](comparing-keys.md) found all its keys in the topic. That passed the reproduction,
+and three pauses, five restarts and seven freezes under load gave no stop and right totals.
 
-**Test.** `KafkaLogTest.afterAnOutageOnlyTheSourcesStopWhoseKeysHaveVanished`, and `anUpsertSourcePassesAHarmlessGapThoughNobodyCouldWatchForHowLongDeletesWereKept`, which used to expect the stop.
-
-**What is left.** A source with rows whose records retention has taken still stops, since each of them may have been deleted.
-`testing/known-bugs/sources/harmless-compaction-in-an-outage-stops-upserts.py` shows that.
+But a delete in another partition than its row, or with other key bytes, takes no record along. With the setting lowered and raised during the outage, such a delete expired, and its row was served in silence, where 0.4.0 stops.
+The log and the settings are then the same as after harmless compaction. So no rule can end this stop without admitting that wrong answer, and the stop stays.
+`testing/known-bugs/sources/harmless-compaction-in-an-outage-stops-upserts.py` shows it.

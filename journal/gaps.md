@@ -9,7 +9,7 @@ Yet Redpanda's transactions, an endless `delete.retention.ms` and tiered storage
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
 | The first view of a compacted topic of events | It needs `history = 'available'`. | Passing the gaps from before the source was created. The view would count less in silence, and the source would have to store where the log then ended. |
-| Settings during an outage ([K1](bug-K1-missed-compacted-deletes.md)) | After 5 s in which no leader saw them, any delete may be gone (`SettingsWatch`). A reader trusted a setting for that long already. | Reading the topic again and dropping the keys that it lacks. It was [built later](comparing-keys.md), but stops for those keys. |
+| Settings during an outage ([K1](bug-K1-missed-compacted-deletes.md)) | After 5 s in which no leader saw them, any delete may be gone (`SettingsWatch`). A reader trusted a setting for that long already. | Reading the topic again and dropping the keys that it lacks. Such a comparison was [built later](comparing-keys.md), but cannot show every delete. |
 | A delete that expires during a first read | The survey counts the deletes of a partition, [in parts](bug-K47-many-deletes-stop-a-first-read.md), and a fetch with gaps must still have them. A checksum of them is committed, so another reader can survey them again. If the checksum differs, the read must be younger than `delete.retention.ms`. | Only that age. A first read under a short or hidden setting would always stop. |
 | Redpanda's fences | A missing offset for each transaction that follows, if the topic was never seen compacted. The cluster's id or the topic's settings must be Redpanda's. | The same on any broker: compaction that was on only during an outage made Kafka's gap pass (K45). Any broker while the topic is watched, which [let Kafka's own losses pass](bug-K45-loss-passes-for-a-fence.md). Only the id, which a proxy may replace. Any gap under `cleanup.policy = delete`, which hides a lost segment and a policy that was changed back. One offset just before a transaction's first batch, which two producers at once break. |
 | A truncation that the broker does not report | Ask each later leader `OffsetForLeaderEpoch` before fetching from it (`LeaderEpochCheck`). The record before the position must not be of an earlier epoch either, since a log that never had ours names the end of an earlier one. | Only comparing that record's epoch. It missed a record that compaction had removed (K46), and a log that had grown back to the same end. |
@@ -60,4 +60,4 @@ A transaction whose own fence is not counted can still stand for one lost offset
 ## K47 has no simple rule
 
 Trusting a `delete.retention.ms` that is the same before and after an outage is what lost deletes in K1. A record that compaction removed leaves no key
-behind, so nothing shows whether it was a value or a delete. Only reading the topic again and comparing all keys could tell, which [is now done](comparing-keys.md).
+behind, so nothing shows whether it was a value or a delete. Only reading the topic again and comparing all keys could tell, and [not even that in every case](bug-K47-outage-stops-upserts.md), so the stop stays.

@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
 """While the cluster is down, compaction removes an overwritten value from a topic that keeps deletes for a day.
-Retention has taken the record of another key before.
 
 Right: the upsert source goes on, since it has lost nothing.
-Wrong: it stops, because nobody saw the topic's settings meanwhile, and that other key may have been deleted.
+Wrong: it stops, because nobody saw the topic's settings meanwhile.
 """
 from rig import Short, bar, until
 
@@ -12,12 +11,10 @@ def check(rig):
     rig.start_broker()
     cluster = rig.cluster().up("--nodes", 1)
     sql, kafka = cluster.session(), rig.producer()
-    kafka.create("items", configs={"cleanup.policy": "compact,delete", "segment.ms": 500, "min.compaction.lag.ms": 6000, "min.cleanable.dirty.ratio": 0.01})
-    kafka.send("items", b"old", b'{"price":1}')
+    kafka.create("items", configs={"cleanup.policy": "compact", "segment.ms": 500, "min.compaction.lag.ms": 6000, "min.cleanable.dirty.ratio": 0.01})
     kafka.send("items", b"a", b'{"price":1}')
     sql.query(rig.source("items", "sku text PRIMARY KEY, price bigint", envelope="upsert"))
-    sql.query("CREATE MATERIALIZED VIEW prices AS SELECT sku, price FROM items WHERE sku = 'a'")
-    kafka.delete_before("items", 1)
+    sql.query("CREATE MATERIALIZED VIEW prices AS SELECT sku, price FROM items")
 
     cluster.down()
     overwritten = kafka.send("items", b"a", b'{"price":2}')

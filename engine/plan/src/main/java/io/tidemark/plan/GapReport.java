@@ -1,7 +1,6 @@
 package io.tidemark.plan;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What an upsert source's reader says of the gaps that may hide a delete.
@@ -18,9 +17,6 @@ public record GapReport(List<Question> questions, boolean passedOnTrust, boolean
    * stored rows.
    *
    * @param id tells it from earlier ones at that offset
-   * @param sinceMillis the deletes from this time on may be unread, by the leader's clock
-   * @param doubt why the topic's settings may have let such a delete go, or null
    */
-  public record Question(
-      long id, int partition, long offset, long sinceMillis, @Nullable String doubt) {}
+  public record Question(long id, int partition, long offset) {}
 }

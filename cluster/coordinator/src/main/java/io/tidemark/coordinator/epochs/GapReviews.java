@@ -49,7 +49,6 @@ public final class GapReviews implements AutoCloseable {
       KeyComparison comparison,
       List<Question> questions,
       long trustCount,
-      long deletesGoneMillis,
       long beganNanos,
       CompletableFuture<SortedMap<Integer, Vanished>> vanished) {}
 
@@ -154,19 +153,11 @@ public final class GapReviews implements AutoCloseable {
       return;
     }
     List<Integer> partitions =
-        questions.isEmpty()
-            ? IntStream.range(0, offsets.length)
-                .filter(p -> mustHaveAllKeys(source, latest, p))
-                .boxed()
-                .toList()
-            : questions.stream()
-                .filter(each ->
-                    each.doubt() != null || mustHaveAllKeys(source, latest, each.partition()))
-                .map(Question::partition)
-                .toList();
-    SettingsWatch settings = watch.settings(source.id());
-    settings.see(latest.found());
-    settings.inherit(progress.deleteRetentions());
+        (questions.isEmpty()
+            ? IntStream.range(0, offsets.length).boxed()
+            : questions.stream().map(Question::partition))
+        .filter(partition -> mustHaveAllKeys(source, latest, partition))
+        .toList();
     KeyComparison comparison =
         new KeyComparison(
 new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom(), connectors),
@@ -180,7 +171,6 @@ new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom
             comparison,
             questions,
             gaps.trustCount(),
-            settings.deletesGoneMillis(platform.clock().wallMillis()),
             nowNanos,
             CompletableFuture.supplyAsync(() -> comparison.compare(partitions), threads)));
   }
@@ -214,20 +204,14 @@ new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom
     // A reader that has gone on meanwhile may have read the delete of a key that seems lost.
     List<Question> questions =
         review.questions.stream().filter(gaps.unanswered(source)::contains).toList();
-    SortedMap<Integer, Vanished> vanished = review.vanished.resultNow();
+    List<Integer> waiting = questions.stream().map(Question::partition).toList();
     String loss =
-        review.questions.isEmpty()
-            ? vanished.entrySet().stream()
-                .filter(lost -> mustHaveAllKeys(source, latest, lost.getKey()))
-                .map(lost -> describe(lost.getKey(), lost.getValue(), null))
-                .findFirst()
-                .orElse(null)
-            : questions.stream()
-                .filter(each -> isLoss(review, each, latest))
-                .map(each ->
-                    describe(each.partition(), vanished.get(each.partition()), each.doubt()))
-                .findFirst()
-                .orElse(null);
+        review.vanished.resultNow().entrySet().stream()
+            .filter(lost -> review.questions.isEmpty() || waiting.contains(lost.getKey()))
+            .filter(lost -> mustHaveAllKeys(source, latest, lost.getKey()))
+            .map(lost -> describe(lost.getKey(), lost.getValue()))
+            .findFirst()
+            .orElse(null);
     gaps.rest(loss == null ? nowNanos : nowNanos + RETRY_NANOS, restedNanos, null);
     if (loss != null) {
       log.accept(
@@ -240,29 +224,9 @@ new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom
     }
   }
 
-  /**
-   * A delete with other key bytes than its row, or in another partition, takes no record along, so no comparison shows it. The settings that were seen must therefore have kept all deletes.
-   */
-  private static boolean isLoss(Review review, Question question, Latest latest) {
-    if (review.vanished.resultNow().containsKey(question.partition())) {
-      return question.doubt() != null
-          || mustHaveAllKeys(review.comparison.source, latest, question.partition());
-    }
-    return question.doubt() != null
-        && question.sinceMillis() <= review.deletesGoneMillis;
-  }
-
-  private static String describe(int partition, @Nullable Vanished lost, @Nullable String doubt) {
-    return "compaction has removed unread records of partition %d, and may have removed deletes%s: %s; RESUME WITH (history = 'available') goes on without them"
-        .formatted(
-            partition,
-            lost == null
-                ? " of keys from other partitions"
-                : ", since it lacks %d of the stored keys, such as %s"
-                    .formatted(lost.count, String.join(", ", lost.examples)),
-            doubt == null
-                ? "reading must have trailed by more than the delete.retention.ms of that time"
-                : doubt);
+  private static String describe(int partition, Vanished lost) {
+    return "partition %d lacks %d of the stored keys, such as %s, so compaction may have removed deletes that were unread for longer than delete.retention.ms; RESUME WITH (history = 'available') goes on without them"
+        .formatted(partition, lost.count, String.join(", ", lost.examples));
   }
 
   @Override

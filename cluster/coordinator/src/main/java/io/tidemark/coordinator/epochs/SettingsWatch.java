@@ -15,7 +15,6 @@ final class SettingsWatch {
   private long unwatchedMillis;
   private long inheritedMillis = -1;
   private boolean hasBridged;
-  private boolean hasInherited;
   private Cleanup last = Cleanup.UNKNOWN;
 
   /** For each value that {@code delete.retention.ms} has had, until when it may have held. */
@@ -36,19 +35,8 @@ final class SettingsWatch {
     }
   }
 
-  /**
-   * Adds the values that earlier leaders have committed. The last may hold until the first look.
-   */
+  /** Adds the values that earlier leaders have committed. */
   void inherit(SortedMap<Long, Long> committed) {
-    if (!hasInherited) {
-      long lastMillis = committed.values().stream().reduce(0L, Math::max);
-      committed.forEach((value, untilMillis) -> {
-        if (untilMillis == lastMillis) {
-          retentions.merge(value, Math.max(untilMillis, firstSeenMillis), Math::max);
-        }
-      });
-      hasInherited = firstSeenMillis != 0;
-    }
     committed.forEach(retentions::putIfAbsent);
   }
 

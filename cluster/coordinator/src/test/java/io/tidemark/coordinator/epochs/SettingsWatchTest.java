@@ -57,8 +57,7 @@ class SettingsWatchTest {
     watch.inherit(new TreeMap<>(Map.of(3000L, COMMITTED, 5000L, 50_000L)));
     assertThat(watch.deletesGoneMillis(101_000)).isEqualTo(98_000);
     assertThat(watch.retentions()).containsOnlyKeys(3000L, 90_000L);
-    // It may have held until this leader's first look.
-    assertThat(watch.deletesGoneMillis(105_000)).isEqualTo(101_000);
+    assertThat(watch.deletesGoneMillis(105_000)).isEqualTo(COMMITTED);
   }
 
   private void seeRetention(long millis, long retentionMillis) {

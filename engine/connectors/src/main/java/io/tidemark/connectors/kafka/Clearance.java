@@ -22,9 +22,9 @@ final class Clearance {
    * What the {@link GapRule} asks for.
    *
    * @param patienceMillis after this the reader goes on by the topic's settings alone
-   * @param trails whether deletes that are unread may go at any time
+   * @param unwatchedMillis the end of the last time in which nobody saw those settings
    */
-  record Request(GapReport.Question question, long patienceMillis, boolean trails)
+  record Request(GapReport.Question question, long patienceMillis, long unwatchedMillis)
       implements GapRule.Verdict {}
 
   private enum Phase {
@@ -34,11 +34,7 @@ final class Clearance {
     GIVEN_UP
   }
 
-  final int broker;
-
-  /** How many there have been in a row at this offset. */
-  final int attempt;
-
+  private final int broker;
   private final Request request;
   private final Moment began;
   private final long end;
@@ -47,12 +43,11 @@ final class Clearance {
   private Phase phase = Phase.SURVEYING;
   private long restsUntilNanos;
 
-  Clearance(Request request, int broker, long logEnd, Moment began, @Nullable Clearance last) {
+  Clearance(Request request, int broker, long logEnd, Moment began) {
     this.request = request;
     this.broker = broker;
     this.began = began;
     end = logEnd;
-    attempt = last != null && last.offset() == offset() ? last.attempt + 1 : 1;
     whole = surveyOf(new LogHoles.Deletes(offset(), end, 0));
   }
 
@@ -138,15 +133,13 @@ final class Clearance {
         && whole.deletes.areAllIn(offset, fetched);
   }
 
-  /**
-   * Returns a moment from which on the deletes after an offset last as long as the topic's settings
-   * say, or null. That does not hold for those whose end the cleaner had fixed by then.
-   */
-  @Nullable Moment deletesKnown(long offset, long wallMillis) {
-    return phase == Phase.CLEARED
-            && (offset >= whole.deletes.end()
-                || (!request.trails && wallMillis < whole.deletes.firstExpiryMillis()))
-        ? began
-        : null;
+  /** Returns a moment before which no delete after an offset was written, or null. */
+  @Nullable Moment deletesKnown(long offset) {
+    return phase == Phase.CLEARED && offset >= whole.deletes.end() ? began : null;
+  }
+
+  /** Its survey tells nothing of other replicas or earlier offsets, and may have met an outage. */
+  boolean appliesTo(int leader, long offset, long unwatchedMillis) {
+    return leader == broker && offset >= offset() && unwatchedMillis <= request.unwatchedMillis;
   }
 }

@@ -23,9 +23,6 @@ final class FetchAnswers {
   /** How often to ask again a broker that knows of fewer leaders than the records read show. */
   private static final int MAX_OUTDATED_FETCHES = 200;
 
-  /** How often in a row compaction may remove further deletes while a partition waits. */
-  private static final int MAX_CLEARANCES = 5;
-
   /** What to do after an answer. */
   enum Next {
     GO_ON,
@@ -240,7 +237,7 @@ final class FetchAnswers {
       brought = holes.upToEndOfPart(partition.index, asked.offset(), brought);
       Clearance clearance;
       synchronized (partitions) {
-        clearance = partition.clearanceAt(leader.id());
+        clearance = partition.clearanceAt(leader.id(), gapRule.unwatchedMillis());
       }
       brought = clearance == null ? brought : clearance.cut(asked.offset(), brought);
       FetchedBatches fetched =
@@ -265,7 +262,7 @@ final class FetchAnswers {
           && !holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
           && gapRule.hasGap(asked, fetched)) {
         survey = clearance == null ? holes.surveyOfPart(leader.id(), partition.index, asked.offset()) : clearance.surveyFor(asked.offset());
-        Function<Clearance.Request, Clearance> begin = request -> new Clearance(request, leader.id(), data.highWatermark(), sent, clearance);
+        Function<Clearance.Request, Clearance> begin = request -> new Clearance(request, leader.id(), data.highWatermark(), sent);
         if (survey == null && !passesGap(asked, fetched, clearance, begin)) {
           return Next.GO_ON;
         }
@@ -322,17 +319,12 @@ final class FetchAnswers {
     if (!(verdict instanceof Clearance.Request request)) {
       return verdict == GapRule.Plain.PASS;
     }
-    String doubt = request.question().doubt();
     synchronized (partitions) {
-      if (clearance != null && doubt == null) {
+      if (clearance != null) {
         partition.trustedBefore = fetched.all().getLast().nextOffset();
         return true;
       }
-      Clearance next = begin.apply(request);
-      if (next.attempt > MAX_CLEARANCES) {
-        throw GapRule.loss(asked, "deletes: " + doubt);
-      }
-      partition.await(next, fetched.all().getLast().nextOffset());
+      partition.await(begin.apply(request), fetched.all().getLast().nextOffset());
       return false;
     }
   }

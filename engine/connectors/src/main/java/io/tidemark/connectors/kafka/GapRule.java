@@ -138,6 +138,11 @@ final class GapRule {
     return requireNonNullElse(needed.deletes.cleared(), List.of());
   }
 
+  /** See {@link NeededRecords#unwatchedMillis}. */
+  long unwatchedMillis() {
+    return needed.deletes.unwatchedMillis();
+  }
+
   /** Returns whether the batches lack a record that may be needed. */
   boolean hasGap(FetchAnswers.Asked asked, FetchedBatches fetched) {
     NeededRecords deletes = needed.deletes;
@@ -148,7 +153,7 @@ final class GapRule {
                 asked.partition().index, asked.partition().continuity.firstUnread(asked.offset())));
   }
 
-  /** Judges the batches by the topic's settings, and throws if nothing else could excuse a gap. */
+  /** Judges the batches by the topic's settings, and throws unless those excuse their gaps. */
   Verdict judge(FetchAnswers.Asked asked, FetchedBatches fetched, @Nullable Clearance clearance)
       throws UnreadableLog {
     Needed latest = needed;
@@ -170,7 +175,7 @@ final class GapRule {
     // The leader's word may have been long on its way, which only this node's clock can show.
     long nowMillis = Math.max(leaderMillis, clock.wallMillis());
     long behindMillis = nowMillis - sinceMillis;
-    Moment surveyed = clearance == null ? null : clearance.deletesKnown(asked.offset(), nowMillis);
+    Moment surveyed = clearance == null ? null : clearance.deletesKnown(asked.offset());
     for (Moment known : Arrays.asList(asked.deletesKnown(), surveyed)) {
       if (known != null) {
         long ageMillis = known.ageMillis(clock);
@@ -192,22 +197,16 @@ final class GapRule {
     }
     awaited = false;
     rechecked = false;
-    String doubt = isExcused ? null : doubt(settings, compacted, trails);
-    if (deletes.cleared() != null && compacted && settings.known()) {
-      long leftMillis = settings.deleteRetentionMillis() - Math.max(0, behindMillis);
-      return new Clearance.Request(
-          new GapReport.Question(
-              clock.nanos(),
-              asked.partition().index,
-              asked.offset(),
-              Math.min(sinceMillis, leaderMillis - behindMillis),
-              doubt),
-          isExcused ? Math.min(LONGEST_WAIT_MILLIS, leftMillis / 2) : Long.MAX_VALUE,
-          trails);
-    } else if (isExcused) {
-      return Plain.PASS;
+    if (!isExcused) {
+      throw loss(asked, "deletes: " + doubt(settings, compacted, trails));
     }
-    throw loss(asked, "deletes: " + doubt);
+    long leftMillis = settings.deleteRetentionMillis() - Math.max(0, behindMillis);
+    return deletes.cleared() == null
+        ? Plain.PASS
+        : new Clearance.Request(
+            new GapReport.Question(clock.nanos(), asked.partition().index, asked.offset()),
+            Math.min(LONGEST_WAIT_MILLIS, leftMillis / 2),
+            deletes.unwatchedMillis());
   }
 
   private static String doubt(Cleanup settings, boolean compacted, boolean trails) {
@@ -222,7 +221,7 @@ final class GapRule {
         : "reading trailed by more than the topic's delete.retention.ms before that was raised, or while nobody could watch that setting";
   }
 
-  static UnreadableLog loss(FetchAnswers.Asked asked, String what) {
+  private static UnreadableLog loss(FetchAnswers.Asked asked, String what) {
     return new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
         "compaction has removed records after offset %d, and may have removed %s; RESUME WITH (history = 'available') goes on without them"

@@ -216,9 +216,9 @@ final class PartitionBuffer {
     }
   }
 
-  /** Returns the clearance, unless it is of another replica, or of a later offset. */
-  @Nullable Clearance clearanceAt(int broker) {
-    if (clearance != null && (clearance.broker != broker || clearance.offset() > fetchOffset)) {
+  /** Returns the clearance, if it still applies. */
+  @Nullable Clearance clearanceAt(int broker, long unwatchedMillis) {
+    if (clearance != null && !clearance.appliesTo(broker, fetchOffset, unwatchedMillis)) {
       clearance = null;
     }
     return clearance;

@@ -24,7 +24,6 @@ final class SeenDeletes {
   private int[] deletes = {};
   private int size;
   private int listedPart;
-  private long firstExpiryMillis = Long.MAX_VALUE;
   private boolean isListWhole = true;
   private final Sum all = new Sum();
   private final List<Sum> parts = new ArrayList<>(List.of(new Sum()));
@@ -57,7 +56,6 @@ final class SeenDeletes {
     if (parts.getLast().batches == MOST_LISTED) {
       parts.add(new Sum());
     }
-    firstExpiryMillis = Math.min(firstExpiryMillis, batch.deleteHorizonMs().orElse(Long.MAX_VALUE));
     all.add(batch, count);
     parts.getLast().add(batch, count);
     if (parts.size() == 1) {
@@ -73,11 +71,6 @@ final class SeenDeletes {
   /** Returns the offset after the last batch that has any, or 0. */
   long end() {
     return all.end;
-  }
-
-  /** Returns the earliest end that the cleaner had fixed for any, by its broker's clock. */
-  long firstExpiryMillis() {
-    return firstExpiryMillis;
   }
 
   /** Returns the digest of all, listed or not, or null if there are none. */

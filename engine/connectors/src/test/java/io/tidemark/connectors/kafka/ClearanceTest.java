@@ -78,21 +78,38 @@ class ClearanceTest implements SourceReader.Sink {
   }
 
   @Test
-  void aDeleteThatExpiresAfterTheQuestionNeedsAnother() {
-    retentionMillis = 0;
-    List<GapReport.Question> first = awaitQuestion(2);
-    log = "--.-.-..-";
-    answer(first);
-    readUntil(() -> reader.position(0) > 2);
-    assertThat(awaitQuestion(6).getFirst().doubt()).contains("delete.retention.ms of 0");
+  void noAnswerCouldClearAGapAfterAnOutage() {
+    unwatchedMillis = sinceMillis + 1;
+    assertThat(failure()).contains("nobody could watch");
   }
 
   @Test
-  void afterAnOutageLaterGapsPassOnTrustWhichIsReportedUntilTheyAreCommitted() {
-    unwatchedMillis = sinceMillis + 1;
-    answer(List.of());
+  void norOneWhoseDeletesMayHaveExpired() {
+    retentionMillis = 0;
+    assertThat(failure()).contains("delete.retention.ms of 0");
+  }
+
+  @Test
+  void anOutageDuringTheWaitVoidsTheAnswer() {
     List<GapReport.Question> questions = awaitQuestion(2);
-    assertThat(questions.getFirst().doubt()).contains("nobody could watch");
+    unwatchedMillis = Long.MAX_VALUE;
+    answer(questions);
+    readUntil(() -> reader.failure().isPresent() || reader.position(0) > 2);
+    assertThat(reader.position(0)).isEqualTo(2);
+  }
+
+  @Test
+  void aDeleteThatGoesAfterTheSurveyIsNotCleared() {
+    List<GapReport.Question> questions = awaitQuestion(2);
+    log = "--.-...-";
+    answer(questions);
+    readToEnd();
+    assertThat(reader.gaps().passedOnTrust()).isTrue();
+  }
+
+  @Test
+  void laterGapsPassOnTrustWhichIsReportedUntilTheyAreCommitted() {
+    List<GapReport.Question> questions = awaitQuestion(2);
     log = "--.-.-.-" + ".-".repeat(20);
     answer(questions);
     readToEnd();
@@ -115,6 +132,12 @@ class ClearanceTest implements SourceReader.Sink {
     readUntil(() -> !reader.gaps().questions().isEmpty() || reader.position(0) > offset);
     assertThat(reader.position(0)).isEqualTo(offset);
     return reader.gaps().questions();
+  }
+
+  private String failure() {
+    answer(List.of());
+    readUntil(() -> reader.failure().isPresent() || !reader.gaps().questions().isEmpty());
+    return reader.failure().orElse("");
   }
 
   private void readToEnd() {

@@ -30,7 +30,6 @@ class SeenDeletesTest implements SourceReader.Sink {
     assertThat(readWhileItBecomes(LOG)).isEqualTo(LOG.length());
   }
 
-  /** The leader would stop it if the topic has several partitions. */
   @Test
   void itNeedsNoComparisonOfKeysForThat() throws IOException {
     needs = needs.clearing(List.of());

@@ -184,32 +184,27 @@ class KafkaLogTest extends TwoBrokers {
     assertThat(site.source("error", "outage")).contains("delete.retention.ms");
   }
 
-  /** All three topics have the same settings before and after the outage. */
+  /** A change of the settings between two looks cannot be timed, so the log is edited instead. */
   @Test
-  void afterAnOutageOnlyTheSourcesStopWhoseKeysHaveVanished() throws Exception {
-    for (String name : List.of("whole", "robbed", "respelled")) {
-      readTwoKeys(name, 3_600_000);
-    }
-    site.producer.send(new ProducerRecord<>("whole", "", "no JSON")).get();
-    put("respelled", "\"a\"", 3);
-    site.await("SELECT n FROM respelled_rows", "2,3");
-    site.cluster.killAll();
-    put("whole", "b", 3);
-    put("whole", "b", 4);
-    compactUntilOnlyOneIsLeft("whole", "b");
-    for (var lost : Map.of("robbed", "a", "respelled", "\"a\"").entrySet()) {
-      keepDeletes(lost.getKey(), 1);
-      put(lost.getKey(), lost.getValue(), null);
-      compactUntilGone(lost.getKey(), lost.getValue());
-      keepDeletes(lost.getKey(), 3_600_000);
-    }
-    site.restart();
+  void aKeyThatHasVanishedStopsTheSourceWhateverTheSettingsSay() throws Exception {
+    create(new NewTopic("robbed", Map.of(0, List.of(1))).configs(Map.of("cleanup.policy", "compact")));
+    Path segment = site.kafka.logDir().resolve("robbed-0/00000000000000000000.log");
+    put("robbed", "b", 1);
+    long value = Files.size(segment);
+    put("robbed", "a", 2);
+    site.createSource("robbed", "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
+    site.run("CREATE MATERIALIZED VIEW robbed_rows AS SELECT k FROM robbed");
+    pause("robbed");
+    long delete = Files.size(segment);
+    put("robbed", "a", null);
+    put("robbed", "c", 3);
+    hideBatch(segment, value);
+    hideBatch(segment, delete);
 
-    site.await("SELECT k, n FROM whole_rows WHERE n > 0", "a|1,b|4");
-    for (String name : List.of("robbed", "respelled")) {
-      await(() -> site.source("state", name), "stopped");
-      assertThat(site.source("error", name)).contains("lacks 1 of the stored keys, such as (a)");
-    }
+    site.run("ALTER SOURCE robbed RESUME");
+    await(() -> site.source("state", "robbed"), "stopped");
+    assertThat(site.source("error", "robbed")).contains("lacks 1 of the stored keys, such as (a)");
+    assertThat(site.query("TABLE robbed_rows")).isEqualTo("a,b");
   }
 
   @Test
@@ -289,7 +284,7 @@ class KafkaLogTest extends TwoBrokers {
   }
 
   @Test
-  void anUpsertSourcePassesAHarmlessGapThoughNobodyCouldWatchForHowLongDeletesWereKept()
+  void aGapStopsAnUpsertSourceIfNobodyCouldWatchForHowLongDeletesWereKept()
       throws Exception {
     readTwoKeys("unwatched", 3_600_000);
     move("unwatched", 2);
@@ -310,6 +305,9 @@ class KafkaLogTest extends TwoBrokers {
         1L);
 
     site.run("ALTER SOURCE unwatched RESUME");
+    await(() -> site.source("state", "unwatched"), "stopped");
+    assertThat(site.source("error", "unwatched")).contains("nobody could watch");
+    site.run("ALTER SOURCE unwatched RESUME WITH (history = 'available')");
     site.await("SELECT k FROM unwatched_rows", "a,b,c,filler");
   }
 
@@ -329,10 +327,7 @@ class KafkaLogTest extends TwoBrokers {
       var _ = producer.send(new ProducerRecord<>("damaged", "{\"n\": 100}"));
       producer.commitTransaction();
     }
-    // No checksum covers a batch's offset, and the broker passes over one that is too low.
-    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
-      file.write(ByteBuffer.allocate(Long.BYTES), secondBatch);
-    }
+    hideBatch(segment, secondBatch);
     site.run("ALTER SOURCE damaged RESUME");
     await(() -> site.source("state", "damaged"), "stopped");
     assertThat(site.source("error", "damaged")).contains("the broker may also have lost them");
@@ -455,6 +450,13 @@ class KafkaLogTest extends TwoBrokers {
     assertThatThrownBy(() ->
             site.run("CREATE OR REPLACE MATERIALIZED VIEW spread_rows AS SELECT k, n FROM anew"))
         .hasMessageContaining("compaction has removed records before source anew could read them");
+  }
+
+  /** No checksum covers a batch's offset, and one that is too low is passed over. */
+  private static void hideBatch(Path segment, long position) throws Exception {
+    try (FileChannel file = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(Long.BYTES), position);
+    }
   }
 
   private static void keepDeletes(String topic, int millis) throws Exception {
