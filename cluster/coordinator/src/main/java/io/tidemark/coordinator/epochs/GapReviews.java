@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,7 +121,7 @@ public final class GapReviews implements AutoCloseable {
     boolean isMoot =
         !source.equals(state.history().newestCatalog().find(source.id()).orElse(null))
             || !isRead(source)
- || watch.isDown(source.id())
+            || watch.isDown(source.id())
             || (review.questions.isEmpty()
                 ? !open.isEmpty()
                 : review.questions.stream().noneMatch(open::contains));
@@ -154,13 +153,14 @@ public final class GapReviews implements AutoCloseable {
     }
     List<Integer> partitions =
         (questions.isEmpty()
-            ? IntStream.range(0, offsets.length).boxed()
-            : questions.stream().map(Question::partition))
-        .filter(partition -> mustHaveAllKeys(source, latest, partition))
-        .toList();
+                ? IntStream.range(0, offsets.length).boxed()
+                : questions.stream().map(Question::partition))
+            .filter(partition -> mustHaveAllKeys(source, latest, partition))
+            .toList();
     KeyComparison comparison =
         new KeyComparison(
-new KeyComparison.Means(platform.clock(), platform.network(), platform.newRandom(), connectors),
+            new KeyComparison.Means(
+                platform.clock(), platform.network(), platform.newRandom(), connectors),
             source,
             !questions.isEmpty(),
             platform.memory().heapBytes() / HEAP_BYTES_PER_KEY,

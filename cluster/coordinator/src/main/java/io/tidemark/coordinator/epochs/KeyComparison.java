@@ -1,9 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Map;
-import java.util.random.RandomGenerator;
-import io.tidemark.runtime.Network;
-import io.tidemark.runtime.Clock;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
@@ -11,10 +7,13 @@ import io.tidemark.plan.Relation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator.KeyPage;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +21,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +62,7 @@ final class KeyComparison {
    * @param mostKeys about how many it holds at once. A partition with more is read several times.
    */
   KeyComparison(
-      Means means,
-      Relation.Source source,
-      boolean partitionsWait,
-      long mostKeys,
-      Latest latest) {
+      Means means, Relation.Source source, boolean partitionsWait, long mostKeys, Latest latest) {
     this.means = means;
     this.source = source;
     this.partitionsWait = partitionsWait;
@@ -159,7 +155,9 @@ final class KeyComparison {
     }
   }
 
-  /** The source may have passed a record whose schema the registry lacks, and would wait for it now. */
+  /**
+   * The source may have passed a record whose schema the registry lacks, and would wait for it now.
+   */
   private Relation.Source withoutWaits() {
     Map<String, String> options = new TreeMap<>(source.options());
     if (options.containsKey("registry") && !"json".equalsIgnoreCase(options.get("format"))) {

@@ -77,6 +77,6 @@ public final class OpenGaps {
       return surveys ? "it waits while it looks through the rest of a compacted partition" : null;
     }
     return "it waits while its keys are compared with the topic's, since compaction has removed unread records"
-            + (rest == null || rest.trouble == null ? "" : ": " + rest.trouble);
+        + (rest == null || rest.trouble == null ? "" : ": " + rest.trouble);
   }
 }

@@ -29,7 +29,11 @@ final class StoredKeys {
   private final Map<Long, Asked> open = new HashMap<>();
   private int nextShard;
 
-  StoredKeys(KeyComparison.Means means, KeyComparison comparison, List<Integer> partitions, boolean named) {
+  StoredKeys(
+      KeyComparison.Means means,
+      KeyComparison comparison,
+      List<Integer> partitions,
+      boolean named) {
     this.means = means;
     this.comparison = comparison;
     this.partitions = partitions;

@@ -2,13 +2,10 @@ package io.tidemark.coordinator.epochs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Timeout;
-import java.time.Duration;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.fakes.ManualClock;
-import io.tidemark.types.Column;
 import io.tidemark.plan.KeyPrints;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.Upserts;
@@ -21,6 +18,7 @@ import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Network;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -28,6 +26,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Stamp;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.KeyCodec;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -42,6 +41,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -51,7 +51,12 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
   private static final int SHARDS = 40;
   private static final Relation.Source SOURCE =
       new Relation.Source(
-          new RelationId(1), "items", List.of(new Column("k", SqlType.BIGINT)), List.of(0), Map.of("format", "avro", "registry", "registry", "unknown_schema", "wait"), false);
+          new RelationId(1),
+          "items",
+          List.of(new Column("k", SqlType.BIGINT)),
+          List.of(0),
+          Map.of("format", "avro", "registry", "registry", "unknown_schema", "wait"),
+          false);
 
   private record Row(int key, int partition, int version) {
     Batch asEvent() {
@@ -112,7 +117,8 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
 
   private List<String> vanished(int mostKeys) {
     long[] zeros = new long[3];
-    var shards = Collections.nCopies(SHARDS, new ShardPlacement(self(), List.of(), List.of(self())));
+    var shards =
+        Collections.nCopies(SHARDS, new ShardPlacement(self(), List.of(), List.of(self())));
     var latest =
         new KeyComparison.Latest(
             Stamp.ORIGIN,
@@ -121,7 +127,9 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
             new SourceMonitor.Found("log", zeros, zeros, Long.MAX_VALUE));
     var means = new KeyComparison.Means(clock, this, new Random(1), this);
     comparison = new KeyComparison(means, SOURCE, true, mostKeys, latest);
-    return comparison        .compare(List.of(0, 1, 2)).values().stream().flatMap(lost -> lost.examples.stream()).toList();
+    return comparison.compare(List.of(0, 1, 2)).values().stream()
+        .flatMap(lost -> lost.examples.stream())
+        .toList();
   }
 
   @Override
@@ -130,7 +138,8 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
     int skipped = order.after() == null ? 0 : order.after().length;
     List<Row> rows =
         stored.stream()
-            .filter(row -> row.key % SHARDS == order.shard() && order.partitions().contains(row.partition))
+            .filter(row ->
+                row.key % SHARDS == order.shard() && order.partitions().contains(row.partition))
             .skip(skipped)
             .limit(5)
             .toList();
@@ -209,5 +218,6 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
   }
 
   @Override
-  public <M> void listen(Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {}
+  public <M> void listen(
+      Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {}
 }

@@ -261,8 +261,12 @@ final class FetchAnswers {
       if (survey == null
           && !holes.hasOnlyOldGaps(partition.index, asked.offset(), fetched)
           && gapRule.hasGap(asked, fetched)) {
-        survey = clearance == null ? holes.surveyOfPart(leader.id(), partition.index, asked.offset()) : clearance.surveyFor(asked.offset());
-        Function<Clearance.Request, Clearance> begin = request -> new Clearance(request, leader.id(), data.highWatermark(), sent);
+        survey =
+            clearance == null
+                ? holes.surveyOfPart(leader.id(), partition.index, asked.offset())
+                : clearance.surveyFor(asked.offset());
+        Function<Clearance.Request, Clearance> begin =
+            request -> new Clearance(request, leader.id(), data.highWatermark(), sent);
         if (survey == null && !passesGap(asked, fetched, clearance, begin)) {
           return Next.GO_ON;
         }

@@ -202,7 +202,9 @@ final class PartitionBuffer {
     return clearance == null || clearance.offset() != fetchOffset ? null : clearance.question();
   }
 
-  /** Returns whether it has nothing to deliver until a gap is cleared. It then holds no other back. */
+  /**
+   * Returns whether it has nothing to deliver until a gap is cleared. It then holds no other back.
+   */
   boolean waitsAtGap() {
     return clearance != null && !clearance.isOver() && position == clearance.offset();
   }

@@ -187,12 +187,14 @@ class KafkaLogTest extends TwoBrokers {
   /** A change of the settings between two looks cannot be timed, so the log is edited instead. */
   @Test
   void aKeyThatHasVanishedStopsTheSourceWhateverTheSettingsSay() throws Exception {
-    create(new NewTopic("robbed", Map.of(0, List.of(1))).configs(Map.of("cleanup.policy", "compact")));
+    create(
+        new NewTopic("robbed", Map.of(0, List.of(1))).configs(Map.of("cleanup.policy", "compact")));
     Path segment = site.kafka.logDir().resolve("robbed-0/00000000000000000000.log");
     put("robbed", "b", 1);
     long value = Files.size(segment);
     put("robbed", "a", 2);
-    site.createSource("robbed", "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
+    site.createSource(
+        "robbed", "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
     site.run("CREATE MATERIALIZED VIEW robbed_rows AS SELECT k FROM robbed");
     pause("robbed");
     long delete = Files.size(segment);
@@ -284,8 +286,7 @@ class KafkaLogTest extends TwoBrokers {
   }
 
   @Test
-  void aGapStopsAnUpsertSourceIfNobodyCouldWatchForHowLongDeletesWereKept()
-      throws Exception {
+  void aGapStopsAnUpsertSourceIfNobodyCouldWatchForHowLongDeletesWereKept() throws Exception {
     readTwoKeys("unwatched", 3_600_000);
     move("unwatched", 2);
     pause("unwatched");
