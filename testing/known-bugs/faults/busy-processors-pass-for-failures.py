@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Sixteen nodes that share two processors take each other for failed, although nothing fails.
+"""Nodes that get hardly any CPU time take each other for failed, although nothing fails.
 
-Right: one generation lasts through a minute of small writes, and no connection drops. CONTROL=1 has three nodes.
+Steps: three nodes share one processor with 24 busy loops, while a client creates views and writes.
+Right: no new generation begins, and no connection drops. CONTROL=1 has no busy loops.
 """
 import os
 import time
@@ -10,18 +11,21 @@ from rig import Short, bar
 
 
 def check(rig):
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:2])
-    nodes = 3 if os.environ.get("CONTROL") else 16
-    sql = rig.cluster().up("--nodes", nodes, "--no-warm-up", "--timeout", 300, memory="384m").session()
-    sql.read("CREATE TABLE IF NOT EXISTS t (n int)")
-    sql.read("CREATE MATERIALIZED VIEW IF NOT EXISTS v AS SELECT n, count(*) FROM t GROUP BY n")
-    since, end = sql.read("SELECT now()")[0], time.monotonic() + 60
-    refusals = []
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:1])
+    cluster = rig.cluster().up("--shards", 16, "--no-warm-up", "--timeout", 300)
+    sql = cluster.session(timeout=300)
+    sql.read("CREATE TABLE t (n int)")
+    sql.query("SET statement_timeout = '8s'")
+    signs = {sign: cluster.logged(sign) for sign in ("Starting generation", "has read nothing")}
+    for _ in range(0 if os.environ.get("CONTROL") else 24):
+        rig.spawn("loop", ["sh", "-c", "while :; do :; done"], start_new_session=True)
+    end = time.monotonic() + 40
     while time.monotonic() < end:
-        refusals += filter(None, [sql.refusal("INSERT INTO t SELECT generate_series(1, 1000)")])
-    causes = sql.read(f"SELECT cause FROM tidemark.incidents WHERE kind = 'stall' AND started_at > '{since}' AND cause ~ 'failed|no coordinator'")
-    if causes or refusals:
-        raise Short(f"{len(causes)} stalls name a failure, and {len(refusals)} writes were refused: {(causes + refusals)[0]}")
+        sql.refusal(f"CREATE MATERIALIZED VIEW v{time.monotonic_ns()} AS SELECT n, count(*) FROM t GROUP BY n")
+        sql.refusal("INSERT INTO t SELECT generate_series(1, 1000)")
+    generations, drops = (cluster.logged(sign) - before for sign, before in signs.items())
+    if generations or drops:
+        raise Short(f"{generations} generations began, and {drops} connections dropped")
     return "no failure was seen"
 
 

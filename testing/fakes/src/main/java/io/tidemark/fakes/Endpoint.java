@@ -57,6 +57,11 @@ final class Endpoint implements Network {
   }
 
   @Override
+  public boolean isShortOfCpu() {
+    return network.isShortOfCpu();
+  }
+
+  @Override
   public <M> void listen(
       Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
     receivers.add(channel, type, executor, receiver);

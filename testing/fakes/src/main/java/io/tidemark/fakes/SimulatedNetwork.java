@@ -37,6 +37,7 @@ public final class SimulatedNetwork {
   private Function<Envelope, Duration> extraDelay = envelope -> Duration.ZERO;
   private long minDelayNanos = 50_000;
   private long maxDelayNanos = 1_000_000;
+  private boolean isShortOfCpu;
   private double lossRate;
   private double lateRate;
   private long maxLateNanos;
@@ -94,6 +95,15 @@ public final class SimulatedNetwork {
   /** Has a node tell all who ask that it is only busy, even while it is paused. */
   public void showAsBusy(NodeId node) {
     busy.add(node);
+  }
+
+  /** Has all nodes find that they wait long for a CPU. */
+  public void showShortageOfCpu() {
+    isShortOfCpu = true;
+  }
+
+  boolean isShortOfCpu() {
+    return isShortOfCpu;
   }
 
   boolean isBusy(NodeId node) {

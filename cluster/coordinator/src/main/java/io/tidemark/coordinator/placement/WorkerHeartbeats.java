@@ -192,7 +192,13 @@ public final class WorkerHeartbeats {
     return silentNanos > timings.silence().toNanos() / 3
         && silenceBudget.allows(node, silentNanos, known.size())
         && !isPrompt(node)
-        && network.isBusy(node, Channel.WORKER);
+        && (network.isBusy(node, Channel.WORKER) || mayBeStarved(node, silentNanos));
+  }
+
+  private boolean mayBeStarved(NodeId node, long silentNanos) {
+    return silentNanos < Network.STARVED_SILENCE.toNanos()
+        && network.isShortOfCpu()
+        && !network.isUnreachable(node, Channel.WORKER);
   }
 
   /** Returns whether the node's heartbeat is on time. */

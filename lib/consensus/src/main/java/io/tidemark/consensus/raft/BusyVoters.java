@@ -1,5 +1,7 @@
 package io.tidemark.consensus.raft;
 
+import io.tidemark.runtime.Network;
+import java.util.function.BooleanSupplier;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -19,9 +21,11 @@ final class BusyVoters {
 
   private final Clock clock;
   private final Predicate<NodeId> isBusy;
+  private final BooleanSupplier isShortOfCpu;
   private final Map<NodeId, Long> heardNanos = new HashMap<>();
 
-  BusyVoters(Clock clock, Predicate<NodeId> isBusy) {
+  BusyVoters(Clock clock, Predicate<NodeId> isBusy, BooleanSupplier isShortOfCpu) {
+    this.isShortOfCpu = isShortOfCpu;
     this.clock = clock;
     this.isBusy = isBusy;
   }
@@ -33,8 +37,11 @@ final class BusyVoters {
   /** Asks only those that have fallen silent. */
   boolean includeAnyOf(List<NodeId> voters) {
     long now = clock.nanos();
+    long excusedNanos = isShortOfCpu.getAsBoolean() ? Network.STARVED_SILENCE.toNanos() : 0;
     return voters.stream()
-        .anyMatch(voter ->
-            now - heardNanos.getOrDefault(voter, now) > SILENCE_NANOS && isBusy.test(voter));
+        .anyMatch(voter -> {
+          long silentNanos = now - heardNanos.getOrDefault(voter, now);
+          return silentNanos > SILENCE_NANOS && (isBusy.test(voter) || silentNanos < excusedNanos);
+        });
   }
 }

@@ -16,7 +16,7 @@ class FastTimeTest {
   @CsvSource({"true, false, 150", "false, false, 1000", "true, true, 1000"})
   void onlyTheSilenceOfABusyLeaderDoesNotCount(boolean isBusy, boolean isHeard, int countedMillis) {
     ManualClock clock = new ManualClock();
-    BusyVoters busy = new BusyVoters(clock, _ -> isBusy);
+    BusyVoters busy = new BusyVoters(clock, _ -> isBusy, () -> false);
     FastTime time =
         new FastTime(
             clock,

@@ -1,5 +1,7 @@
 package io.tidemark.runtime.net;
 
+import io.tidemark.runtime.Network;
+import java.time.Duration;
 import io.netty.channel.EventLoop;
 import io.tidemark.types.MemoryPool;
 import java.net.InetSocketAddress;
@@ -117,13 +119,17 @@ final class Link {
     Address target = address;
     hello = greeting.get();
     var attempt =
-        new PeerConnection(hello, outbox, isPeerBusy, (end, reason) -> ended(target, end, reason));
+        new PeerConnection(hello, outbox, this::isSilenceExcused, (end, reason) -> ended(target, end, reason));
     connection = attempt;
     // A slow name server must not hold up the loop's other connections.
     Thread.startVirtualThread(() -> {
       InetSocketAddress resolved = target.resolve();
       onLoop(() -> attempt.open(sockets, loop, resolved));
     });
+  }
+
+  private boolean isSilenceExcused(Duration silence) {
+    return isPeerBusy.getAsBoolean() || (silence.compareTo(Network.STARVED_SILENCE) < 0 && sockets.cpuShortage.exists());
   }
 
   private void ended(Address target, PeerConnection.End end, String reason) {

@@ -162,6 +162,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public boolean isShortOfCpu() {
+    return sockets.cpuShortage.exists();
+  }
+
+  @Override
   public <M> void listen(
       Channel channel, Class<M> type, Executor executor, BiConsumer<NodeId, M> receiver) {
     receivers.add(channel, type, executor, receiver);

@@ -12,7 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Hello hello;
   private final SendQueue outbox;
   private final DirectWriter shortcut;
-  private final BooleanSupplier isPeerBusy;
+  private final Predicate<Duration> isSilenceExcused;
   private final BiConsumer<End, String> onEnd;
   private @Nullable ChannelHandlerContext context;
   private @Nullable PeerTls tls;
@@ -48,8 +48,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private int silentTicks;
 
   PeerConnection(
-      Hello hello, SendQueue outbox, BooleanSupplier isPeerBusy, BiConsumer<End, String> onEnd) {
-    this.isPeerBusy = isPeerBusy;
+      Hello hello, SendQueue outbox, Predicate<Duration> isSilenceExcused, BiConsumer<End, String> onEnd) {
+    this.isSilenceExcused = isSilenceExcused;
     this.hello = hello;
     this.outbox = outbox;
     shortcut = new DirectWriter(outbox);
@@ -193,7 +193,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     boolean expectsReceipt = awaitingReceipt || writing;
     Duration patience = Traffic.of(hello.channel()).patience;
     long silentMillis = expectsReceipt ? ++silentTicks * TICK.toMillis() : 0;
-    boolean isInDoubt = 2 * silentMillis >= patience.toMillis() && !isPeerBusy.getAsBoolean();
+    boolean isInDoubt = 2 * silentMillis >= patience.toMillis() && !isSilenceExcused.test(Duration.ofMillis(silentMillis));
     if (isInDoubt && silentMillis > patience.toMillis()) {
       close("the peer has read nothing for " + patience.toMillis() + " ms");
     }

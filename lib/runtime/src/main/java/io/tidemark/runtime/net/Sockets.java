@@ -46,6 +46,7 @@ final class Sockets implements AutoCloseable {
   private final List<EventLoopGroup> allGroups = new ArrayList<>();
   private final Map<Channel, EventLoop> readers = new ConcurrentHashMap<>();
   private final @Nullable PeerTls tls;
+  final CpuShortage cpuShortage = new CpuShortage();
 
   Sockets(@Nullable PeerTls tls) {
     this.tls = tls;
