@@ -13,6 +13,10 @@ newest epoch was already older than its validity of 2 s. Committing that refusal
 
 The validity now grows with the round trip to the coordinators, and a gateway that has only just confirmed an epoch does not do so again. In `FarNodesTest` a write takes 4.9 s.
 
-**Still open.** Seven round trips are left: two to confirm, one to wait for a place among the epochs in flight, one each to store, commit and note, and one to make the write visible.
+**One less.** The far coordinator learns first that an epoch may be served, so every round of confirmation named a newer epoch, and a second round told it to the very coordinator
+that had named it. That answer now counts in the second round, if no new query has joined. The script's median insert takes 4.1 s, in one run.
+`FarNodesTest.aQueryThatNeedsAFarCoordinatorTakesOneRoundTrip` took 1.4 s for a query without this.
+
+**Still open.** The script asks for under five round trips, but only the wait for a place guards no promise. Six are left: one to confirm, one to wait for a place among the epochs in flight, one each to store, commit and note, and one to make the write visible.
 
 **Test.** The expected failure `faults/far-worker-beside-a-dead-one-slows-writes.py`.

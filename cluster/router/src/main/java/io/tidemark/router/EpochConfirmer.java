@@ -58,6 +58,10 @@ final class EpochConfirmer {
   private final List<Group> groups = new ArrayList<>();
   private @Nullable Group arriving;
   private @Nullable Round round;
+
+  /** The round that has just ended, if it named an epoch that is still to be told. */
+  private @Nullable Round previous;
+
   private CoordinatorList witnesses;
   private List<NodeId> quickest;
   private boolean scheduled;
@@ -87,11 +91,15 @@ final class EpochConfirmer {
     final long startedNanos;
     final List<NodeId> asked;
     final List<NodeId> answered = new ArrayList<>();
+    final Map<NodeId, Long> namedEpochs = new LinkedHashMap<>();
     long askedNanos;
     long highestEpoch;
     long periodNanos;
     long wallMillis;
     boolean hedged;
+
+    /** Whether some of its answers are those of the round before. */
+    boolean isShortened;
 
     Round(
         ToCoordinator.Confirm request,
@@ -103,6 +111,18 @@ final class EpochConfirmer {
       this.told = told;
       this.startedNanos = startedNanos;
       this.askedNanos = startedNanos;
+    }
+
+    /** Counts those as told who have themselves named its epoch. No new query may be in the round. */
+    void takeAnswersOf(Round before, NodeId self, int majority) {
+      before.namedEpochs.forEach((node, epoch) -> {
+        if (told != null && epoch == told.epoch() && !node.equals(self) && answered.size() < majority - 1) {
+          answered.add(node);
+          isShortened = true;
+          wallMillis = before.wallMillis;
+          periodNanos = before.periodNanos;
+        }
+      });
     }
   }
 
@@ -210,6 +230,7 @@ final class EpochConfirmer {
         return;
       }
       current.answered.add(coordinator);
+      current.namedEpochs.put(coordinator, answer.highestEpoch());
       current.highestEpoch = Math.max(current.highestEpoch, answer.highestEpoch());
       current.periodNanos = Math.max(current.periodNanos, answer.periodNanos());
       current.wallMillis = Math.max(current.wallMillis, answer.wallMillis());
@@ -234,12 +255,13 @@ final class EpochConfirmer {
         }
       }
       groups.removeAll(served);
-      lastRoundNanos = tookNanos;
+      lastRoundNanos = current.isShortened ? lastRoundNanos : tookNanos;
       servedNanos = served.isEmpty() ? OptionalLong.empty() : OptionalLong.of(clock.nanos());
       boolean learned =
           !groups.isEmpty()
               && feed.knowledge(feed.newest()).epoch() > current.request.knowledge().epoch();
 
+      previous = learned ? current : null;
       nextRoundNanos = current.startedNanos + (learned ? 0 : current.periodNanos);
       if (!groups.isEmpty() && !learned) {
         quickest = witnesses.coordinators();
@@ -288,6 +310,7 @@ final class EpochConfirmer {
         witnesses = roster.get();
         quickest = witnesses.coordinators();
         round = null;
+        previous = null;
       }
       if (round != null && now - round.askedNanos > ASK_ALL_NANOS) {
         round.askedNanos = now;
@@ -337,6 +360,7 @@ final class EpochConfirmer {
       if (arriving != null) {
         groups.add(arriving);
         arriving = null;
+        previous = null;
       }
       EpochSnapshot newest = feed.newest();
       started =
@@ -345,6 +369,10 @@ final class EpochConfirmer {
               newest,
               clock.nanos(),
               quickest);
+      if (previous != null) {
+        started.takeAnswersOf(previous, network.self(), witnesses.majority());
+        previous = null;
+      }
       round = started;
 
       lease.confirming(started.request.knowledge().epoch());

@@ -64,6 +64,22 @@ class FarNodesTest {
         .isLessThan(Duration.ofMillis(9 * 700));
   }
 
+  @Test
+  void aQueryThatNeedsAFarCoordinatorTakesOneRoundTrip() {
+    payments.kill((leader + 2) % 3);
+    moveAway(follower, 350);
+    payments.simulation.runFor(Duration.ofSeconds(15));
+    assertThat(payments.pay(leader, 1)).isTrue();
+    Duration before = payments.simulation.now();
+
+    for (int query = 0; query < 20; query++) {
+      assertThat(payments.outcome(payments.session(leader).latest())).isPresent();
+    }
+
+    assertThat(payments.simulation.now().minus(before).dividedBy(20))
+        .isLessThan(Duration.ofMillis(1000));
+  }
+
   private List<String> generation() {
     return payments.query("SELECT value FROM tidemark.decisions WHERE name = 'generation'");
   }
