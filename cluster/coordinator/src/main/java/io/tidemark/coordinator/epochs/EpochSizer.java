@@ -111,6 +111,7 @@ public final class EpochSizer {
     }
     ingest.trailing(timings.isBehind(millis) ? millis : 0, nowNanos);
     paced.noteRoom(ingest.isLevel() && !lanesAreBusy);
+    paced.noteCatchingUp(yields());
   }
 
   /**

@@ -53,6 +53,7 @@ final class PacedViews {
   private final Map<RelationId, Boolean> switching = new HashMap<>();
 
   private boolean hasRoom;
+  private boolean sourcesCatchUp;
 
   private static final class Pace {
     /** A window rewrites a partition once for all of a step, so small steps only add bursts. */
@@ -97,6 +98,11 @@ final class PacedViews {
   /** Takes note of whether the sources keep up and the lanes have time to spare. */
   void noteRoom(boolean exists) {
     hasRoom = exists;
+  }
+
+  /** Takes note of whether sources are behind, and may gain ground if other work waits. */
+  void noteCatchingUp(boolean sourcesDo) {
+    sourcesCatchUp = sourcesDo;
   }
 
   /** Returns the paced views, without those that are spared and so have to be judged anew. */
@@ -181,7 +187,9 @@ final class PacedViews {
       if (heir != null && build != null && switching.containsKey(build.id())) {
         all.add(new CatchUp(view, stores, pace.rows, keptOperators(heir)));
       } else {
-        boolean rests = pace.overloaded || caution.halted().contains(view);
+        // Fewer rows would not make a window cheaper, so it gives way by taking none.
+        boolean givesWay = sourcesCatchUp && pace.sharesBursts && stores && latest.hasWorkLeft(view);
+        boolean rests = pace.overloaded || givesWay || caution.halted().contains(view);
         all.add(new CatchUp(view, stores, rests ? 0 : pace.rows, List.of()));
       }
     });

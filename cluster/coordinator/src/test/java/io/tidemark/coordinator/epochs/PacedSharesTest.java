@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.plan.ViewError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -75,6 +76,24 @@ class PacedSharesTest {
   }
 
   @Test
+  void aWindowInABurstRestsWhileSourcesCatchUpButNotForGood() {
+    RelationId id = new RelationId(SOURCE.value() + 1);
+    Rel window = new Rel.Window(new Rel.Scan(SOURCE, List.of()), List.of(), List.of(), 0, List.of());
+    relations.add(new Relation.View(id, "w", List.of(), "", window, Map.of(), false));
+    sizer.paced().addCostly(relations.getLast(), 0);
+    pace("normal", 5, ENDLESS);
+    CommittedEpoch bursting = EPOCH.withErrors(List.of(ViewError.bursts(id, 1)));
+    assertThat(rowsAfter(bursting)).isPositive();
+
+    sizer.trailing(2000, Timings.DIRECT, 0);
+    assertThat(rowsAfter(bursting)).isZero();
+    assertThat(rowsAfter(EPOCH)).as("one that can be read").isPositive();
+
+    sizer.trailing(2000, Timings.DIRECT, Duration.ofSeconds(11).toNanos());
+    assertThat(rowsAfter(bursting)).isPositive();
+  }
+
+  @Test
   void besideSlowWorkAViewGetsAQuarterOfTheEpochOnlyOnIdleLanes() {
     pace("normal", 5, ENDLESS);
     sizer.bystanders(false, 0.2, 0);
@@ -93,6 +112,11 @@ class PacedSharesTest {
     pace("normal", 5, ENDLESS);
     assertThat(sizer.longestNanos(Timings.DIRECT))
         .isGreaterThan(sizer.pacedAimNanos(0, Duration.ZERO));
+  }
+
+  private int rowsAfter(CommittedEpoch latest) {
+    Catalog catalog = new Catalog(1, SOURCE.value() + relations.size(), relations);
+    return sizer.paced().plan(Stamp.ORIGIN, catalog, latest, ThrottledViews.NONE, 0).getFirst().rows();
   }
 
   private void pace(String priority, long microsPerRow, int rows) {
