@@ -22,3 +22,6 @@ to those (`CostReview`), rolls back, and starts the view with 16 rows. A lane le
 **Cost.** A view that takes over a second of CPU for one batch now causes a rollback, where that epoch used to commit late.
 
 **Left.** The verdict needs a second of the view's CPU time, and the rollback takes as long again on cold nodes. A costly formula over groups that a join reads in place never waits, and was not worked on.
+
+**A trace of the rest.** With three CPUs to itself, the script's view was 2.7 s stale. The verdict came 0.84 s after the last commit, the next generation's first commit 0.75 s later, and the source was fresh after 0.57 s more.
+A verdict after half the CPU time could gain at most 0.4 s. It would also hit ordinary views, since cold code took up to 0.35 s for a few rows in other traces. So it was not built.

@@ -15,6 +15,9 @@ The commit took 13 s, and another view was up to 5.5 s stale. **The processors w
 The recorded node, a follower, had 138 samples on its coordinator's thread, 134 in fetches, 72 on the worker's loop and 71 on the lanes. Snapshots of the log, encoding messages and loading graphs had 15 to 25 each.
 So no single step stands out. A run with idle processors was not possible here.
 
+**The script's first run** had three CPUs to itself. The view was up to 3.2 s stale, in four stalls of 1 to 1.7 s that all waited for one node, with no rollback. Under 3% of the CPUs
+was idle, and the broker took a third of them. The lag was under a second again 9 s after the first stall.
+
 **Not tried.** Admitting a few sources and views in each epoch would spread the readers' starts. The catalog would still be logged, sent and decoded at once, and three of the four stalls look like that.
 
 **Test.** `views/hundreds-of-new-sources-stall-epochs.py` is expected to fail.

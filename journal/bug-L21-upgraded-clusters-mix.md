@@ -84,3 +84,4 @@ a log from before the upgrade draws an id only after that very worker has agreed
 
 **What is left, and why.** Two situations give the same input. Clusters A and B of 0.1.0 have the same id, names and catalog, and stop at the same stamps with different rows. In the first, A's log is started beside B's workers.
 In the second, A's clients had written what B's did, and it is started beside its own. The log holds no rows, and a worker's folder of 0.1.0 holds no random number that the log knows. So no rule can refuse the first and serve the second.
+`upgrade/workers-of-a-twin-cluster-are-served.py` shows the first, with two clusters of one node.

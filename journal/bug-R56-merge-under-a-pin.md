@@ -12,4 +12,6 @@
 
 **Cost.** Rows that were deleted shortly before a pin count as pinned too, so their space may come back only after it.
 
-**What is left.** The row's other half was not reproduced or attempted. A replica whose link is slower than its shard's changes can only catch up if ingest slows down for it.
+**What is left.** A replica whose link is slower than its shard's changes never gets in sync, as `faults/replica-behind-a-narrow-link-never-catches-up.py` shows.
+A replica that is in sync must get every delta before its commit, so no way of copying can help. Only slower ingest could, for as long as the link is narrow.
+That would make all tables stale for one bad link, while two copies keep every commit safe. So it was not built.

@@ -1,8 +1,10 @@
-"""Three nodes whose links pass through proxies. `delays` holds each node's distance from the others, in seconds."""
+"""Three nodes whose links pass through proxies. `delays` holds each node's distance from the others, in seconds.
+`rates` holds how many bytes a second each connection to a node carries.
+"""
 import contextlib, queue, re, socket, threading, time
 from rig import HOST, Session, SqlError, exactly, until
 
-delays = {}
+delays, rates = {}, {}
 
 
 def aside(work, *arguments):
@@ -24,9 +26,11 @@ def carry(source, target, ends, first=b""):
 
     aside(deliver)
     try:
-        while data := first or source.recv(1 << 18):
+        while data := first or source.recv(1 << 14 if ends[1] in rates else 1 << 18):
             pending.put((time.monotonic() + max(delays.get(end, 0) for end in ends), data))
             first = b""
+            if ends[1] in rates:
+                time.sleep(len(data) / rates[ends[1]])
     finally:
         pending.put((0, b""))
 
