@@ -113,10 +113,15 @@ final class EpochConfirmer {
       this.askedNanos = startedNanos;
     }
 
-    /** Counts those as told who have themselves named its epoch. No new query may be in the round. */
+    /**
+     * Counts those as told who have themselves named its epoch. No new query may be in the round.
+     */
     void takeAnswersOf(Round before, NodeId self, int majority) {
       before.namedEpochs.forEach((node, epoch) -> {
-        if (told != null && epoch == told.epoch() && !node.equals(self) && answered.size() < majority - 1) {
+        if (told != null
+            && epoch == told.epoch()
+            && !node.equals(self)
+            && answered.size() < majority - 1) {
           answered.add(node);
           isShortened = true;
           wallMillis = before.wallMillis;

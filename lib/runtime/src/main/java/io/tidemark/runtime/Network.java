@@ -14,7 +14,10 @@ public interface Network {
   /** A thread that has been {@linkplain #isBusy busy} for this long is taken to hang. */
   Duration LONGEST_BUSY = Duration.ofSeconds(10);
 
-  /** While this node is {@linkplain #isShortOfCpu short of CPU time}, others may be silent for this long. */
+  /**
+   * While this node is {@linkplain #isShortOfCpu short of CPU time}, others may be silent for this
+   * long.
+   */
   Duration STARVED_SILENCE = Duration.ofSeconds(4);
 
   NodeId self();
@@ -54,7 +57,8 @@ public interface Network {
   /**
    * Returns whether this node's own threads have lately waited long for a CPU. Others that share
    * its processors may then be too starved even to say that they are busy, and their messages may
-   * lie unread here. The call also measures, so begin to call it half a second before the answer matters.
+   * lie unread here. The call also measures, so begin to call it half a second before the answer
+   * matters.
    */
   default boolean isShortOfCpu() {
     return false;

@@ -188,7 +188,8 @@ final class PacedViews {
         all.add(new CatchUp(view, stores, pace.rows, keptOperators(heir)));
       } else {
         // Fewer rows would not make a window cheaper, so it gives way by taking none.
-        boolean givesWay = sourcesCatchUp && pace.sharesBursts && stores && latest.hasWorkLeft(view);
+        boolean givesWay =
+            sourcesCatchUp && pace.sharesBursts && stores && latest.hasWorkLeft(view);
         boolean rests = pace.overloaded || givesWay || caution.halted().contains(view);
         all.add(new CatchUp(view, stores, rests ? 0 : pace.rows, List.of()));
       }

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.ViewError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -10,6 +9,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.ThrottledViews;
 import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.ViewError;
 import io.tidemark.plan.ViewOptions;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochResult;
@@ -78,7 +78,8 @@ class PacedSharesTest {
   @Test
   void aWindowInABurstRestsWhileSourcesCatchUpButNotForGood() {
     RelationId id = new RelationId(SOURCE.value() + 1);
-    Rel window = new Rel.Window(new Rel.Scan(SOURCE, List.of()), List.of(), List.of(), 0, List.of());
+    Rel window =
+        new Rel.Window(new Rel.Scan(SOURCE, List.of()), List.of(), List.of(), 0, List.of());
     relations.add(new Relation.View(id, "w", List.of(), "", window, Map.of(), false));
     sizer.paced().addCostly(relations.getLast(), 0);
     pace("normal", 5, ENDLESS);
@@ -116,7 +117,11 @@ class PacedSharesTest {
 
   private int rowsAfter(CommittedEpoch latest) {
     Catalog catalog = new Catalog(1, SOURCE.value() + relations.size(), relations);
-    return sizer.paced().plan(Stamp.ORIGIN, catalog, latest, ThrottledViews.NONE, 0).getFirst().rows();
+    return sizer
+        .paced()
+        .plan(Stamp.ORIGIN, catalog, latest, ThrottledViews.NONE, 0)
+        .getFirst()
+        .rows();
   }
 
   private void pace(String priority, long microsPerRow, int rows) {

@@ -1,13 +1,13 @@
 package io.tidemark.consensus.raft;
 
-import io.tidemark.runtime.Network;
-import java.util.function.BooleanSupplier;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.Network;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**

@@ -89,7 +89,10 @@ public final class RaftEngine {
     var models = new Models(voters);
     backoff = new Backoff(platform.clock(), this::leastStretch);
     busy =
-        new BusyVoters(platform.clock(), voter -> platform.network().isBusy(voter, Channel.RAFT), platform.network()::isShortOfCpu);
+        new BusyVoters(
+            platform.clock(),
+            voter -> platform.network().isBusy(voter, Channel.RAFT),
+            platform.network()::isShortOfCpu);
     gate =
         new DurabilityGate(
             voters, store, new Translator(models, voters.run()), platform.clock(), backoff);

@@ -1,10 +1,10 @@
 package io.tidemark.runtime.net;
 
-import io.tidemark.runtime.Network;
-import java.time.Duration;
 import io.netty.channel.EventLoop;
+import io.tidemark.runtime.Network;
 import io.tidemark.types.MemoryPool;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -119,7 +119,8 @@ final class Link {
     Address target = address;
     hello = greeting.get();
     var attempt =
-        new PeerConnection(hello, outbox, this::isSilenceExcused, (end, reason) -> ended(target, end, reason));
+        new PeerConnection(
+            hello, outbox, this::isSilenceExcused, (end, reason) -> ended(target, end, reason));
     connection = attempt;
     // A slow name server must not hold up the loop's other connections.
     Thread.startVirtualThread(() -> {
@@ -129,7 +130,8 @@ final class Link {
   }
 
   private boolean isSilenceExcused(Duration silence) {
-    return isPeerBusy.getAsBoolean() || (silence.compareTo(Network.STARVED_SILENCE) < 0 && sockets.cpuShortage.exists());
+    return isPeerBusy.getAsBoolean()
+        || (silence.compareTo(Network.STARVED_SILENCE) < 0 && sockets.cpuShortage.exists());
   }
 
   private void ended(Address target, PeerConnection.End end, String reason) {

@@ -48,7 +48,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private int silentTicks;
 
   PeerConnection(
-      Hello hello, SendQueue outbox, Predicate<Duration> isSilenceExcused, BiConsumer<End, String> onEnd) {
+      Hello hello,
+      SendQueue outbox,
+      Predicate<Duration> isSilenceExcused,
+      BiConsumer<End, String> onEnd) {
     this.isSilenceExcused = isSilenceExcused;
     this.hello = hello;
     this.outbox = outbox;
@@ -193,7 +196,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     boolean expectsReceipt = awaitingReceipt || writing;
     Duration patience = Traffic.of(hello.channel()).patience;
     long silentMillis = expectsReceipt ? ++silentTicks * TICK.toMillis() : 0;
-    boolean isInDoubt = 2 * silentMillis >= patience.toMillis() && !isSilenceExcused.test(Duration.ofMillis(silentMillis));
+    boolean isInDoubt =
+        2 * silentMillis >= patience.toMillis()
+            && !isSilenceExcused.test(Duration.ofMillis(silentMillis));
     if (isInDoubt && silentMillis > patience.toMillis()) {
       close("the peer has read nothing for " + patience.toMillis() + " ms");
     }

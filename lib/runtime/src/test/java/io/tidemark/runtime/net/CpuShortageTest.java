@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 class CpuShortageTest {
   private long nowMillis;
   private long waitedMillis = 60_000;
-  private final CpuShortage shortage = new CpuShortage(() -> nowMillis * 1_000_000, () -> waitedMillis * 1_000_000);
+  private final CpuShortage shortage =
+      new CpuShortage(() -> nowMillis * 1_000_000, () -> waitedMillis * 1_000_000);
 
   @Test
   void onlyLongWaitsOfLateCountAndThoseForAFewSeconds() {
