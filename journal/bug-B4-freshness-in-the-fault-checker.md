@@ -15,3 +15,6 @@ One kept every limit, and the other was stale during a planned `replace`.
 **A second checker.** A tester that had written no fix recorded 91,878 requests on 2d39999b under 30 faults, with CPUs that were 82% busy on average. No answer was wrong
 and nothing confirmed was lost. 52 probes were up to 2.6 s stale in the first 10 s, and 14 just over 2 s during a join and a drain. After one one-way cut no epoch came
 for 2.6 s, where 1.6 s are promised. That was seen once, and its cause is unknown.
+
+**A trace.** The script's run on three CPUs trailed by up to 17 s, and at most 2% of them was idle while it was stale. The broker and the checker took a third, the nodes' compilers a fifth, and the lanes under a tenth.
+The lag fell below 2 s once some 3% was idle. So these processors are simply full, as in [R39](bug-R39-stale-after-a-fault-on-full-processors.md), which has what was tried.

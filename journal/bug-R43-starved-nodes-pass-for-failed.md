@@ -27,3 +27,4 @@ Half or all of the statements failed under their limit of 8 s, before and after.
 **Cost.** On starved processors, a node that really hangs or is cut off is noticed up to 4 s later.
 
 **Left.** Silences of over 4 s, and a node that is starved while those that watch it are not. Neither can be told from a pause.
+With the fix, one of two runs of the fault checker still had two elections as its load began. A shortage takes half a second to measure, which is the likely cause.

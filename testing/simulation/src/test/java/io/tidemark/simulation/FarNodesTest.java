@@ -77,7 +77,7 @@ class FarNodesTest {
     }
 
     assertThat(payments.simulation.now().minus(before).dividedBy(20))
-        .isLessThan(Duration.ofMillis(1000));
+        .isLessThan(Duration.ofSeconds(1));
   }
 
   private List<String> generation() {
