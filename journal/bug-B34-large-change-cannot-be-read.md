@@ -27,5 +27,6 @@ A query wraps its requests once (`EarlierRows`), and each replica picks the epoc
 - A `TRUNCATE` on a short disk waits for its old rows to be freed, and would wait for itself. So the prior version is given up where a pin would be refused.
 
 **Left.** A view over the table, or in a burst, is behind. A view that also reads sources has no earlier epoch with the right rows.
+Nor can a prior version serve the script's burst. Its one-row write has been confirmed, so the view's old rows would contradict the table in the same query.
 
 **Test.** `ReadsBesideLargeWritesTest` in the simulation, and `LockedTablesTest`.
