@@ -38,7 +38,9 @@ A deletion that waited for space measured its table in every epoch, even after `
 (`StagedWritesTest.aDeletionThatWaitsForSpaceEndsWhenItsTableIsDropped`).
 
 **Left.** A row without a primary key is its own key, and an index or a view may store as much to remove a row as it read of it. So
-such a deletion needs room, and must be made in parts. The reproduction's 100 rows are still refused, where 30 to 50 pass. Letting any deletion begin and wait for
-compaction was not built: it cannot be taken back, so a pin could keep its table locked.
+such a deletion needs room, and must be made in parts. The reproduction's 100 rows are still refused, where 30 to 50 pass.
+
+**Also tried.** A build let any deletion by keys begin, remove one piece in each epoch, and wait whenever space was short. In one run each it deleted 100, 300 and all of the reproduction's rows.
+But after another program had kept the disk full for 16 s, the `DELETE` had no answer within a minute. It cannot be taken back, and its table is locked meanwhile, which is worse than a refusal.
 
 **Cost.** A new kind of piece in the staging area. The statement finds its rows twice.
