@@ -21,3 +21,7 @@ On the way I found that a cross join with over 32 constant rows computed their f
 **Cost.** Those views keep their lists, also through a replacement with a series of the same length, so that they keep their state and are not marked. A view with over 512 constant rows that fail or read the time is refused.
 
 **What else the suite showed.** No wrong answer. Results differed where rows tie, for one count that the manual lists, and where the installed PostgreSQL lacks later fixes. `GROUP BY a, ROLLUP (b)` for two aliases of one column gives its value twice, where PostgreSQL gives one NULL.
+
+**What a tester of the fix found.** `repeat(g::text, 20000)` over a series of 4,096 still killed a node, since all its results were computed ahead. That now ends at 2 MiB.
+
+The suites of DuckDB and Materialize gave 4,481 further queries that both systems answer, and 2,936 views. The differences that I read were all in orders that SQL leaves open.

@@ -11,3 +11,5 @@ The fix of R42 refuses such work after 5 s, and in 0.4.0 a `statement_timeout` c
 A longer text that starts with `BEGIN`, and is refused or cancelled before it runs, leaves a failed block, as an error in its second statement would.
 
 **Test.** `CrowdedPlannersTest` and `TransactionTest.aBeginThatGotNoTurnLeavesItsBlockFailed`.
+
+A tester of the fix got past it with a comment or a `COMMIT` before `BEGIN`, and those now count too. A `BEGIN` behind any other statement does not run if that fails, as in PostgreSQL.

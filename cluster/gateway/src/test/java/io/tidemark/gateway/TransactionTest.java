@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.SqlException;
@@ -18,10 +19,11 @@ class TransactionTest extends GatewayFixture {
   private static final String READ = "SELECT * FROM numbers WHERE n = 1";
   private static final String CREATE = "CREATE TABLE more (n int)";
 
-  @Test
-  void aBeginThatGotNoTurnLeavesItsBlockFailed() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", "/* trace */ BEGIN", "-- job\nCOMMIT; START TRANSACTION"})
+  void aBeginThatGotNoTurnLeavesItsBlockFailed(String begin) throws IOException {
     client.query("SET statement_timeout = '1ms'");
-    assertThat(client.query("BEGIN" + "; SET application_name = a".repeat(5000)))
+    assertThat(client.query(begin + "; SET application_name = a".repeat(5000)))
         .endsWith("ERROR 57014", "ready E");
     assertThat(client.query("COMMIT")).endsWith("ROLLBACK", "ready I");
   }

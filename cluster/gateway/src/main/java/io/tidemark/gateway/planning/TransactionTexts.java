@@ -7,7 +7,10 @@ import java.util.regex.Pattern;
  * succeed: pgjdbc sends a block's first statement right behind its BEGIN.
  */
 public final class TransactionTexts {
-  private static final Pattern BEGINNING = Pattern.compile("(?i)\\s*+(BEGIN|START)\\b");
+  /** It passes over comments, and over the end of an earlier block. */
+  private static final Pattern BEGINNING =
+      Pattern.compile("(?is)(?>[\\s;]+|--[^\\r\\n]*|/\\*.*?\\*/|(?:COMMIT|END|ROLLBACK|ABORT|WORK|TRANSACTION)\\b){0,100}+(?:BEGIN|START)\\b");
+
   private static final Pattern LONE_CONTROL =
       Pattern.compile(
           "(?i)\\s{0,20}(BEGIN|START|COMMIT|END|ROLLBACK|ABORT)[a-z,\\s]{0,100};?\\s{0,20}");

@@ -30,6 +30,9 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
 
   private static final int MAX_COPIES = 4096;
 
+  /** Every lane keeps the results. */
+  private static final int MAX_COMPUTED_BYTES = 2 << 20;
+
   /** These do not always evaluate all their arguments. */
   private static final Set<String> CONDITIONAL = Set.of("and", "or", "coalesce");
 
@@ -38,14 +41,17 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
     return of(rel, true).or(() -> of(rel, false));
   }
 
-  /** Returns whether a constant row can be computed before any row needs it. */
-  public static boolean canList(List<Expr> row) {
-    if (row.stream().anyMatch(TimeCondition::mentionsNow)) {
+  /** Returns whether constants can be computed, and kept, before any row needs them. */
+  public static boolean canList(List<Expr> values) {
+    if (values.stream().anyMatch(TimeCondition::mentionsNow)) {
       return false;
     }
     try {
-      row.stream().filter(value -> !(value instanceof Expr.Literal)).forEach(Evaluator::valueOf);
-      return true;
+      long bytes = 0;
+      for (int i = 0; i < values.size() && bytes <= MAX_COMPUTED_BYTES; i++) {
+        bytes += values.get(i) instanceof Expr.Literal ? 0 : Evaluator.valueOf(values.get(i)).variableBytes(0);
+      }
+      return bytes <= MAX_COMPUTED_BYTES;
     } catch (SqlException _) {
       return false;
     }
@@ -92,7 +98,7 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
                 ExprTrees.substitute(
                     fixed, Stream.concat(pair.stream().limit(width), row.stream()).toList()))
             .toList();
-    if (!constants.stream().allMatch(WideCrossJoin::canList)) {
+    if (!canList(constants.stream().flatMap(List::stream).toList())) {
       return Optional.empty();
     }
     List<Expr> results = Expr.map(outputs, output -> over(columns, output));

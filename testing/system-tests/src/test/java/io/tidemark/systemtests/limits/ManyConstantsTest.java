@@ -46,6 +46,13 @@ class ManyConstantsTest extends OneSmallNodeTest {
   }
 
   @Test
+  void wideFormulasOfASeriesAreNotComputedAhead() throws SQLException {
+    sql.execute("CREATE MATERIALIZED VIEW wide AS SELECT id, repeat(g::text, 20000) FROM t, generate_series(1, 4096) g");
+
+    assertThat(value("SELECT count(*) FROM wide")).isZero();
+  }
+
+  @Test
   void listsThatTheHeapHasNoRoomForAreRefused() throws SQLException {
     String view =
         "CREATE OR REPLACE MATERIALIZED VIEW v%d AS SELECT count(*) FROM t WHERE s IN (%s)";
