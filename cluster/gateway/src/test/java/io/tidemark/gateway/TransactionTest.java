@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.types.SqlException;
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionTest extends GatewayFixture {
   private static final String INSERT_1 = "INSERT INTO notes VALUES (1, 'a')";

@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 public final class TransactionTexts {
   /** It passes over comments, and over the end of an earlier block. */
   private static final Pattern BEGINNING =
-      Pattern.compile("(?is)(?>[\\s;]+|--[^\\r\\n]*|/\\*.*?\\*/|(?:COMMIT|END|ROLLBACK|ABORT|WORK|TRANSACTION)\\b){0,100}+(?:BEGIN|START)\\b");
+      Pattern.compile(
+          "(?is)(?>[\\s;]+|--[^\\r\\n]*|/\\*.*?\\*/|(?:COMMIT|END|ROLLBACK|ABORT|WORK|TRANSACTION)\\b){0,100}+(?:BEGIN|START)\\b");
 
   private static final Pattern LONE_CONTROL =
       Pattern.compile(

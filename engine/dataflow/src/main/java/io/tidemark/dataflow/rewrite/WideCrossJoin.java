@@ -49,7 +49,10 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
     try {
       long bytes = 0;
       for (int i = 0; i < values.size() && bytes <= MAX_COMPUTED_BYTES; i++) {
-        bytes += values.get(i) instanceof Expr.Literal ? 0 : Evaluator.valueOf(values.get(i)).variableBytes(0);
+        bytes +=
+            values.get(i) instanceof Expr.Literal
+                ? 0
+                : Evaluator.valueOf(values.get(i)).variableBytes(0);
       }
       return bytes <= MAX_COMPUTED_BYTES;
     } catch (SqlException _) {

@@ -47,7 +47,8 @@ class ManyConstantsTest extends OneSmallNodeTest {
 
   @Test
   void wideFormulasOfASeriesAreNotComputedAhead() throws SQLException {
-    sql.execute("CREATE MATERIALIZED VIEW wide AS SELECT id, repeat(g::text, 20000) FROM t, generate_series(1, 4096) g");
+    sql.execute(
+        "CREATE MATERIALIZED VIEW wide AS SELECT id, repeat(g::text, 20000) FROM t, generate_series(1, 4096) g");
 
     assertThat(value("SELECT count(*) FROM wide")).isZero();
   }
