@@ -14,8 +14,28 @@ import org.junit.jupiter.api.Test;
 class CrowdedSubscriptionsTest extends GatewayFixture {
   private static final String SCAN = "SUBSCRIBE (SELECT count(*) FROM notes WHERE n <> %d)";
 
+  private interface Crowd {
+    void check(List<WireClient> subscribers) throws Exception;
+  }
+
   @Test
   void feedsThatBecomeTooCostlyAreRefusedSoThatOthersGoOn() throws Exception {
+    afterSecondsOfSlowScans(all -> {
+      try (WireClient late = all.remove(150)) {
+        assertThat(late.untilReady()).endsWith("ERROR 53000", "ready I");
+      }
+      assertThat(survivorsOnceScansAreQuick(all)).isGreaterThan(4);
+    });
+  }
+
+  @Test
+  void cheapFeedsOutlastSomeSlowScansAheadOfThem() throws Exception {
+    afterSecondsOfSlowScans(all -> {
+      assertThat(survivorsOnceScansAreQuick(all)).isEqualTo(all.size());
+    });
+  }
+
+  private void afterSecondsOfSlowScans(Crowd crowd) throws Exception {
     cluster.answersScans = true;
     cluster.epochRises = false;
     List<WireClient> all = new ArrayList<>();
@@ -26,27 +46,24 @@ class CrowdedSubscriptionsTest extends GatewayFixture {
         assertThat(nextCommitOrError(all.getLast())).contains("commit");
       }
       cluster.scanTime = Duration.ofMillis(700);
-      long began = System.nanoTime();
       var _ = epochs.scheduleAtFixedRate(cluster.epoch::incrementAndGet, 0, 100, MILLISECONDS);
-
-      try (WireClient late = all.remove(150)) {
-        assertThat(late.untilReady()).endsWith("ERROR 53000", "ready I");
-      }
-      assertThat(Duration.ofNanos(System.nanoTime() - began))
-          .as("the wait, within a stream's patience")
-          .isLessThan(Duration.ofSeconds(18));
-      long refusedAt = cluster.epoch.get();
-      cluster.scanTime = Duration.ZERO;
-      int survivors = 0;
-      for (WireClient each : all) {
-        survivors += passes(each, refusedAt) ? 1 : 0;
-      }
-      assertThat(survivors).isGreaterThan(4);
+      Thread.sleep(Duration.ofNanos(Admission.MAX_WAIT_NANOS).plusSeconds(2));
+      crowd.check(all);
     } finally {
       for (WireClient each : all) {
         each.close();
       }
     }
+  }
+
+  private int survivorsOnceScansAreQuick(List<WireClient> all) throws IOException {
+    long epoch = cluster.epoch.get();
+    cluster.scanTime = Duration.ZERO;
+    int survivors = 0;
+    for (WireClient each : all) {
+      survivors += passes(each, epoch) ? 1 : 0;
+    }
+    return survivors;
   }
 
   private static boolean passes(WireClient subscriber, long epoch) throws IOException {

@@ -2,8 +2,6 @@ package io.tidemark.gateway.subscribe;
 
 import io.tidemark.gateway.admission.Admission;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /**
  * Tells feeds that wait behind too many scans from those that wait for a fault to pass: in the
@@ -13,7 +11,6 @@ final class ScanPace {
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long WINDOW_NANOS = Admission.MAX_WAIT_NANOS;
 
-  private final Deque<Long> endNanos = new ArrayDeque<>();
   private long workedNanos = System.nanoTime();
   private long steadySinceNanos = workedNanos;
 
@@ -24,29 +21,11 @@ final class ScanPace {
       steadySinceNanos = nanos;
     }
     workedNanos = nanos;
-    while (!endNanos.isEmpty() && nanos - endNanos.getFirst() > WINDOW_NANOS) {
-      endNanos.removeFirst();
-    }
-  }
-
-  void ended() {
-    worked();
-    endNanos.add(workedNanos);
   }
 
   /** Returns whether scans have worked without a pause for some seconds. */
   boolean isSteady() {
     return System.nanoTime() - workedNanos <= LONGEST_PAUSE_NANOS
         && workedNanos - steadySinceNanos >= WINDOW_NANOS;
-  }
-
-  /** Returns how many scans have ended in those seconds. */
-  int recentScans() {
-    return endNanos.size();
-  }
-
-  /** Returns how long some scans would take at that pace. */
-  long nanosFor(int scans) {
-    return scans * WINDOW_NANOS / Math.max(1, endNanos.size());
   }
 }

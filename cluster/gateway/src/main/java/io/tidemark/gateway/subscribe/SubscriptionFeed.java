@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
@@ -26,7 +27,7 @@ final class SubscriptionFeed {
   /** Subscribers hear of the epoch this often even if nothing changes. */
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
-  static final Duration PATIENCE = Duration.ofSeconds(20);
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Set<SqlState> PASSING =
       Set.of(
           SqlState.CANNOT_CONNECT_NOW, SqlState.INSUFFICIENT_RESOURCES, SqlState.SNAPSHOT_TOO_OLD);
@@ -116,8 +117,8 @@ final class SubscriptionFeed {
 
   /** Drops the subscribers that are gone or stalled, and returns whether any are left. */
   boolean tidy() {
-    if (hasLostPatience()) {
-      close(noEpoch());
+    if (System.nanoTime() - workedNanos > PATIENCE.toNanos()) {
+      close(all.isCrowdedOut(this) ? Admission.REFUSAL : noEpoch());
     }
     for (Mailbox subscriber : subscribers) {
       if (subscriber.stalled().compareTo(Subscriptions.MAX_STALL) > 0) {
@@ -132,10 +133,6 @@ final class SubscriptionFeed {
       close(Subscription.ended());
     }
     return !closed;
-  }
-
-  boolean hasLostPatience() {
-    return System.nanoTime() - workedNanos > PATIENCE.toNanos();
   }
 
   /** A step may take longer than the patience, as long as its reads are answered. */

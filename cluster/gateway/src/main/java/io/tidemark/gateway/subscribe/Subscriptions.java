@@ -186,24 +186,21 @@ public final class Subscriptions implements AutoCloseable {
     }
   }
 
+  /** Returns whether a feed waits for others' scans, and not for a fault to pass. */
+  boolean isCrowdedOut(SubscriptionFeed feed) {
+    return pace.isSteady() && waitingToScan.contains(feed);
+  }
+
   /**
-   * Refuses new feeds whose turn is late, since those that run queue behind them. Those are refused
-   * as soon only if a round would outlast their patience. Those that are next in line may stay.
+   * Refuses new feeds whose turn is late, since those that run queue behind them. Those that are
+   * next in line may stay. Running feeds keep all their patience, because the scans so far say
+   * nothing of what the rest of the queue costs.
    */
   private void refuseExcess() {
     long nanos = System.nanoTime();
-    boolean isBusy = pace.isSteady();
-    // A few long scans say nothing of what the others cost.
-    boolean isSwamped =
-        isBusy
-            && pace.recentScans() > SCANS_AT_ONCE
-            && pace.nanosFor(waitingToScan.size()) > SubscriptionFeed.PATIENCE.toNanos();
-    waitingToScan.stream()
-        .filter(feed -> isBusy && feed.hasLostPatience())
-        .forEach(feed -> feed.close(Admission.REFUSAL));
     waitingToScan.stream()
         .skip(SCANS_AT_ONCE)
-        .filter(feed -> isSwamped || feed.isNew())
+        .filter(SubscriptionFeed::isNew)
         .filter(feed -> nanos - feed.queuedNanos > Admission.MAX_WAIT_NANOS)
         .forEach(feed -> feed.close(Admission.REFUSAL));
     waitingToScan.removeIf(SubscriptionFeed::isClosed);
@@ -219,7 +216,7 @@ public final class Subscriptions implements AutoCloseable {
                   () -> {
                     feed.busy = false;
                     scans--;
-                    pace.ended();
+                    pace.worked();
                     startScans();
                   },
                   thread);
