@@ -42,3 +42,5 @@ Only the new versions count now. So a cluster that is far over the limit is not 
 A tester of memory and disks replaced a view with 130 dependents eight times, each time under a new pin. The old versions filled the heap, and commits stopped, also after a restart.
 `CatalogRoom` had counted only the newest catalog. It now also counts what pinned and held epochs keep, and refuses further DDL with a retryable error.
 Refusing the pin instead would not help, since it comes before the replacement that makes it costly. A version whose tables its successor has kept counts in full, which errs on the safe side. `CatalogRoomTest` shows it.
+
+A tester of that fix killed a node by renaming ten views with long lists 42 times, under pins. A rename keeps the id, so those copies had not counted. They do now.

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import java.util.Optional;
+import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -61,7 +63,7 @@ public final class CatalogRoom {
    * @param held the catalogs that readers keep, with the tables of all that has gone since
    */
   void check(Catalog before, Catalog after, List<Catalog> held) {
-    if (after.nextId() == before.nextId()) {
+    if (after.nextId() == before.nextId() && !altersLargeDefinition(before, after)) {
       return;
     }
     // Old versions do not count, or no view with many dependents could be repaired. Young tables
@@ -75,7 +77,7 @@ public final class CatalogRoom {
             .anyMatch(relation ->
                 relation.id().value() >= before.nextId() && needsMoreRoom(relation, after));
     Size afterwards = sizeOf(lasting);
-    Size retired = sizeOf(goneFrom(before, held));
+    Size retired = sizeOfRetired(before, held);
     for (Heap heap : heaps.apply(placement)) {
       long limit = heap.bytes / 2;
       if (grows && afterwards.on(heap) > limit) {
@@ -90,11 +92,27 @@ public final class CatalogRoom {
     }
   }
 
-  private static List<Relation> goneFrom(Catalog newest, List<Catalog> held) {
-    Map<RelationId, Relation> gone = new HashMap<>();
-    held.forEach(catalog -> catalog.userRelations().forEach(each -> gone.put(each.id(), each)));
-    newest.userRelations().forEach(each -> gone.remove(each.id()));
-    return List.copyOf(gone.values());
+  private static boolean altersLargeDefinition(Catalog before, Catalog after) {
+    return after.userRelations().stream().anyMatch(each -> !isIn(before, each) && bytesOf(each) > REPAIR_BYTES);
+  }
+
+  private static boolean isIn(Catalog catalog, Relation version) {
+    return catalog.find(version.id()).equals(Optional.of(version));
+  }
+
+  /** Each ALTER leaves a copy of a definition, but all copies have the same tables. */
+  private Size sizeOfRetired(Catalog newest, List<Catalog> held) {
+    Map<RelationId, Relation> latest = new HashMap<>();
+    List<Relation> copies = new ArrayList<>();
+    for (Catalog catalog : held) {
+      for (Relation each : catalog.userRelations()) {
+        if (!isIn(newest, each) && !Objects.equals(each, latest.put(each.id(), each))) {
+          copies.add(each);
+        }
+      }
+    }
+    latest.keySet().removeIf(id -> newest.find(id).isPresent());
+    return new Size(sizeOf(copies).definitionBytes, sizeOf(List.copyOf(latest.values())).bytesPerShard);
   }
 
   private boolean needsMoreRoom(Relation added, Catalog catalog) {

@@ -72,17 +72,34 @@ class CatalogRoomTest {
     assertThat(failureOf(300, view("last", "t"))).isNull();
   }
 
+  @Test
+  void soDoTheCopiesOfALargeDefinitionThatIsRenamed() {
+    log.define(sized(0, 66_000, view("large0", "t")));
+    SqlState failure = null;
+    for (int name = 0; name < 20 && failure == null; name++) {
+      log.commitEpoch();
+      log.state.history().pin(log.state.history().latest().epoch(), 0, null);
+      failure = log.failureOf(log.submit(new Statement.Rename(Statement.ObjectKind.MATERIALIZED_VIEW, "large" + name, false, "large" + (name + 1))));
+    }
+    assertThat(failure).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+    assertThat(log.failureOf(log.start(drop(Statement.ObjectKind.MATERIALIZED_VIEW, "v0")))).isNull();
+  }
+
   private SqlState failureOf(int tables, LoggedDdl.Text statement) {
     return log.failureOf(log.start(sized(tables, statement)));
   }
 
   private static LoggedDdl.Text sized(int tables, LoggedDdl.Text statement) {
+    return sized(tables, 1000, statement);
+  }
+
+  private static LoggedDdl.Text sized(int tables, int bytes, LoggedDdl.Text statement) {
     UnaryOperator<Relation> compiled =
         view ->
             ((Relation.View) view)
                 .withGraph(
                     new StoredGraph(
-                        new byte[1000],
+                        new byte[bytes],
                         view.id(),
                         new TreeMap<>(),
                         new StoredGraph.TableCount(0, tables)));
