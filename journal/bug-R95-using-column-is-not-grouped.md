@@ -10,3 +10,6 @@
 `GROUPING` of an outer query's columns gave the same code, and now gives `0A000`, as such an aggregate does.
 
 **Test.** `aggregate-by-the-sides-of-using.case`.
+
+**The same for subqueries.** Materialize's suite repeats a correlated subquery in `GROUP BY` and the select list. Each copy had its own placeholder, so none matched.
+They now match by their text (`aggregate-by-a-repeated-subquery.case`).

@@ -1,5 +1,9 @@
 package io.tidemark.sql.subquery;
 
+import io.tidemark.sql.grammar.SqlParser;
+import org.antlr.v4.runtime.tree.Trees;
+import org.antlr.v4.runtime.tree.ParseTree;
+import java.util.HashMap;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.logical.ColumnIds;
@@ -24,6 +28,11 @@ public final class Subqueries {
 
   private final ColumnIds ids;
   private final List<Subquery> all = new ArrayList<>();
+
+  /** For a placeholder's name, that of the first one which asks the same of the same text. */
+  private final Map<String, String> firstAlike = new HashMap<>();
+
+  private final Map<List<Object>, String> firstByText = new HashMap<>();
 
   /** A subquery, and what its expression asks of it. */
   sealed interface Subquery {
@@ -56,6 +65,26 @@ public final class Subqueries {
             InputOrder.withoutNotes(rows), comparison.function(), comparison.arguments().getLast()),
         List.of(comparison.arguments().getFirst()),
         SqlType.BOOLEAN);
+  }
+
+  /** Notes the text of the placeholder that has just been made, and returns that. */
+  public Expr written(ParseTree query, Expr placeholder) {
+    String name = ((Expr.Call) placeholder).function();
+    Object question = all.getLast() instanceof Any any ? any.operator() : all.getLast().getClass();
+    firstAlike.put(name, firstByText.computeIfAbsent(List.of(question, Trees.toStringTree(query, List.of(SqlParser.ruleNames))), _ -> name));
+    return placeholder;
+  }
+
+  /** Tells whether two expressions of one SELECT differ only in having their own copies of subqueries. */
+  public boolean areWrittenAlike(Expr one, Expr other) {
+    return withFirstCopies(one).equals(withFirstCopies(other));
+  }
+
+  private Expr withFirstCopies(Expr expr) {
+    Expr mapped = expr.mapChildren(this::withFirstCopies);
+    return mapped instanceof Expr.Call call
+        ? new Expr.Call(firstAlike.getOrDefault(call.function(), call.function()), call.arguments(), call.type())
+        : mapped;
   }
 
   /** Starts to compute subqueries for the rows of a plan. */

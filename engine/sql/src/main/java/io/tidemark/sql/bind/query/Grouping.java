@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.query;
 
+import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
@@ -24,6 +25,8 @@ import java.util.stream.Stream;
 final class Grouping {
   private final Namespace input;
   private final Map<Expr, ColumnRef> keys = new LinkedHashMap<>();
+  private final Subqueries subqueries;
+  private final boolean hasSubqueryKey;
   private final LogicalNode ungrouped;
   private final LogicalNode node;
   private final GroupingSets sets;
@@ -40,6 +43,8 @@ final class Grouping {
       List<Expr> readers) {
     this.input = from.names();
     this.sets = sets;
+    hasSubqueryKey = sets.keys().stream().anyMatch(Subqueries::occurIn);
+    subqueries = binding.subqueries();
     ungrouped = from.node();
     List<Expr> common = sets.commonKeys();
     List<Expr> values =
@@ -73,6 +78,15 @@ final class Grouping {
     ColumnRef key = keys.get(expr);
     if (key != null) {
       return key;
+    }
+    if (hasSubqueryKey && !isGrouped(expr)) {
+      List<Expr> alike = sets.keys().stream().filter(each -> subqueries.areWrittenAlike(expr, each)).toList();
+      if (alike.size() > 1 && sets.sets().size() > 1) {
+        throw SqlException.unsupported("a subquery that is repeated in grouping sets");
+      }
+      if (!alike.isEmpty()) {
+        return rewrite(alike.getFirst());
+      }
     }
     if (HiddenParts.isMark(expr)) {
       Expr part = expr.children().getFirst();

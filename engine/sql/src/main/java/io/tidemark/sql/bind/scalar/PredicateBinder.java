@@ -139,7 +139,7 @@ final class PredicateBinder {
     BoundQuery rows = expressions.singleColumn(query);
     binding.countCopies(operand, 1);
     Expr.Call comparison = typing.call(operator, operand, rows.columns().getFirst());
-    return binding.subqueries().any(rows.node(), comparison);
+    return binding.subqueries().written(query, binding.subqueries().any(rows.node(), comparison));
   }
 
   private Expr like(LikeContext like) {
