@@ -108,6 +108,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [The catalog stores each view's graph](stored-graphs.md) | A view is compiled once, so the compiler is free to change. |
 | [Old state is judged once](judging-old-state.md) | The upgrade marks what earlier releases can have spoiled, by the definitions alone. |
 | [When a view may move to another source](moves-between-sources.md) | Only if that has read all of the same log, with no hole and no further rejection. |
+| [Comparing an upsert source's keys with its topic](comparing-keys.md) | It finds deletes that the topic's settings would have excused, but proves no gap harmless. |
 | [Which gaps stop a source](gaps.md) | Every offset that was not read does, unless it is known to have held nothing that a view needs. |
 
 ## SQL and writes

@@ -440,3 +440,15 @@ Further work on older bugs is on their pages above.
 - [R42: an overloaded gateway let statements wait, and did not refuse them](bug-R42-overload-waits-instead-of-refusing.md)
 - [R91: a rename marks views that are right](bug-R91-rename-marks-right-views.md)
 - [Lead: five rows of 1 MB block a view of percentiles for good](bug-views-percentiles-of-wide-rows.md)
+- [H43: many small workers leave the tables stale](bug-H43-many-workers-trail.md)
+- [K47: harmless compaction in an outage stops upsert sources](bug-K47-outage-stops-upserts.md)
+- [R39: tables stay stale after a fault on full processors](bug-R39-stale-after-a-fault-on-full-processors.md)
+- [R43: starved nodes passed for failed ones](bug-R43-starved-nodes-pass-for-failed.md)
+- [R92: a view over a long series, or with long lists, killed a node](bug-R92-many-constants-kill-a-node.md)
+- [R93: a refused `BEGIN` let half a transaction commit](bug-R93-refused-begin-commits-half.md)
+- [R94: a light source ran far ahead of the heavy one that it met](bug-R94-light-source-runs-ahead.md)
+- [R95: a column of `USING` did not count as grouped](bug-R95-using-column-is-not-grouped.md)
+- [V45: some views need history when a column is widened](bug-V45-widening-needs-history.md)
+- [An idle cluster with watermarks did not rest while Kafka was down](bug-busy-epochs-while-kafka-is-down.md)
+- [The comparison of keys missed deletes and held other sources back](bug-key-comparison-regressions.md)
+- [Two Protobuf messages that were renamed at once hid a later rename of a field](bug-messages-renamed-at-once.md)
