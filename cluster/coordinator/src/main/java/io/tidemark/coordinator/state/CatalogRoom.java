@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import java.util.Optional;
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -21,6 +19,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -93,7 +93,8 @@ public final class CatalogRoom {
   }
 
   private static boolean altersLargeDefinition(Catalog before, Catalog after) {
-    return after.userRelations().stream().anyMatch(each -> !isIn(before, each) && bytesOf(each) > REPAIR_BYTES);
+    return after.userRelations().stream()
+        .anyMatch(each -> !isIn(before, each) && bytesOf(each) > REPAIR_BYTES);
   }
 
   private static boolean isIn(Catalog catalog, Relation version) {
@@ -112,7 +113,8 @@ public final class CatalogRoom {
       }
     }
     latest.keySet().removeIf(id -> newest.find(id).isPresent());
-    return new Size(sizeOf(copies).definitionBytes, sizeOf(List.copyOf(latest.values())).bytesPerShard);
+    return new Size(
+        sizeOf(copies).definitionBytes, sizeOf(List.copyOf(latest.values())).bytesPerShard);
   }
 
   private boolean needsMoreRoom(Relation added, Catalog catalog) {

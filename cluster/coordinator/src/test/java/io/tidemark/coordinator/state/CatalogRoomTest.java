@@ -79,10 +79,18 @@ class CatalogRoomTest {
     for (int name = 0; name < 20 && failure == null; name++) {
       log.commitEpoch();
       log.state.history().pin(log.state.history().latest().epoch(), 0, null);
-      failure = log.failureOf(log.submit(new Statement.Rename(Statement.ObjectKind.MATERIALIZED_VIEW, "large" + name, false, "large" + (name + 1))));
+      failure =
+          log.failureOf(
+              log.submit(
+                  new Statement.Rename(
+                      Statement.ObjectKind.MATERIALIZED_VIEW,
+                      "large" + name,
+                      false,
+                      "large" + (name + 1))));
     }
     assertThat(failure).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
-    assertThat(log.failureOf(log.start(drop(Statement.ObjectKind.MATERIALIZED_VIEW, "v0")))).isNull();
+    assertThat(log.failureOf(log.start(drop(Statement.ObjectKind.MATERIALIZED_VIEW, "v0"))))
+        .isNull();
   }
 
   private SqlState failureOf(int tables, LoggedDdl.Text statement) {

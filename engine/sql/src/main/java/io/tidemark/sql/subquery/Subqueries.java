@@ -1,11 +1,8 @@
 package io.tidemark.sql.subquery;
 
-import io.tidemark.sql.grammar.SqlParser;
-import org.antlr.v4.runtime.tree.Trees;
-import org.antlr.v4.runtime.tree.ParseTree;
-import java.util.HashMap;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.sql.grammar.SqlParser;
 import io.tidemark.sql.logical.ColumnIds;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.InputOrder;
@@ -15,8 +12,11 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
 
 /**
  * The subqueries of a statement's expressions. Until the rows that one belongs to are known, a
@@ -71,11 +71,17 @@ public final class Subqueries {
   public Expr written(ParseTree query, Expr placeholder) {
     String name = ((Expr.Call) placeholder).function();
     Object question = all.getLast() instanceof Any any ? any.operator() : all.getLast().getClass();
-    firstAlike.put(name, firstByText.computeIfAbsent(List.of(question, Trees.toStringTree(query, List.of(SqlParser.ruleNames))), _ -> name));
+    firstAlike.put(
+        name,
+        firstByText.computeIfAbsent(
+            List.of(question, Trees.toStringTree(query, List.of(SqlParser.ruleNames))), _ -> name));
     return placeholder;
   }
 
-  /** Tells whether two expressions of one SELECT differ only in having their own copies of subqueries. */
+  /**
+   * Tells whether two expressions of one SELECT differ only in having their own copies of
+   * subqueries.
+   */
   public boolean areWrittenAlike(Expr one, Expr other) {
     return withFirstCopies(one).equals(withFirstCopies(other));
   }
@@ -83,7 +89,10 @@ public final class Subqueries {
   private Expr withFirstCopies(Expr expr) {
     Expr mapped = expr.mapChildren(this::withFirstCopies);
     return mapped instanceof Expr.Call call
-        ? new Expr.Call(firstAlike.getOrDefault(call.function(), call.function()), call.arguments(), call.type())
+        ? new Expr.Call(
+            firstAlike.getOrDefault(call.function(), call.function()),
+            call.arguments(),
+            call.type())
         : mapped;
   }
 

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.bind.Binding;
@@ -12,6 +11,7 @@ import io.tidemark.sql.bind.scalar.Aggregates;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.LinkedHashMap;
@@ -80,7 +80,8 @@ final class Grouping {
       return key;
     }
     if (hasSubqueryKey && !isGrouped(expr)) {
-      List<Expr> alike = sets.keys().stream().filter(each -> subqueries.areWrittenAlike(expr, each)).toList();
+      List<Expr> alike =
+          sets.keys().stream().filter(each -> subqueries.areWrittenAlike(expr, each)).toList();
       if (alike.size() > 1 && sets.sets().size() > 1) {
         throw SqlException.unsupported("a subquery that is repeated in grouping sets");
       }

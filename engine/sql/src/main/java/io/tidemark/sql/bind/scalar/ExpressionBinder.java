@@ -173,12 +173,16 @@ public final class ExpressionBinder {
             .orElseGet(() -> Subscripts.subscript(array, index, typing));
       }
       case ArraySubqueryContext array -> new Collecting(binding).array(singleColumn(array.query()));
-      case ExistsContext exists -> binding.subqueries().written(exists.query(), binding.subqueries().exists(subquery(exists.query()).node()));
+      case ExistsContext exists ->
+          binding
+              .subqueries()
+              .written(
+                  exists.query(), binding.subqueries().exists(subquery(exists.query()).node()));
       case ScalarSubqueryContext scalar -> {
         BoundQuery query = singleColumn(scalar.query());
         binding.nameSubquery(scalar.query(), query.outputs().getFirst().name());
         Expr value = binding.subqueries().scalar(query.node(), query.columns().getFirst());
- yield binding.subqueries().written(scalar.query(), value);
+        yield binding.subqueries().written(scalar.query(), value);
       }
       default -> new CallBinder(this).bind(primary);
     };
