@@ -21,31 +21,40 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of sinks, backups and epoch numbers | 7def14c2 | One fault that was mended, and an open form of R18 |
 | The fixes of `now()`, cuts and costly views | f52c19a4 | Three faults, all mended |
 | The marks for renamed fields, and the fixes of R72, R85 and R86 | e979104c | Four faults. One was mended and one fix undone. R91 and a form of F3 are open. |
+| Clients' records under 19 faults, and 18 changes of nodes amid faults | 39abd57c | R94. Nothing was lost or doubled. Cold nodes missed the limit of freshness. |
+| Drivers beside DDL and kills, and the fixes of R42 and R89 | 39abd57c | R93, mended |
+| Spills, suspended views, and full disks on several nodes | 39abd57c | Further forms of R87 and R47, mended |
+| The test suites of PostgreSQL, DuckDB and Materialize, as queries and views, run by an author of the code | 39abd57c, 0fb273b5 | R92 and R95, mended. No wrong answer. |
+| The comparison of an upsert source's keys | b413ebb8 | Three faults, all mended. K47's fix was undone. |
+| The fixes of V11, R92, R93 and R47 | e585b4e0 | Three further forms, all mended |
+| The fixes of sinks, backups and subscriptions, but no lost marker and no restored sink | eca9d00d | Two faults. One fix was undone (R42), and R87's can fill a disk for a while. |
+| The fixes of renames and of Debezium's repeats | eca9d00d | Five faults, under F3, R66, R91 and Protobuf's renamed messages |
+| The fixes of H33 and R94, and clients' records under 17 faults | e85c3d8a | An open form of R94. Nothing was lost or doubled. |
 
-**No tester yet:** the mending of the last five rows' faults, and the fixes of R42, R56, R88 to R90, K45, K53, V15 and L7's guard. Also `replace_node`, `set_coordinators`, spills under kills,
-full disks on several nodes, and a real Debezium, Redpanda or schema registry.
+**No tester yet:** the mending of the last five rows' faults, and the fixes of R18, R26, R40, R43, R56, R88, R90, R95, K45, K53, V15 and L7's guard. Also a real Debezium, Redpanda or schema registry.
 
 **Leads that nobody has traced**
 
-- One node exited with status 70 as it started, at a load of 200.
+- One node exited with status 70 as it started, at a load of 200. Another stopped itself on its `client` thread around a restart. Nine restarts under load did not repeat that.
 - Beside a costly replacement on busy processors, a write got `40003` without a fault.
 - One `PIN EVERY` stream was silent for 40 s after a kill. A rolling upgrade ended two subscriptions on other nodes (R41).
 - Partitions of one critical source were 12 s apart after restarts, and two answers had their sources up to 7 s apart just before their view refused reads.
 - A gateway in a zone that is left out reads, but confirms no write.
-- `DeleteRecords` and then a broker's kill stopped paused sources that had lost nothing.
-- With Kafka down, an idle cluster with watermarks commits 12 epochs a second.
-- Renaming two Protobuf messages at once hides a later rename of a field, which gives NULL.
+- `RESUME` of a view with two joins of six tables kept overflowing after the rows at fault were deleted.
+- A node ran out of heap as it replaced a view with a list of 90,000, just after other large views were dropped.
+- A restart of all nodes took 0.6 to 3.2 s longer than under 0.4.0, in three pairs of runs.
+- A sink might fence another program's producer whose id starts with `tidemark-`.
+- A starved coordinator might wait 4 s for a leader whose port is closed.
 - The upgrade marked a right view that was being built in one transaction with its function.
-- A backup's search for lost objects starts again at each failover. A revived sink would miss a successor with another progress topic.
+- `USING (…) AS name` and `NOT SIMILAR TO` give `42601`, and not `0A000`.
 - A prepared statement reads its time literals again after `SET TimeZone`, unlike in PostgreSQL.
 
 **Tests that are weaker than they once were,** as readers who had not changed them found:
 
-- `AggregateMemoryTest` asks that [120,000 values fit](distinct-values-in-memory.md), and not 250,000.
 - Seven tests of old disks and stalls name their absent workers as lost, where the cluster recovered unaided. That is the cost of L5's fix.
-- Some cases of Debezium, upserts and renames expect `55000` where they had a value (R80, K12, R91).
-- `KafkaTruncationTest` has one case only with an outage, and `costly.checks` no longer shows a retraction's detection in views that skip.
-- `KafkaSinksTest` and the benchmark's `Checker` count epochs by their numbers, which now skip at a recovery.
-- The simulation's random clients no longer pin epochs at which a view is behind.
+- Some cases of Debezium, upserts and renames expect `55000` where they had a value (R80, K12).
+- The fixed forms of R18 and K1 are tested only in parts, where scripts had run real nodes and brokers.
+- R43's script no longer has 16 nodes, and R14's first schemas are in no case.
+- `SeenDeletesTest` and `GapRuleTest` run without the clearance that the leader now sends.
 
 `CopiesOfListsTest` is new. It was cut from 20 pins to 12 after it hung once (L7), and in that form has not been seen to fail without its fix.

@@ -27,6 +27,8 @@ record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats wo
     if (stopped != null) {
       return new SourceReport(source.name(), "stopped", null, stopped);
     }
+    // A new leader can be asked before it has planned an epoch.
+    watch.begin(source);
     return switch (watch.finding(source.id())) {
       case SourceMonitor.Unreachable(String reason, _) ->
           new SourceReport(source.name(), "unreachable", null, reason);

@@ -99,17 +99,7 @@ public final class SourceWatch implements AutoCloseable {
       }
     }
     for (Relation.Source source : sourcesOf(catalog)) {
-      watched.computeIfAbsent(
-          source.id(),
-          _ ->
-              new Watched(
-                  source.options(),
-                  connectors.monitor(source),
-                  clock.nanos(),
-                  new LogEnds(),
-                  new SettingsWatch(),
-                  new WatermarkCeiling(clock),
-                  new OpenGaps()));
+      begin(source);
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
 
@@ -122,6 +112,21 @@ public final class SourceWatch implements AutoCloseable {
       }
     }
     noteSettings();
+  }
+
+  /** Watches a source, unless it is watched already. */
+  public void begin(Relation.Source source) {
+      watched.computeIfAbsent(
+          source.id(),
+          _ ->
+              new Watched(
+                  source.options(),
+                  connectors.monitor(source),
+                  clock.nanos(),
+                  new LogEnds(),
+                  new SettingsWatch(),
+                  new WatermarkCeiling(clock),
+                  new OpenGaps()));
   }
 
   public SourceMonitor.Finding finding(RelationId source) {
