@@ -116,17 +116,17 @@ public final class SourceWatch implements AutoCloseable {
 
   /** Watches a source, unless it is watched already. */
   public void begin(Relation.Source source) {
-      watched.computeIfAbsent(
-          source.id(),
-          _ ->
-              new Watched(
-                  source.options(),
-                  connectors.monitor(source),
-                  clock.nanos(),
-                  new LogEnds(),
-                  new SettingsWatch(),
-                  new WatermarkCeiling(clock),
-                  new OpenGaps()));
+    watched.computeIfAbsent(
+        source.id(),
+        _ ->
+            new Watched(
+                source.options(),
+                connectors.monitor(source),
+                clock.nanos(),
+                new LogEnds(),
+                new SettingsWatch(),
+                new WatermarkCeiling(clock),
+                new OpenGaps()));
   }
 
   public SourceMonitor.Finding finding(RelationId source) {
