@@ -19,3 +19,5 @@ the live rows alone. It now waits for 30 s, and compares them with all of the no
 **A second rule.** A tester lost a backlog of 12 kB to a shortage of 5 s, as under 0.4.0. The first rule, for a backlog that grows fast, had stayed beside the new one, and acted on a single report.
 It is gone. No source waits for such a backlog either, since that wait lasts until 16% are free, and nothing would end it. `aBriefShortageSparesABacklogThatIsAllThatGrows` tests the shortage.
 A backlog that grows fast now takes the disk down to 8% and beyond, where it used to go at 25%.
+
+**What that fix costs.** A tester of it had a paused backlog grow by 4 MB a second on a disk of 400 MB. The disk filled during the 30 s, and larger writes got `53000` for 23 s. Release 0.4.0 deleted it sooner. The fix stays, since the old rule deleted confirmed changes needlessly, and this is a known issue.
