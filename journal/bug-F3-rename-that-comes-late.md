@@ -14,6 +14,9 @@ When a field fills such a column, it marks [just those views](bug-R91-rename-mar
 The first version noted only columns that no version had. A tester showed that it missed an alias which came a version after the rename, and all that 0.4.0 had read.
 Every column without a field is now noted. A view of an earlier release is taken to have counted every version that the registry had at the upgrade.
 
+The next tester found that `aliases` marked no such view if it was set before the registry first answered, if the topic had no subject, or if the version had been deleted.
+Earlier releases' reads are now worked out without the option, and an unknown schema is taken to have any field that the option names. `FilledColumnsTest` has all three.
+
 **Cost.** A request a second from the leader while a view has counted such events, and two from each reader while they come. After a pause they wait for the answer, at most half a second.
 
 **What cannot be seen.** Until then, these give the same input. They stay a known issue.
@@ -24,5 +27,7 @@ Every column without a field is now noted. A view of an earlier release is taken
 | An event with `amount`, and a column `cents` that no version has | `cents` is going to be added, so NULL is right. | `amount` is going to be renamed. |
 
 An upsert source stops once a record shows the rename, and its rows are not marked.
+
+Only columns without a field are noted, so an alias that changes from one field to another marks nothing. No fix has been attempted.
 
 **Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.

@@ -13,6 +13,7 @@ So is the first unit. Without one, the only number that a timestamp takes is a d
 An added column was also unknown if its hash was that of an earlier column. Their names are now compared.
 
 An added column's first unit is harmless too, unless a backfill has given it its default for a value. Readers note that in the same bit.
+At first they left out `time` columns and arrays, and a tester of this fix got two answers from two views of one query. The note and the refusal now share `ReadingOption.appliesTo`.
 New rows keep 31 bits of each other field's hash, and not 15. That costs two more bytes for each such field, and two for the row.
 
 **What is left.** Lifting any of these could give a wrong answer.

@@ -18,4 +18,6 @@
 **What stays.** The rule does not look at values. A view is marked even if the missed value was a zero in a sum, or its filter left the event out.
 So `avro-renames.case` and `protobuf-renames.case` now teach the reader the old schema by a rejected event, and their views must never be marked.
 
+Earlier releases noted nothing, so their views are also marked for schemas that they never read, and for deleted or unknown ones. To spare those would leave wrong views unmarked. That stays a known issue.
+
 **Test.** `late-rename-marks-just-the-views-that-missed-it.case`.

@@ -28,7 +28,7 @@ Each tester was a model that had written none of the code. It read one part for 
 | The comparison of an upsert source's keys | b413ebb8 | Three faults, all mended. K47's fix was undone. |
 | The fixes of V11, R92, R93 and R47 | e585b4e0 | Three further forms, all mended |
 | The fixes of sinks, backups and subscriptions, but no lost marker and no restored sink | eca9d00d | Two faults. One fix was undone (R42), and R87's can fill a disk for a while. |
-| The fixes of renames and of Debezium's repeats | eca9d00d | Five faults, under F3, R66, R91 and Protobuf's renamed messages |
+| The fixes of renames and of Debezium's repeats | eca9d00d | Five faults. Two were mended. R96, R91 and a form of F3 are open. |
 | The fixes of H33 and R94, and clients' records under 17 faults | e85c3d8a | An open form of R94. Nothing was lost or doubled. |
 
 **No tester yet:** the mending of the last five rows' faults, and the fixes of R18, R26, R40, R43, R56, R88, R90, R95, K45, K53, V15 and L7's guard. Also a real Debezium, Redpanda or schema registry.

@@ -3,6 +3,7 @@ package io.tidemark.plan;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import java.util.List;
 import java.util.Locale;
@@ -55,14 +56,18 @@ public enum ReadingOption {
 
   /** Returns whether two values read a column differently. */
   public boolean differFor(Column column, String one, String other) {
-    Kind kind = kindOf(column);
-    boolean applies =
-        switch (this) {
-          case TIMESTAMP_UNIT ->
-              kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
-          case BINARY_HANDLING_MODE -> kind == Kind.BYTEA;
-        };
-    return applies && !wordFor(column, one).equalsIgnoreCase(wordFor(column, other));
+    return appliesTo(column.type())
+        && !wordFor(column, one).equalsIgnoreCase(wordFor(column, other));
+  }
+
+  /** Returns whether it has a say in how a type's values are read. */
+  public boolean appliesTo(SqlType type) {
+    Kind kind = kindOf(type);
+    return switch (this) {
+      case TIMESTAMP_UNIT ->
+          kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+      case BINARY_HANDLING_MODE -> kind == Kind.BYTEA;
+    };
   }
 
   /** Returns the present values of all these options, or none if none has a former value. */
@@ -89,10 +94,10 @@ public enum ReadingOption {
       }
     }
     // A time of day takes only a unit of its own.
-    return kindOf(column) == Kind.TIME ? UNSET : common;
+    return kindOf(column.type()) == Kind.TIME ? UNSET : common;
   }
 
-  private static Kind kindOf(Column column) {
-    return requireNonNullElse(column.type().element(), column.type()).kind();
+  private static Kind kindOf(SqlType type) {
+    return requireNonNullElse(type.element(), type).kind();
   }
 }

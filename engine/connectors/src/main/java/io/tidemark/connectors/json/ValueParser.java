@@ -6,6 +6,7 @@ import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.TimestampCounts;
 import io.tidemark.connectors.decoding.TimestampUnits;
+import io.tidemark.plan.ReadingOption;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.InputLimit;
@@ -119,7 +120,7 @@ public record ValueParser(
 
   /** Notes that an added column has got its default in the place of a value that was refused. */
   public void noteDefaultFor(SqlType type, SqlException refusal) {
-    if (type.kind() == SqlType.Kind.TIMESTAMP || type.kind() == SqlType.Kind.TIMESTAMPTZ) {
+    if (ReadingOption.TIMESTAMP_UNIT.appliesTo(type)) {
       // It may have been a number, which a unit would make a time.
       readNumberAsDate.set(true);
     }

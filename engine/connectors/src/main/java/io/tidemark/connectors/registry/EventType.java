@@ -15,6 +15,9 @@ import java.util.UUID;
 record EventType(String schema, String row) {
   private static final String DIGEST_PREFIX = "#";
 
+  /** Stands for events of which no schema is known. */
+  static final EventType UNKNOWN = new EventType(DIGEST_PREFIX, "?");
+
   static EventType of(UnfilledColumn unfilled) {
     String[] parts = unfilled.type().split(" ", 2);
     return new EventType(parts[0], parts[1]);

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,13 +57,22 @@ final class FilledColumns<S> {
     return filled;
   }
 
-  /** Returns what the events of any version would be read without. */
+  /**
+   * Returns what an earlier release read the events of any version without. If no version is known,
+   * that may be any column.
+   */
   Set<UnfilledColumn> allUnfilledIn(Versions versions) {
+    if (versions.texts().isEmpty()) {
+      return renames
+          .unfilledBy(List.of())
+          .map(EventType.UNKNOWN::without)
+          .collect(Collectors.toSet());
+    }
     Edition edition = editionOf(versions);
     Set<UnfilledColumn> all = new HashSet<>();
     edition.byDigest.forEach((digest, texts) ->
         edition
-            .unfilledByRow(texts, false)
+            .unfilledByRow(texts, false, renames::unfilledWithoutOptionBy)
             .forEach((row, columns) ->
                 columns.stream().map(new EventType(digest, row)::without).forEach(all::add)));
     return all;
@@ -99,30 +110,32 @@ final class FilledColumns<S> {
       versions.texts().forEach(texts -> byDigest.put(EventType.digestOf(texts), texts));
     }
 
-    /** A schema that has been deleted for good has no texts, and may have had any former name. */
+    /** An unknown or deleted schema has no texts, and may have had any former name. */
     Predicate<String> filledIn(EventType type, @Nullable List<String> texts) {
       if (texts == null) {
-        return subject
-                .fields(false)
-                .flatMap(renames::aliasesNeededFor)
-                .map(Alias::column)
+        return Stream.concat(
+                    subject.fields(false).flatMap(renames::aliasesNeededFor).map(Alias::column),
+                    renames.aliasedColumns())
                 .collect(Collectors.toSet())
             ::contains;
       }
       Set<String> unfilled =
           unfilledBySchema
-              .computeIfAbsent(type.schema(), _ -> unfilledByRow(texts, true))
+              .computeIfAbsent(type.schema(), _ -> unfilledByRow(texts, true, renames::unfilledBy))
               .get(type.row());
       return column -> unfilled != null && !unfilled.contains(column);
     }
 
-    Map<String, Set<String>> unfilledByRow(List<String> texts, boolean withParts) {
+    Map<String, Set<String>> unfilledByRow(
+        List<String> texts,
+        boolean withParts,
+        Function<List<FieldHistory>, Stream<String>> unfilledBy) {
       Map<String, Set<String>> unfilled = new HashMap<>();
       try {
         language
             .rowsOf(subject.parse(texts), withParts)
             .forEach((row, fields) ->
-                unfilled.put(row, renames.unfilledBy(fields).collect(Collectors.toSet())));
+                unfilled.put(row, unfilledBy.apply(fields).collect(Collectors.toSet())));
       } catch (RuntimeException | StackOverflowError _) {
         // The records of such a schema are rejected.
       }

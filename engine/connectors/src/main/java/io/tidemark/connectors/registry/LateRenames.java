@@ -57,15 +57,29 @@ public final class LateRenames {
 
   /** Returns the value's columns that none of a row's fields fills, or may fill. */
   Stream<String> unfilledBy(List<FieldHistory> fields) {
+    return unfilledWith(known, fields);
+  }
+
+  /** Returns the same for a release that had no option for aliases. */
+  Stream<String> unfilledWithoutOptionBy(List<FieldHistory> fields) {
+    return unfilledWith(ColumnAliases.NONE, fields);
+  }
+
+  /** Returns the columns that the option gives a field of another name. */
+  Stream<String> aliasedColumns() {
+    return known.declared().stream().map(Alias::field).flatMap(known::columnsOf);
+  }
+
+  private Stream<String> unfilledWith(ColumnAliases aliases, List<FieldHistory> fields) {
     Set<String> filled =
         fields.stream()
             .flatMap(field ->
                 Stream.concat(
-                    Stream.concat(field.allNames(), known.columnsOf(field.name()))
+                    Stream.concat(field.allNames(), aliases.columnsOf(field.name()))
                         .flatMap(this::columnOf),
                     field.doubtful().stream()
                         .flatMap(this::columnOf)
-                        .filter(column -> !known.settle(column))))
+                        .filter(column -> !aliases.settle(column))))
             .collect(Collectors.toSet());
     return columns.stream()
         .map(Column::name)
