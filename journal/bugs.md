@@ -452,3 +452,4 @@ Further work on older bugs is on their pages above.
 - [An idle cluster with watermarks did not rest while Kafka was down](bug-busy-epochs-while-kafka-is-down.md)
 - [The comparison of keys missed deletes and held other sources back](bug-key-comparison-regressions.md)
 - [Two Protobuf messages that were renamed at once hid a later rename of a field](bug-messages-renamed-at-once.md)
+- [Just after a start, a source's error hid its cause](bug-unwatched-source-hides-its-error.md)
