@@ -33,3 +33,34 @@ A long run is worth most when the engine fails it, so the figures must not depen
 | An interrupted rolling restart left outdated process ids, which passed for deaths. | They are read again after a failure too. |
 
 A restored cluster reads on at once, so no client can hold the restored epoch itself. The drill checks the first epoch that answers against its offsets. The tables have no writer by then, so they show the restored epoch.
+
+## What the bug fixes after 0.4.0 cost
+
+These runs are **shorter and smaller than the full size**: 200 s instead of 1,800, with a fifth of the rate, keys and connections, on three nodes. They do not show that the full day holds.
+
+    bin/tidemark bench peak-day --rate 500000 --seconds 200 --warmup 40 --keys 4000000 --connections 1600 \
+      --engine-cores 22 --memory 16g --retention 45 --patience 480 --seed 1 --dir "$DISK" --kafka-dir "$RAM" --backup-dir "$RAM"
+
+`$DISK` is an empty temporary folder, and `$RAM` one in shared memory. Release 0.4.0 (5b9c50d9) and fae80779 ran in turn, three times each, on a virtual machine with 32 AMD EPYC cores and 128 GiB.
+Its host was shared: in the third pair its CPUs waited 337 s and 206 s for the host's, and in the other runs 6 to 28 s.
+
+| | 0.4.0, run 1 | Run 2 | Run 3 | fae80779, run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Events/s | 499,979 | 500,110 | 499,904 | 499,760 | 500,137 | 499,846 |
+| CPU seconds per million events | 22.39 | 21.44 | 21.69 | 22.51 | 22.60 | 23.01 |
+| Most memory, GiB | 24.8 | 24.6 | 24.5 | 24.8 | 24.6 | 24.7 |
+| Freshness p50 / p99, ms | 160 / 7,975 | 153 / 7,095 | 164 / 9,199 | 158 / 8,175 | 159 / 8,567 | 167 / 8,951 |
+| Its p99 outside all phases, ms | 239 | 233 | 272 | 244 | 264 | 250 |
+| Fraud views' staleness p99, s | 12.6 | 10.4 | 14.6 | 12.6 | 13.8 | 13.6 |
+| Queries p50 / p99, ms | 0.78 / 9.27 | 0.73 / 7.49 | 0.92 / 11.18 | 0.82 / 8.26 | 0.85 / 9.46 | 1.09 / 12.06 |
+| Point queries' p99 outside the spike and faults, ms | 5.2 | 4.6 | 7.6 | 4.5 | 5.1 | 5.3 |
+| Refusals | 0 | 0 | 0 | 2 | 0 | 3 |
+| Queries lost with their gateway, of 2.3 million | 414 | 501 | 465 | 473 | 339 | 372 |
+| Restore: lost / answered after, s | 1.4 / 40.4 | 2.0 / 40.1 | 2.6 / 46.8 | 3.2 / 40.1 | 1.3 / 40.8 | 0.7 / 44.3 |
+| Wrong / undecided answers | 0 / 14 | 0 / 1 | 0 / 3 | 0 / 1 | 0 / 1 | 0 / 0 |
+
+- **The fixes cost about 4% more CPU per event**, by the medians. The ranges do not overlap, but that of 0.4.0 is itself 4% wide. The median freshness, latency and memory lie within the ranges of 0.4.0.
+- **No checked answer was wrong.** Each run checked 44 million rows and about 120,900 answers. The checks covered the tables, the four fraud views, both topics and the restored cluster.
+  An undecided answer may stem from an epoch that the benchmark did not see. The checker of 0.4.0 also counted a mismatch across a recovery as undecided.
+- **All eight phases ended in every run, but every run missed targets** and exited with 3. Freshness missed its p99 of 2 s, most of all around the kill and the pause, and the rolling restart outlasted so short a load.
+  In all but the second run of fae80779, sources also trailed in over 1% of the time outside the spike and the faults.
