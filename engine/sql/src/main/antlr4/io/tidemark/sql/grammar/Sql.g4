@@ -217,7 +217,7 @@ from: fromPrimary join*;
 join
   : cross='cross' 'join' fromPrimary
   | natural='natural' joinKind? 'join' fromPrimary
-  | asof='asof'? joinKind? 'join' from ('on' expression | 'using' nameList)
+  | asof='asof'? joinKind? 'join' from ('on' expression | 'using' nameList ('as' usingAlias=name)?)
   ;
 
 joinKind: side='inner' | side=('left' | 'right' | 'full') 'outer'?;

@@ -54,7 +54,7 @@ final class UnsupportedSyntax {
           with ties, with no data,
           tablesample, for update, for no key update, for share, for key share,
           returning, overriding, current of,
-          group by all, similar to, overlaps, placing, variadic, current_time,
+          group by all, not similar to = SIMILAR TO, similar to, overlaps, placing, variadic, current_time,
           unique, check, references, foreign key, generated, inherits, partition by, partition of,
           tablespace, deferrable, initially, and chain, and no chain, force quote, force null,
           force not null, is normalized, is document, rows from, collation for, freeze,

@@ -313,6 +313,9 @@ final class FromBinder {
       return cross(left, right);
     }
     String side = join.joinKind() == null ? "inner" : join.joinKind().side.getText();
+    if (join.usingAlias != null) {
+      throw SqlException.unsupported("an alias for the columns of USING");
+    }
     if (join.expression() == null) {
       List<String> names =
           join.natural != null ? commonNames(left, right) : Names.of(join.nameList());
