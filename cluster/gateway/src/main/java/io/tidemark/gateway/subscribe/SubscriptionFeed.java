@@ -214,12 +214,11 @@ final class SubscriptionFeed {
     Rows result = position == null ? rows : position.result();
     advancedNanos = System.nanoTime();
     failedLast = false;
+    Update update = null;
     if (position != null
         && (!rows.isEmpty() || advancedNanos - publishedNanos > HEARTBEAT.toNanos())) {
       publishedNanos = advancedNanos;
-      Update update = Update.of(rows, epoch, query, all.usedBytes);
-      subscribers.forEach(subscriber -> subscriber.add(update));
-      update.release();
+      update = Update.of(rows, epoch, query, all.usedBytes);
       if (result != null) {
         result.addAll(rows, 1);
       }
@@ -229,7 +228,14 @@ final class SubscriptionFeed {
             && result.bytes() <= Differences.KEPT_BYTES
             && all.hasRoomToKeep(result.bytes() - keptBytes);
     Differences.Position reached = new Differences.Position(query, epoch, keeps ? result : null);
+    // Whoever sees this commit may count on the earlier epoch being free.
     moveTo(reached, next);
+    if (update != null) {
+      for (Mailbox subscriber : subscribers) {
+        subscriber.add(update);
+      }
+      update.release();
+    }
     admit(reached);
     all.shedIfShort();
   }
