@@ -69,3 +69,9 @@ not written the change showed that a first repair only narrowed the race, and pr
 
 `SubscriptionsTest.streamsStayExactWhileNodesDie` failed twice on processors that other tests shared. Its subscribers read nothing during a
 restart, and one that takes over 30 s rightly cuts them off. The test is unchanged.
+
+## A race in `SubscribeTest`
+
+`aSlowSubscriberIsCutOffAndTheOthersGoOn` once counted two held epochs in CI, where it expects one. A feed sent a commit, and only then let go of the
+epoch before it. With a pause of 20 ms between the two, the test failed at once. The feed now lets go first, and the unchanged test passes with that
+pause too. I had also suspected a leak from an abandoned reading, but a reading holds no epoch.
