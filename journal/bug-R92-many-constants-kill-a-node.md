@@ -25,3 +25,6 @@ On the way I found that a cross join with over 32 constant rows computed their f
 **What a tester of the fix found.** `repeat(g::text, 20000)` over a series of 4,096 still killed a node, since all its results were computed ahead. That now ends at 2 MiB.
 
 The suites of DuckDB and Materialize gave 4,481 further queries that both systems answer, and 2,936 views. The differences that I read were all in orders that SQL leaves open.
+
+**What a later reading found.** `VALUES` applied those 2 MiB to each row, so 2,000 rows of `repeat(…, 250000)` were still computed ahead. `ListedConstants` now counts the sum.
+The rest get an edge each, and a view with over 512 of those is refused. `aLongListOfWideFormulasIsRefused` shows it.

@@ -6,7 +6,7 @@ import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.dataflow.graph.Traits;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.dataflow.rewrite.WideCrossJoin;
+import io.tidemark.dataflow.rewrite.ListedConstants;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.types.SqlException;
@@ -39,18 +39,18 @@ record ValuesCompiler(ViewCompiler compiler) {
         values.rows().size() > MAX_EDGES && compiler.uses(Optimization.LISTED_CONSTANTS);
     List<Edge> edges = new ArrayList<>();
     List<List<Expr>> listed = new ArrayList<>();
+    ListedConstants room = new ListedConstants();
     for (List<Expr> row : values.rows()) {
-      if (lists && WideCrossJoin.canList(row)) {
+      if (lists && room.add(row)) {
         listed.add(row);
+      } else if (lists && edges.size() == MAX_UNLISTED_ROWS) {
+        throw new SqlException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "materialized view is too complex: over %d of its constant rows fail, read the time or compute long values; put them into a table"
+                .formatted(MAX_UNLISTED_ROWS));
       } else {
         edges.add(ONCE.with(empty -> empty.project(row)));
       }
-    }
-    if (lists && edges.size() > MAX_UNLISTED_ROWS) {
-      throw new SqlException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "materialized view is too complex: over %d of its constant rows fail or read the time"
-              .formatted(MAX_UNLISTED_ROWS));
     }
     if (!listed.isEmpty()) {
       edges.add(compiler.expanding(List.of(ONCE), new Rel.Values(listed, values.types())));

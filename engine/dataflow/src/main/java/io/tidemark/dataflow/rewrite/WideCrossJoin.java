@@ -3,10 +3,8 @@ package io.tidemark.dataflow.rewrite;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
-import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -30,34 +28,12 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
 
   private static final int MAX_COPIES = 4096;
 
-  /** Every lane keeps the results. */
-  private static final int MAX_COMPUTED_BYTES = 2 << 20;
-
   /** These do not always evaluate all their arguments. */
   private static final Set<String> CONDITIONAL = Set.of("and", "or", "coalesce");
 
   /** Takes a join, or a projection of one. */
   public static Optional<WideCrossJoin> of(Rel rel) {
     return of(rel, true).or(() -> of(rel, false));
-  }
-
-  /** Returns whether constants can be computed, and kept, before any row needs them. */
-  public static boolean canList(List<Expr> values) {
-    if (values.stream().anyMatch(TimeCondition::mentionsNow)) {
-      return false;
-    }
-    try {
-      long bytes = 0;
-      for (int i = 0; i < values.size() && bytes <= MAX_COMPUTED_BYTES; i++) {
-        bytes +=
-            values.get(i) instanceof Expr.Literal
-                ? 0
-                : Evaluator.valueOf(values.get(i)).variableBytes(0);
-      }
-      return bytes <= MAX_COMPUTED_BYTES;
-    } catch (SqlException _) {
-      return false;
-    }
   }
 
   private static Optional<WideCrossJoin> of(Rel rel, boolean mayHoist) {
@@ -101,7 +77,7 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
                 ExprTrees.substitute(
                     fixed, Stream.concat(pair.stream().limit(width), row.stream()).toList()))
             .toList();
-    if (!canList(constants.stream().flatMap(List::stream).toList())) {
+    if (!new ListedConstants().add(constants.stream().flatMap(List::stream).toList())) {
       return Optional.empty();
     }
     List<Expr> results = Expr.map(outputs, output -> over(columns, output));

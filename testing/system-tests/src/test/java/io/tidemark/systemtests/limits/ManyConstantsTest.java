@@ -54,6 +54,17 @@ class ManyConstantsTest extends OneSmallNodeTest {
   }
 
   @Test
+  void aLongListOfWideFormulasIsRefused() throws SQLException {
+    String view = "CREATE MATERIALIZED VIEW wide AS SELECT max(md5(s)) FROM (VALUES %s) c (s)";
+
+    assertThatThrownBy(() -> sql.execute(view.formatted(list("(repeat('%04d', 250000))", 2000))))
+        .hasMessageContaining("compute long values");
+
+    sql.execute(view.formatted(list("(repeat('%04d', 250000))", 500)));
+    assertThat(value("SELECT length(max) FROM wide")).isEqualTo(32);
+  }
+
+  @Test
   void listsThatTheHeapHasNoRoomForAreRefused() throws SQLException {
     String view =
         "CREATE OR REPLACE MATERIALIZED VIEW v%d AS SELECT count(*) FROM t WHERE s IN (%s)";
