@@ -64,3 +64,19 @@ Its host was shared: in the third pair its CPUs waited 337 s and 206 s for the h
   An undecided answer may stem from an epoch that the benchmark did not see. The checker of 0.4.0 also counted a mismatch across a recovery as undecided.
 - **All eight phases ended in every run, but every run missed targets** and exited with 3. Freshness missed its p99 of 2 s, most of all around the kill and the pause, and the rolling restart outlasted so short a load.
   In all but the second run of fae80779, sources also trailed in over 1% of the time outside the spike and the faults.
+
+## A day of 600 s on e8ca41a0
+
+The same command with `--seconds 600` and the seed 7833859017171415647 ran once, on 32 AMD EPYC cores. A few builds and unit tests shared the clients' cores.
+**The day ran to its end, and all answers were right:** 46,533,853 rows, 321,709 answers, the four fraud views, both topics and the restored cluster. Nine answers were at epochs that the benchmark did not see.
+
+| | |
+| --- | --- |
+| Load | 500,000 events and 11,600 queries a second, on 11.1 busy cores |
+| Freshness p50 / p99 / worst, ms | 145 / 834 / 2,745 |
+| Queries p50 / p99, ms | 1.04 / 18.37 |
+| Refusals | 401 |
+| Queries lost with their gateway | 533 at the kill, and 34 in the rolling restart |
+| Restore | It lost 2.4 s, and answered after 40 s. |
+
+One target was missed: outside the spike and the faults, point queries had a p99 of 19 ms, against 10. Beside the hopeless view, freshness had a p99 of 2.2 s (B36).
