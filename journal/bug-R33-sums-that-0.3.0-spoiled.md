@@ -34,4 +34,9 @@ All checks of a lane now share 3 s (`ReplayBudget`). And a graph does tell that 
 
 **Cost.** The first epoch after an upgrade takes some 3 s longer. Whether a large input is read to its end depends on the machine.
 
-**What is left.** Sums of floats are rounded as they are read, so no checksum fits them, and the reproduction now has those. Input that has failing rows, or cannot be read again, is not compared. Marking all of these would fail many right views for a bug that took megabytes of keys in one epoch.
+## Sums of floats
+
+We had held that no checksum fits them, since they are rounded. But only a read rounds: every release has stored the exact sum of the finite terms, and each float is an exact decimal.
+The check now reads that sum unrounded (`AggregateSpec.unrounded`). Three new cases of `OldTotalsTest` failed without this.
+
+**What is left.** Input that has failing rows, or cannot be read again, is not compared. The reproduction now has a `FULL JOIN`, which does not store its right rows with NULL keys. Marking all of these would fail many right views for a bug that took megabytes of keys in one epoch.

@@ -36,5 +36,13 @@ I first took `HOP`'s order from all collections, which marked the `string_agg` t
 A tester of the operator's tools found that `RESUME`, or the replacement of an input, cleared the mark and kept the wrong overload: both bound the text by the functions that it had called. A marked view now chooses anew.
 A tester of that change found that a replaced function has a new id, and so passed for younger than the view. A marked view now sees all functions, and so does the upgrade for a materialized view's untyped calls.
 
-**Left.** A plain view that met R30 under 0.4.0 keeps its overload. The catalog is the same whether the argument became wider or the closer overload came later, since a replacement gives new ids, and in the second case the view must keep its choice. A text without functions that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted counts as right. The formulas do not show in which order
+## Arguments that became wider
+
+We had held that the catalog is the same whether an argument became wider or a closer overload came later. That was wrong: a definition keeps the columns that it first saw, with their types.
+The upgrade now binds a text with those types too. A call that has other arguments today chooses anew: in a plain view among the older functions, and in a materialized view, which is only marked, among all.
+Later plain views see the types that result. Two tests in `OutdatedPlansTest` failed without this.
+
+**Cost.** If a closer overload was created after the widening, a materialized view is marked. A plain view takes that overload if an input was then replaced once more. Both then give what their text gives.
+
+**Left.** A plain view keeps the wrong overload if the right one was replaced afterwards. Replacing a function that nothing calls leaves the same catalog as creating it at that moment, and in the second case the view must keep its choice. A text without functions that today's release refuses cannot be judged. A view that has kept state and whose mark was accepted counts as right. The formulas do not show in which order
 conditions and outer joins apply, so a fix that changes only that needs a rule of its own.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sums of floats that release 0.3.0 spoiled are served unmarked, if the long groups beside them have gone since.
+"""Sums over a FULL JOIN that release 0.3.0 spoiled are served unmarked, if the long groups beside them have gone since.
 
 Steps: in 0.3.0, one transaction has rows come and go beside 6,600 groups with keys of 4 kB. Delete those groups, and upgrade.
 Right: the view equals its query, or gives 55000. It needs two CPUs.
@@ -11,7 +11,7 @@ KEY = "o.name || " + " || ".join(["o.note"] * 16) + " || s.tag"
 
 
 def query(n, where=""):
-    return f"SELECT {KEY} AS label, sum(s.units * o.price) AS total FROM sales{n} s JOIN offers{n} o ON s.item = o.item {where} GROUP BY 1"
+    return f"SELECT {KEY} AS label, sum(s.units * o.price) AS total FROM sales{n} s FULL JOIN offers{n} o ON s.item = o.item {where} GROUP BY 1"
 
 
 def wrong_rows(sql, n):
@@ -23,7 +23,7 @@ def check(rig):
     sql = cluster.up("--nodes", 1, "--shards", 2, memory="3g").session()
     for n in range(TRIES):
         sql.query(f"CREATE TABLE sales{n} (id int PRIMARY KEY, item int, units int, tag text)")
-        sql.query(f"CREATE TABLE offers{n} (id int PRIMARY KEY, item int, name text, price float8, note text)")
+        sql.query(f"CREATE TABLE offers{n} (id int PRIMARY KEY, item int, name text, price int, note text)")
         sql.query(f"INSERT INTO offers{n} SELECT i, i, 'a' || i % {GROUPS}, 1, '' FROM generate_series(0, {2 * GROUPS - 1}) i")
         sql.query(f"INSERT INTO sales{n} SELECT i, i, 1, '' FROM generate_series(0, {GROUPS - 1}) i")
         sql.query(f"INSERT INTO sales{n} SELECT -i, -1, 1, i::text FROM generate_series(1, 6600) i")

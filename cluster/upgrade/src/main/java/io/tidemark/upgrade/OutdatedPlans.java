@@ -7,21 +7,41 @@ import io.tidemark.plan.Defect;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Relation;
+import io.tidemark.plan.Transactions;
 import io.tidemark.sql.bind.statement.StoredTexts;
 import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.types.RelationId;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
 /** Finds what an earlier release has bound otherwise than this one does, whatever the reason. */
 final class OutdatedPlans {
-  private OutdatedPlans() {}
+  private final Catalog stored;
 
-  static Optional<Defect> in(Relation.View view, Catalog catalog, ViewGraphs graphs) {
+  /** For each build, the catalog in which it has taken effect. */
+  private final Map<RelationId, Catalog> built = new HashMap<>();
+
+  OutdatedPlans(Catalog stored) {
+    this.stored = stored;
+  }
+
+  /** A text that is being built means the functions that are being added with it. */
+  private Optional<Catalog> afterBuildOf(Relation text) {
+    return stored
+        .buildOf(text.id())
+        .map(build ->
+            built.computeIfAbsent(
+                build.id(),
+                id -> Transactions.tryCommit(stored, id).orElseGet(() -> stored.publishing(build))));
+  }
+
+  Optional<Defect> in(Relation.View view, ViewGraphs graphs) {
     if (view.isIndex() || view.isSink()) {
       return Optional.empty();
     }
+    Catalog catalog = afterBuildOf(view).orElse(stored);
     // A text that is refused now may have called the wrong overload, of another type.
     boolean differs =
         StoredTexts.planOf(view, catalog)
@@ -43,9 +63,13 @@ final class OutdatedPlans {
    */
   static Map<RelationId, Definition.Repair> withOtherCalls(Catalog catalog) {
     Map<RelationId, Definition.Repair> repaired = new TreeMap<>();
+    OutdatedPlans plans = new OutdatedPlans(catalog);
     for (Relation relation : catalog.userRelations()) {
       if (relation instanceof Relation.Derived text && !(text instanceof Relation.View)) {
-        StoredTexts.withOtherCalls(text, catalog)
+        // Another overload can have another type, which the calls of later views then get.
+        Catalog seen = plans.afterBuildOf(text).orElse(catalog);
+        StoredTexts.withOtherCalls(
+                text, repaired.isEmpty() ? seen : Definition.replaceAll(repaired, seen))
             .ifPresent(fresh -> repaired.put(text.id(), fresh));
       }
     }

@@ -93,7 +93,7 @@ public final class Upgrade implements Migration {
       List<Catalog> catalogs, CommittedEpoch latest) {
     SortedMap<RelationId, List<Defect>> defects = new TreeMap<>();
     for (Catalog catalog : catalogs.reversed()) {
-      LaterDefects judge = new LaterDefects(catalog, latest, new ViewGraphs(catalog));
+      LaterDefects judge = new LaterDefects(catalog, latest);
       catalog.relations().forEach(each -> defects.computeIfAbsent(each.id(), _ -> judge.of(each)));
     }
     // No epoch will look at what only a pin still has.

@@ -2,6 +2,7 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.Catalog;
+import io.tidemark.plan.CatalogChanges;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.KeptState;
 import io.tidemark.plan.RejectedOffsets;
@@ -55,6 +56,32 @@ final class OldCluster {
                     ddl, upgraded().rewriting(each -> each.withDefects(List.of())), 2, List.of()),
                 List.of())
             .rewriting(relation -> relation.id().value() < firstId ? relation : aged(relation));
+    return this;
+  }
+
+  /** Leaves a transaction with its views still being built. */
+  OldCluster stage(String script) {
+    Catalog own = catalog;
+    List<Statement.Step> steps = new ArrayList<>();
+    for (ParsedStatement statement : ParsedStatement.parseAll(script)) {
+      Statement.Ddl ddl = (Statement.Ddl) statement.bind(own, List.of()).statement();
+      Catalog after = Transactions.applyAtOnce(own, ddl, List.of());
+      steps.add(Transactions.step(own, ddl, after));
+      own = after;
+    }
+    int firstId = catalog.nextId();
+    catalog =
+        CatalogChanges.apply(catalog, new Statement.Steps(1, steps, false), List.of())
+            .rewriting(relation -> relation.id().value() < firstId ? relation : aged(relation));
+    return this;
+  }
+
+  /** Hides a function while a statement is bound, as 0.4.0 did from the views that it bound again. */
+  OldCluster runWithout(String function, String sql) {
+    RelationId hidden = idOf(function);
+    catalog = catalog.updating(catalog.get(hidden).withBuilding(true));
+    run(sql);
+    catalog = catalog.updating(catalog.get(hidden).withBuilding(false));
     return this;
   }
 

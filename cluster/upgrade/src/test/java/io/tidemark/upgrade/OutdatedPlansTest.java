@@ -2,7 +2,15 @@ package io.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.Definition;
+import io.tidemark.types.SqlType;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutdatedPlansTest {
   @Test
@@ -17,5 +25,68 @@ class OutdatedPlansTest {
             .run("CREATE OR REPLACE VIEW base AS SELECT 2::bigint AS n");
 
     assertThat(OutdatedPlans.withOtherCalls(cluster.backup().catalog())).isEmpty();
+  }
+
+  private static OldCluster widened(String views) {
+    OldCluster cluster =
+        new OldCluster()
+            .under(3)
+            .run("CREATE FUNCTION fee(int) RETURNS int RETURN 1")
+            .run("CREATE FUNCTION fee(bigint) RETURNS bigint RETURN 2")
+            .run("CREATE FUNCTION fee(numeric) RETURNS numeric RETURN 3")
+            .run("CREATE TABLE t (n int)")
+            .run("CREATE MATERIALIZED VIEW base AS SELECT n FROM t");
+    Splitter.on(';').split(views).forEach(cluster::run);
+    return cluster.runWithout(
+        "fee(bigint)", "CREATE OR REPLACE MATERIALIZED VIEW base AS SELECT n::bigint FROM t");
+  }
+
+  @Test
+  void plainViewsChooseAnewForArgumentsThatHaveBecomeWider() {
+    OldCluster cluster =
+        widened(
+            """
+            CREATE VIEW fees AS SELECT fee(n) AS a, fee(1.5) AS b FROM base;
+            CREATE VIEW above AS SELECT fee(a) AS a FROM fees;
+            CREATE VIEW copy AS SELECT a FROM above;
+            CREATE MATERIALIZED VIEW kept AS SELECT b FROM fees""");
+    Catalog old = cluster.backup().catalog();
+    Catalog repaired = Definition.replaceAll(OutdatedPlans.withOtherCalls(old), old);
+
+    for (String view : List.of("fees", "above", "copy")) {
+      assertThat(typeOfFirstColumn(view, old)).isEqualTo(SqlType.NUMERIC);
+      assertThat(typeOfFirstColumn(view, repaired)).isEqualTo(SqlType.BIGINT);
+    }
+  }
+
+  private static SqlType typeOfFirstColumn(String view, Catalog catalog) {
+    return catalog.find(view).orElseThrow().columns().getFirst().type();
+  }
+
+  @Test
+  void aWiderArgumentIsNoticedAlthoughItsOverloadHasBeenReplacedSince() {
+    OldCluster cluster =
+        widened("CREATE MATERIALIZED VIEW fees AS SELECT fee(n) AS a, fee(1.5) AS b FROM base")
+            .run("CREATE OR REPLACE FUNCTION fee(bigint) RETURNS bigint RETURN 4");
+
+    assertThat(cluster.laterDefectsOf("fees")).contains(Defect.OTHER_MEANING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE FUNCTION tax(x int) RETURNS int RETURN x + 1; VIEW AS SELECT tax(n) FROM t",
+        "CREATE OR REPLACE FUNCTION fee(x int) RETURNS int RETURN x + 2; VIEW AS SELECT fee(n) FROM t"
+      })
+  void aViewThatIsBeingBuiltIsJudgedWithTheRestOfItsTransaction(String script) {
+    OldCluster cluster =
+        new OldCluster()
+            .under(3)
+            .run("CREATE TABLE t (n int)")
+            .run("CREATE FUNCTION fee(x int) RETURNS int RETURN x")
+            .stage(script.replace("VIEW AS", "CREATE MATERIALIZED VIEW v AS"));
+
+    assertThat(cluster.upgraded().builds()).hasSize(1);
+    assertThat(cluster.doubted()).isEmpty();
   }
 }

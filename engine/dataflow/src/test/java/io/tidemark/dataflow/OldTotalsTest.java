@@ -29,6 +29,9 @@ class OldTotalsTest {
   @ValueSource(
       strings = {
         "SELECT s, sum(n) AS a, count(n), sum(id) FILTER (WHERE n > 2), max(n) FROM t GROUP BY s",
+        "SELECT s, sum(n::float8 / 3) FROM t GROUP BY s",
+        "SELECT name, sum(id::real / 7::real) FROM t JOIN u USING (k) GROUP BY name",
+        "SELECT s, sum(CASE k WHEN 1 THEN 'NaN' WHEN 2 THEN '-0' ELSE id * 1e-310::float8 END) FROM t GROUP BY s",
         "SELECT name, sum(n), count(DISTINCT s) FROM t JOIN u USING (k) GROUP BY name",
         "SELECT name, n, sum(id) FROM t LEFT JOIN u ON t.k = u.k AND id > u.k GROUP BY name, n",
         "SELECT s, sum(id) FROM t WHERE EXISTS (SELECT FROM u WHERE u.k = t.k) GROUP BY s",

@@ -1,17 +1,23 @@
 package io.tidemark.dataflow.accumulator;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 
 /**
  * Sums floating-point numbers exactly and rounds once. Rounding at each step would make the result
  * depend on how rows were batched, and retracting a large term would not bring back the small ones.
+ *
+ * <p>A call whose type is text gives the sum of the finite terms without rounding it.
  */
 final class FloatSum extends BoxedAccumulator<FloatSum.State> {
   private static final int FRACTION_BITS = 52;
@@ -73,6 +79,13 @@ final class FloatSum extends BoxedAccumulator<FloatSum.State> {
       int zeros = Math.max(0, digits.getLowestSetBit());
       digits = digits.shiftRight(zeros);
       exponent = digits.signum() == 0 ? 0 : common + zeros;
+    }
+
+    private BigDecimal unrounded() {
+      settle();
+      return exponent >= 0
+          ? new BigDecimal(digits.shiftLeft(exponent))
+          : new BigDecimal(digits.multiply(BigInteger.valueOf(5).pow(-exponent)), -exponent);
     }
 
     private double rounded() {
@@ -144,6 +157,8 @@ final class FloatSum extends BoxedAccumulator<FloatSum.State> {
   void appendResult(State state, Vector out) {
     if (state.counts[ANY] == 0) {
       out.addNull();
+    } else if (out instanceof BytesVector text) {
+      text.add(state.unrounded().toString().getBytes(US_ASCII));
     } else {
       ((DoubleVector) out).add(result(state));
     }

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Freeing;
@@ -88,9 +89,9 @@ final class InputReplay {
   }
 
   /** Hands over the groups of a task that aggregates, before any formula. */
-  void groupsOf(StageSchedule.Task task, Consumer<Batch> consumer) {
+  void groupsOf(StageSchedule.Task task, AggregateSpec readAs, Consumer<Batch> consumer) {
     isWhole &= !deletesRows(task);
-    scan(NodeRunners.groupsOf(task), RowCost.NONE, consumer);
+    scan(NodeRunners.groupsOf(task, readAs), RowCost.NONE, consumer);
   }
 
   private static boolean deletesRows(StageSchedule.Task task) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
@@ -93,9 +94,10 @@ final class Inquiry {
 
   private static OptionalLong compareTotals(StageSchedule.Task task, InputReplay replay) {
     OperatorNode.Grouping node = (OperatorNode.Grouping) task.node();
-    TotalsChecksum checksum = new TotalsChecksum(node.spec());
+    AggregateSpec exact = node.spec().unrounded();
+    TotalsChecksum checksum = new TotalsChecksum(exact);
     node.edges().forEach(edge -> replay.along(task, edge, checksum::subtractInput));
-    replay.groupsOf(task, checksum::addGroups);
+    replay.groupsOf(task, exact, checksum::addGroups);
     return replay.isWhole() && replay.failures().isEmpty()
         ? checksum.result()
         : OptionalLong.empty();

@@ -2,6 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.aggregate.FailedGroups;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.TurnBudget;
@@ -147,12 +148,16 @@ record NodeRunners(
 
   /** Returns an aggregate's groups, without the last formulas of its view. */
   static StoredRows groupsOf(StageSchedule.Task task) {
+    return groupsOf(task, ((OperatorNode.Grouping) task.node()).spec());
+  }
+
+  static StoredRows groupsOf(StageSchedule.Task task, AggregateSpec readAs) {
     OperatorNode.Grouping node = (OperatorNode.Grouping) task.node();
-    List<SqlType> types = node.spec().outputTypes();
+    List<SqlType> types = readAs.outputTypes();
     return new StoredRows(
         node.table(),
         new GroupReader(
-            node.spec(),
+            readAs,
             Pipeline.identity(types),
             ExprTrees.allColumns(types.size()),
             FailedGroups.in(task.graph().relation())));

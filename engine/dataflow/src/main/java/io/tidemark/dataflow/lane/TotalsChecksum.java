@@ -6,6 +6,7 @@ import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Evidence;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
+import io.tidemark.types.DoubleVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
@@ -20,7 +21,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Adds up an aggregate's counts and exact sums, each times a hash of its group, and subtracts those
+ * Adds up an aggregate's counts and sums, each times a hash of its group, and subtracts those
  * of its input. Rows and their groups lie in different shards, but over all shards a right
  * aggregate gives zero.
  */
@@ -35,6 +36,7 @@ final class TotalsChecksum {
   private long sum;
   private boolean isFinite = true;
 
+  /** Takes a spec that is {@linkplain AggregateSpec#unrounded unrounded}. */
   TotalsChecksum(AggregateSpec spec) {
     this.spec = spec;
     inputFormat = new RowFormat(spec.inputTypes(), spec.keys());
@@ -70,11 +72,15 @@ final class TotalsChecksum {
   private int[] totals() {
     return IntStream.range(spec.keys().size(), spec.outputs().size())
         .filter(column ->
-            !callOf(column).distinct()
-                && EXACT.contains(callOf(column).type().kind())
-                && (callOf(column).function() == AggregateCall.Function.COUNT
-                    || callOf(column).function() == AggregateCall.Function.SUM))
+            spec.sumsFloats(callOf(column)) || isExactTotal(callOf(column)))
         .toArray();
+  }
+
+  private static boolean isExactTotal(AggregateCall call) {
+    return !call.distinct()
+        && EXACT.contains(call.type().kind())
+        && (call.function() == AggregateCall.Function.COUNT
+            || call.function() == AggregateCall.Function.SUM);
   }
 
   private AggregateCall callOf(int column) {
@@ -95,12 +101,20 @@ final class TotalsChecksum {
   }
 
   private long residue(SqlType type, Vector values, int row) {
+    if (values instanceof DoubleVector floats) {
+      // Their sum counts NaN and the infinities apart.
+      boolean counts = !floats.isNull(row) && Double.isFinite(floats.values[row]);
+      return counts ? residue(new BigDecimal(floats.values[row])) : 0;
+    }
     String text = Objects.requireNonNullElse(TextFormat.format(type, values, row), "0");
     if (!Character.isDigit(text.charAt(text.length() - 1))) {
       isFinite = false;
       return 0;
     }
-    BigDecimal value = new BigDecimal(text);
+    return residue(new BigDecimal(text));
+  }
+
+  private long residue(BigDecimal value) {
     BigInteger unit =
         unitByScale.computeIfAbsent(
             value.scale(), scale -> BigInteger.TEN.modPow(BigInteger.valueOf(-scale), MODULUS));

@@ -44,6 +44,7 @@ public final class Inputs {
   private boolean zoneIsOpen;
   private boolean hasCalled;
   private boolean hasGroupingSets;
+  private boolean showsFirstTypes;
 
   Inputs(@Nullable Definition earlier, Zone zone) {
     this.earlier = earlier;
@@ -94,8 +95,21 @@ public final class Inputs {
         ? columns
         : seen.stream()
             .map(column ->
-                Namespace.find(columns, column.name()).orElseGet(() -> standIn(relation, column)))
+                Namespace.find(columns, column.name())
+                    .map(found -> showsFirstTypes && viewDepth == 0 ? as(column, found) : found)
+                    .orElseGet(() -> standIn(relation, column)))
             .toList();
+  }
+
+  /** Gives columns the types that they had when the text was written. The plan is not to be run. */
+  public void showFirstTypes() {
+    showsFirstTypes = true;
+  }
+
+  private static OutputColumn as(Column seen, OutputColumn found) {
+    return found.value().type().equals(seen.type())
+        ? found
+        : new OutputColumn(found.name(), new Expr.Cast(found.value(), seen.type()));
   }
 
   boolean isInsideView() {

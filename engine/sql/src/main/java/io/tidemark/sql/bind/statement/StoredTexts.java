@@ -13,8 +13,10 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /** Binds the texts that a catalog holds as today's release means them. */
 public final class StoredTexts {
@@ -22,26 +24,55 @@ public final class StoredTexts {
 
   /** Returns the plan for a view's text, unless that is no longer accepted. */
   public static Optional<Rel> planOf(Relation.View view, Catalog catalog) {
-    // A mark can be lifted, so an untyped call also counts the functions that may have come later.
+    // A mark can be lifted, so a doubtful call also counts the functions that may have come later.
+    Predicate<Inputs.CallShape> isDoubtful = doubtfulCalls(view, catalog);
     return bound(
         view,
         catalog,
-        (function, call) -> isUntyped(call) || cameBefore(function, view),
+        (function, call) -> isDoubtful.test(call) || cameBefore(function, view),
         ViewBinder::planOf);
   }
 
   /** Returns a plain view's or a function's definition anew, if its calls mean other functions. */
   public static Optional<Definition.Repair> withOtherCalls(Relation.Derived old, Catalog catalog) {
-    // Nothing tells a widened argument from an overload that came later, and no mark would warn of
-    // a wrong guess. So only calls with an untyped argument, which were resolved wrongly, can
-    // change.
+    // No mark would warn of a wrong guess, so all other calls keep their functions.
+    Predicate<Inputs.CallShape> isDoubtful = doubtfulCalls(old, catalog);
     return bound(
             old,
             catalog,
-            (function, call) -> isUntyped(call) && cameBefore(function, old),
+            (function, call) -> isDoubtful.test(call) && cameBefore(function, old),
             (statement, binding) -> ViewBinder.bind(statement, old.definition().sql(), binding))
-        .filter(fresh -> !fresh.dependencies().equals(old.dependencies()))
+        .filter(fresh ->
+            !fresh.dependencies().equals(old.dependencies())
+                || (hasOtherInputs(old, catalog) && !fresh.columns().equals(old.columns())))
         .map(fresh -> new Definition.Repair(fresh.definition(), fresh.columns()));
+  }
+
+  /**
+   * Returns the calls for which an earlier release may have the wrong overload: those with an
+   * untyped argument, and those whose arguments have changed their types since the text was written.
+   */
+  private static Predicate<Inputs.CallShape> doubtfulCalls(Relation.Derived text, Catalog catalog) {
+    Optional<Set<Inputs.CallShape>> first =
+        hasOtherInputs(text, catalog)
+            ? bound(text, catalog, (_, _) -> false, StoredTexts::firstCalls)
+            : Optional.empty();
+    return call -> isUntyped(call) || first.filter(calls -> !calls.contains(call)).isPresent();
+  }
+
+  private static boolean hasOtherInputs(Relation.Derived text, Catalog catalog) {
+    return text.definition().inputs().stream()
+        .anyMatch(input ->
+            catalog
+                .find(input.relation())
+                .filter(now -> !now.columns().containsAll(input.columns()))
+                .isPresent());
+  }
+
+  private static Set<Inputs.CallShape> firstCalls(DefinitionContext statement, Binding binding) {
+    binding.inputs().showFirstTypes();
+    var _ = ViewBinder.planOf(statement, binding);
+    return binding.inputs().calls();
   }
 
   private static boolean isUntyped(Inputs.CallShape call) {
