@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Finds the defects that release 0.4.0 did not know of, in what it or an earlier one has left. */
-record LaterDefects(Catalog catalog, CommittedEpoch latest, ViewGraphs graphs, OutdatedPlans plans) {
+record LaterDefects(
+    Catalog catalog, CommittedEpoch latest, ViewGraphs graphs, OutdatedPlans plans) {
   LaterDefects(Catalog catalog, CommittedEpoch latest) {
     this(catalog, latest, new ViewGraphs(catalog), new OutdatedPlans(catalog));
   }

@@ -34,7 +34,8 @@ final class OutdatedPlans {
         .map(build ->
             built.computeIfAbsent(
                 build.id(),
-                id -> Transactions.tryCommit(stored, id).orElseGet(() -> stored.publishing(build))));
+                id ->
+                    Transactions.tryCommit(stored, id).orElseGet(() -> stored.publishing(build))));
   }
 
   Optional<Defect> in(Relation.View view, ViewGraphs graphs) {

@@ -76,7 +76,9 @@ final class OldCluster {
     return this;
   }
 
-  /** Hides a function while a statement is bound, as 0.4.0 did from the views that it bound again. */
+  /**
+   * Hides a function while a statement is bound, as 0.4.0 did from the views that it bound again.
+   */
   OldCluster runWithout(String function, String sql) {
     RelationId hidden = idOf(function);
     catalog = catalog.updating(catalog.get(hidden).withBuilding(true));

@@ -49,7 +49,8 @@ class OutdatedPlansTest {
             CREATE VIEW fees AS SELECT fee(n) AS a, fee(1.5) AS b FROM base;
             CREATE VIEW above AS SELECT fee(a) AS a FROM fees;
             CREATE VIEW copy AS SELECT a FROM above;
-            CREATE MATERIALIZED VIEW kept AS SELECT b FROM fees""");
+            CREATE MATERIALIZED VIEW kept AS SELECT b FROM fees\
+            """);
     Catalog old = cluster.backup().catalog();
     Catalog repaired = Definition.replaceAll(OutdatedPlans.withOtherCalls(old), old);
 

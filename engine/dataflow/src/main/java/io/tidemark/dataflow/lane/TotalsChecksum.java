@@ -21,9 +21,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Adds up an aggregate's counts and sums, each times a hash of its group, and subtracts those
- * of its input. Rows and their groups lie in different shards, but over all shards a right
- * aggregate gives zero.
+ * Adds up an aggregate's counts and sums, each times a hash of its group, and subtracts those of
+ * its input. Rows and their groups lie in different shards, but over all shards a right aggregate
+ * gives zero.
  */
 final class TotalsChecksum {
   private static final BigInteger MODULUS = BigInteger.valueOf(Evidence.MODULUS);
@@ -71,8 +71,7 @@ final class TotalsChecksum {
   /** Returns the output columns that are checked. */
   private int[] totals() {
     return IntStream.range(spec.keys().size(), spec.outputs().size())
-        .filter(column ->
-            spec.sumsFloats(callOf(column)) || isExactTotal(callOf(column)))
+        .filter(column -> spec.sumsFloats(callOf(column)) || isExactTotal(callOf(column)))
         .toArray();
   }
 

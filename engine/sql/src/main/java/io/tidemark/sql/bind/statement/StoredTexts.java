@@ -50,7 +50,8 @@ public final class StoredTexts {
 
   /**
    * Returns the calls for which an earlier release may have the wrong overload: those with an
-   * untyped argument, and those whose arguments have changed their types since the text was written.
+   * untyped argument, and those whose arguments have changed their types since the text was
+   * written.
    */
   private static Predicate<Inputs.CallShape> doubtfulCalls(Relation.Derived text, Catalog catalog) {
     Optional<Set<Inputs.CallShape>> first =
