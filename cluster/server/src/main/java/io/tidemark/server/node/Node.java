@@ -165,6 +165,7 @@ public final class Node implements AutoCloseable {
   /** Stops the node. Nothing needs saving first: all that was confirmed is on disk. */
   @Override
   public void close() {
+    platform.beginClosing();
     http.ifPresent(HttpPort::close);
     gateway.ifPresent(Gateway::close);
     platform.close();

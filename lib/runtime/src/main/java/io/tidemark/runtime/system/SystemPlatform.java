@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -103,6 +104,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private final ThreadLoop starter = new ThreadLoop("loop-starter", this::halt);
 
   private volatile int addedNiceness;
+  private volatile boolean isClosing;
   private final Queue<Supplier<CompletableFuture<String>>> probes = new ConcurrentLinkedQueue<>();
   private final Consumer<Throwable> onHalt;
   private final NodeMemory memory;
@@ -231,7 +233,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
 
   @Override
   public Loop newLoop(String name, Channel listenedOn) {
-    return network.loopReading(listenedOn, this::halt);
+    return network.loopReading(listenedOn, this::loopFailed);
   }
 
   /**
@@ -246,7 +248,7 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   private Loop newLoop(String name, int niceness) {
     var loop =
         new ThreadLoop(
-            name, () -> niceness == 0 ? 0 : niceness + addedNiceness, starter, this::halt);
+            name, () -> niceness == 0 ? 0 : niceness + addedNiceness, starter, this::loopFailed);
     loops.add(loop);
     return loop;
   }
@@ -286,10 +288,27 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   /**
+   * Says that the node's other threads are about to stop. A loop whose task one of them refuses then
+   * just ends, since that is no sign of a wrong state.
+   */
+  public void beginClosing() {
+    isClosing = true;
+  }
+
+  private void loopFailed(Throwable cause) {
+    if (isClosing && cause instanceof RejectedExecutionException) {
+      LOG.debug("A loop has ended as the node stops", cause);
+    } else {
+      halt(cause);
+    }
+  }
+
+  /**
    * Stops the network and the loops, without running their waiting tasks, and unlocks the folder.
    */
   @Override
   public void close() {
+    beginClosing();
     network.close();
     loops.forEach(ThreadLoop::close);
     starter.close();
