@@ -16,6 +16,7 @@ The validity now grows with the round trip to the coordinators, and a gateway th
 **One less.** The far coordinator learns first that an epoch may be served, so every round of confirmation named a newer epoch, and a second round told it to the very coordinator
 that had named it. That answer now counts in the second round, if no new query has joined. The script's median insert takes 4.1 s, in one run.
 `FarNodesTest.aQueryThatNeedsAFarCoordinatorTakesOneRoundTrip` took 1.4 s for a query without this.
+The Spin models `rising` and `eras` have the shorter round, and epochs still rise in both. They fall if the answer may count for a later epoch than it named, or if a new query may join.
 
 **Still open.** The script asks for under five round trips, but only the wait for a place guards no promise. Six are left: one to confirm, one to wait for a place among the epochs in flight, one each to store, commit and note, and one to make the write visible.
 

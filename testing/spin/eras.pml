@@ -5,6 +5,7 @@
  * any later time, or never.
  */
 #include "common.h"
+#include "shortened.h"
 
 #ifndef EPOCHS
 #define EPOCHS 1
@@ -45,12 +46,14 @@ inline ask(c) {
   !IS_MAJORITY(answered) && !HAS(answered, c) && SPEAKS(c) && COUNTS(c) ->
   answered = answered | 1 << c;
   highest[c] = MAX(highest[c], told);
-  needed = (isFirstRound -> MAX(needed, highest[c]) : needed)
+  needed = (isFirstRound -> MAX(needed, highest[c]) : needed);
+  keepAnswer(c)
 }
 
 inline startRound() {
   answered = 0;
-  select (told : 0 .. latest)
+  select (told : 0 .. latest);
+  forgetAnswer()
 }
 
 inline arrive() {
@@ -60,7 +63,7 @@ inline arrive() {
 }
 
 active [GATEWAYS] proctype Gateway() {
-  byte told, needed, answered, owed;
+  byte told, needed, answered, owed, namer, named;
   byte roster = 1;
   bit isFirstRound = 1;
 end:
@@ -76,6 +79,7 @@ end:
 #endif
   :: atomic { isFirstRound && answered == 0 -> arrive(); startRound() }
   :: atomic { IS_MAJORITY(answered) && told < needed -> isFirstRound = 0; startRound() }
+  :: atomic { IS_MAJORITY(answered) && told < needed && namer -> isFirstRound = 0; shortenRound() }
   :: atomic {
       IS_MAJORITY(answered) && told >= needed ->
       PROMISE(servedEpochsRise, told >= owed);

@@ -5,6 +5,7 @@
  * later time, or never.
  */
 #include "common.h"
+#include "shortened.h"
 
 #ifndef EPOCHS
 #define EPOCHS 2
@@ -33,13 +34,15 @@ inline ask(c) {
   highest[c] = MAX(highest[c], told);
 #endif
 #ifndef WITHOUT_ASKING
-  needed = (isFirstRound -> MAX(needed, highest[c]) : needed)
+  needed = (isFirstRound -> MAX(needed, highest[c]) : needed);
 #endif
+  keepAnswer(c)
 }
 
 inline startRound() {
   answered = 0;
-  select (told : 0 .. latest)
+  select (told : 0 .. latest);
+  forgetAnswer()
 }
 
 /* A query must read at least what any query has read that finished before it arrived. */
@@ -50,7 +53,7 @@ inline arrive() {
 }
 
 active [GATEWAYS] proctype Gateway() {
-  byte told, needed, answered, owed;
+  byte told, needed, answered, owed, namer, named;
   bit isFirstRound = 1;
   do
   :: atomic { ask(0) }
@@ -62,6 +65,10 @@ active [GATEWAYS] proctype Gateway() {
   :: atomic { isFirstRound && answered == 0 -> arrive(); startRound() }
 #endif
   :: atomic { SIZE(answered) == QUORUM && told < needed -> isFirstRound = 0; startRound() }
+  :: atomic { SIZE(answered) == QUORUM && told < needed && namer -> isFirstRound = 0; shortenRound() }
+#ifdef WITHOUT_SAME_QUERIES
+  :: atomic { SIZE(answered) == QUORUM && told < needed && namer -> arrive(); shortenRound() }
+#endif
   :: atomic {
       SIZE(answered) == QUORUM && told >= needed ->
       PROMISE(servedEpochsRise, told >= owed);

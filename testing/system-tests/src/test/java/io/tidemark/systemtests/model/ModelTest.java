@@ -16,9 +16,9 @@ class ModelTest {
     "commit,  EPOCHS=2 GENERATIONS=2 MOVES=1",
     "commit,  EPOCHS=3 GENERATIONS=1 MOVES=1",
     "partitions, EPOCHS=5",
-    "rising,  EPOCHS=2",
+    "rising,  EPOCHS=2 SHORTENED=1",
     "restart, TERMS=3 RECORDS=2",
-    "eras,    EPOCHS=1",
+    "eras,    EPOCHS=1 SHORTENED=1",
     "serving, EPOCHS=4",
   })
   void noInterleavingBreaksAPromise(String model, String bounds) throws IOException {
@@ -44,6 +44,8 @@ class ModelTest {
     "rising,  WITHOUT_ASKING,              servedEpochsRise",
     "rising,  WITHOUT_FRESH_ROUND,         servedEpochsRise",
     "rising,  WITHOUT_CATCHING_UP,         servedEpochsRise",
+    "rising,  WITHOUT_NAMED_EPOCH SHORTENED=1, servedEpochsRise",
+    "rising,  WITHOUT_SAME_QUERIES SHORTENED=1, servedEpochsRise",
     "eras,    WITHOUT_WITHDRAWAL,          servedEpochsRise",
     "eras,    WITHOUT_ERA_IN_ANSWERS,      servedEpochsRise",
     "eras,    WITHOUT_NEW_ROUND,           servedEpochsRise",
