@@ -1,6 +1,7 @@
 package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.plan.Catalog;
 import io.tidemark.plan.RejectedOffsets;
 import io.tidemark.plan.SinkProgress;
 import io.tidemark.plan.ThrottledViews;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Dataflow {
   /** The shard that holds users' tables and every operator without a key. */
-  int SINGLETON_SHARD = 0;
+  int SINGLETON_SHARD = Catalog.TABLES_SHARD;
 
   /**
    * Runs stage 0 for events of a source. Columns that are not read may be empty vectors.

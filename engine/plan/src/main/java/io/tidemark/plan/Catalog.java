@@ -54,6 +54,9 @@ public record Catalog(
     int clusterVersion,
     List<BackupDefinition> backups,
     int timeResets) {
+  /** The shard that holds users' tables, and whose leader takes all writes. */
+  public static final int TABLES_SHARD = 0;
+
   public static final int FIRST_USER_ID = 1000;
   public static final Catalog EMPTY = new Catalog(0, FIRST_USER_ID, List.of());
 

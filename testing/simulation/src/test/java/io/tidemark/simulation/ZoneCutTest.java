@@ -43,6 +43,22 @@ class ZoneCutTest {
     commitsResumeIfAWorkerDiesDuringTheCut(true, victim, seconds);
   }
 
+  /** The three coordinators' gateways are in the three zones. */
+  @ParameterizedTest
+  @CsvSource({"3, 0", "9, 0", "15, 0", "15, 2"})
+  void writesGoThroughTheGatewaysOfAllZones(int nodes, int firstZone) {
+    shape = nodes == NODES ? shape : Shape.small(nodes);
+    cut(node -> node < 3 ? node : (node + firstZone) % 3, true);
+    assertCommitsFor(15);
+
+    for (int round = 0; round < 10; round++) {
+      for (int gateway = 0; gateway < 3; gateway++) {
+        assertThat(payments.pay(gateway, 1)).as("gateway %d in round %d", gateway, round).isTrue();
+      }
+      payments.simulation.runFor(Duration.ofSeconds(5));
+    }
+  }
+
   @Test
   void aShardWithTwoReplicasBeyondTheCutGetsAnother() {
     payments = new Payments(Shape.small(6).withCoordinators(1));
@@ -57,11 +73,14 @@ class ZoneCutTest {
   }
 
   private void cut(boolean groupsSpanZones, boolean bothWays) {
-    IntUnaryOperator zone = node -> node < 3 ? node : (node - 3) / (groupsSpanZones ? 2 : 4) % 3;
+    cut(node -> node < 3 ? node : (node - 3) / (groupsSpanZones ? 2 : 4) % 3, bothWays);
+  }
+
+  private void cut(IntUnaryOperator zone, boolean bothWays) {
     payments = new Payments(shape.inZones(node -> "z" + zone.applyAsInt(node)));
     leader = payments.nodesWhere("is_leader")[0];
-    for (int from = 0; from < NODES; from++) {
-      for (int to = 0; to < NODES; to++) {
+    for (int from = 0; from < shape.nodes(); from++) {
+      for (int to = 0; to < shape.nodes(); to++) {
         int origin = zone.applyAsInt(from);
         int target = zone.applyAsInt(to);
         if (origin != leader

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.placement;
 
+import io.tidemark.plan.Catalog;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ShardPlacement;
@@ -74,7 +75,7 @@ final class LeadMoves {
       List<ShardPlacement> shards, Set<NodeId> ready, Predicate<NodeId> canLead) {
     List<List<NodeId>> candidates = new ArrayList<>();
     for (ShardPlacement shard : shards) {
-      List<NodeId> fit = fit(shard, ready, canLead);
+      List<NodeId> fit = fit(candidates.size(), shard, ready, canLead);
       candidates.add(
           fit.contains(shard.leader()) ? List.of(shard.leader()) : assignedHere(shard, fit));
     }
@@ -87,12 +88,14 @@ final class LeadMoves {
     List<ShardPlacement> shards = placement.shards();
     Map<NodeId, Integer> weighed =
         ready.stream().filter(canLead).collect(Collectors.toMap(node -> node, weights::of));
-    List<Object> inputs = List.of(placement.version(), weighed);
+    List<Object> inputs = List.of(placement.version(), weighed, trust.besideCut());
     if (inputs.equals(levelFor)) {
       return shards;
     }
-    List<List<NodeId>> candidates =
-        shards.stream().map(shard -> assignedHere(shard, fit(shard, ready, canLead))).toList();
+    List<List<NodeId>> candidates = new ArrayList<>();
+    for (ShardPlacement shard : shards) {
+      candidates.add(assignedHere(shard, fit(candidates.size(), shard, ready, canLead)));
+    }
     List<ShardPlacement> next =
         led(
             shards,
@@ -103,14 +106,18 @@ final class LeadMoves {
   }
 
   /** Returns the shard's replicas in sync, less those that are a worse choice than another. */
-  private List<NodeId> fit(ShardPlacement shard, Set<NodeId> ready, Predicate<NodeId> canLead) {
+  private List<NodeId> fit(int number, ShardPlacement shard, Set<NodeId> ready, Predicate<NodeId> canLead) {
     List<NodeId> fit =
         shard.inSync().stream()
             .filter(node -> node.equals(shard.leader()) || canLead.test(node))
             .toList();
     fit = prefer(fit, node -> !leavers.isStopping(node));
     fit = prefer(fit, trust::isTrusted);
-    return prefer(fit, ready::contains);
+    fit = prefer(fit, ready::contains);
+    // Gateways send all writes to this shard's leader, also those on the side that is left out.
+    return number == Catalog.TABLES_SHARD
+        ? prefer(fit, node -> !trust.besideCut().contains(node))
+        : fit;
   }
 
   /** A shard that has moved to newcomers only may keep its leader until one has a full weight. */

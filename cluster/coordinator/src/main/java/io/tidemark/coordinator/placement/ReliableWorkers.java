@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.placement;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
@@ -16,6 +18,7 @@ public final class ReliableWorkers {
   private final Probation<Life> probation;
   private final Clock clock;
   private Set<NodeId> cutOff = Set.of();
+  private Set<NodeId> besideCut = Set.of();
   private long cutSeenNanos;
 
   private record Life(NodeId node, long incarnation) {}
@@ -48,13 +51,22 @@ public final class ReliableWorkers {
   public void keepOut(CutSurvey.Sides cut) {
     cut.smaller().stream().filter(workers::isUp).map(this::life).forEach(probation::renew);
     cutOff = Set.copyOf(cut.smaller());
+    besideCut = Stream.concat(cutOff.stream(), cut.larger().stream()).collect(toUnmodifiableSet());
     cutSeenNanos = clock.nanos();
   }
 
   /** Returns whether a survey has just found the node on the smaller side of a cut. */
   boolean isCutOff(NodeId node) {
-    return cutOff.contains(node)
-        && clock.nanos() - cutSeenNanos < 2 * PlacementLimits.FIRST_PROBATION.toNanos();
+    return cutOff.contains(node) && isCutRecent();
+  }
+
+  /** Returns the workers that a survey has just found on either side of a cut. */
+  Set<NodeId> besideCut() {
+    return isCutRecent() ? besideCut : Set.of();
+  }
+
+  private boolean isCutRecent() {
+    return clock.nanos() - cutSeenNanos < 2 * PlacementLimits.FIRST_PROBATION.toNanos();
   }
 
   /** A node that is about to stop is relied on as little as one that has held commits back. */
