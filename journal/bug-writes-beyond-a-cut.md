@@ -1,0 +1,16 @@
+# A gateway in a zone that was left out confirmed no write
+
+**Found by** a tester of cuts between zones, as a lead.
+
+**How it showed.** Two of three zones lost each other, and commits went on without one of them. Its gateways still read, but each of their writes ended with `40003` after 20 s, for as long as the cut lasted.
+
+**Cause.** All writes go to the leader of the shard with users' tables, and that could lie on the other side.
+
+**Fix.** While [the survey](bug-R45-zone-cut-with-groups.md) finds a cut, that shard prefers a leader on neither side. With three zones it has a replica there.
+Passing writes on through a coordinator would cover more cuts, but takes new messages, and was not built.
+
+**Test.** `ZoneCutTest.writesGoThroughTheGatewaysOfAllZones`, whose four cases failed without the fix.
+
+**Cost.** One lead moves when a cut is found.
+
+**What stays.** If no replica of that shard lies between the sides, or only a gateway's own link is cut, its writes still end with `40003`.
