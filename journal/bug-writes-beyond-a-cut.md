@@ -9,8 +9,10 @@
 **Fix.** While [the survey](bug-R45-zone-cut-with-groups.md) finds a cut, that shard prefers a leader on neither side. With three zones it has a replica there.
 Passing writes on through a coordinator would cover more cuts, but takes new messages, and was not built.
 
-**Test.** `ZoneCutTest.writesGoThroughTheGatewaysOfAllZones`, whose four cases failed without the fix.
+**Test.** `ZoneCutTest.writesGoThroughTheGatewaysOfAllZones`, whose four cases failed without the fix. On three real nodes, each gateway ran seven kinds of statement during a cut.
+Before the fix, the four that write failed on the one that was left out. Afterwards all 21 succeeded.
 
 **Cost.** One lead moves when a cut is found.
 
-**What stays.** If no replica of that shard lies between the sides, or only a gateway's own link is cut, its writes still end with `40003`.
+**What stays.** A gateway's writes still end with `40003` if no replica of that shard lies between the sides, or if no survey finds its cut, as when it cannot reach the leading coordinator either.
+In that last case its DDL and pins fail too. Every statement ended within 22 s.
