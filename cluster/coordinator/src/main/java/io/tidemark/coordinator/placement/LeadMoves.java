@@ -106,7 +106,8 @@ final class LeadMoves {
   }
 
   /** Returns the shard's replicas in sync, less those that are a worse choice than another. */
-  private List<NodeId> fit(int number, ShardPlacement shard, Set<NodeId> ready, Predicate<NodeId> canLead) {
+  private List<NodeId> fit(
+      int number, ShardPlacement shard, Set<NodeId> ready, Predicate<NodeId> canLead) {
     List<NodeId> fit =
         shard.inSync().stream()
             .filter(node -> node.equals(shard.leader()) || canLead.test(node))

@@ -288,8 +288,8 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   }
 
   /**
-   * Says that the node's other threads are about to stop. A loop whose task one of them refuses then
-   * just ends, since that is no sign of a wrong state.
+   * Says that the node's other threads are about to stop. A loop whose task one of them refuses
+   * then just ends, since that is no sign of a wrong state.
    */
   public void beginClosing() {
     isClosing = true;
