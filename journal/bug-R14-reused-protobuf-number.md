@@ -20,4 +20,4 @@ It knows such a row by its name, as Debezium's `Value`, or by a last field such 
 **What cannot be seen.** In any other message, `{id = 1, int64 amount = 2}` that becomes `{id = 1, int64 cents = 2}` is the ordinary rename that the manual offers, and Protobuf defines it as one field.
 A person who gives a removed field's number away writes the same bytes. To ask would stop every rename.
 
-**Test.** `protobuf-renames.case`, and `protobuf-renames-beside-other-changes.case`, which was seen to fail first, as was `protobuf-converters-last-column.case`. `testing/known-bugs/sources/replaced-last-field-fills-its-column.case` shows what is left.
+**Test.** `protobuf-renames.case`, and `protobuf-renames-beside-other-changes.case`, which was seen to fail first, as was `protobuf-converters-last-column.case`. That has the schemas of the first reproduction. `testing/known-bugs/sources/replaced-last-field-fills-its-column.case` shows what is left.

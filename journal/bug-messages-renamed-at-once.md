@@ -12,6 +12,4 @@
 
 **Test.** `protobuf-messages-renamed-at-once.case`, which was seen to fail first.
 
-**Left, as R96.** A tester of this fix showed that a merged message, a new part or a sibling can take the real heir's place, which again leaves NULL.
-We tried to keep all similar messages as candidates, unless a namesake or an only twin rules them out. The first view in `protobuf-message-with-several-heirs.case` then got no answer, and its connection failed.
-That was not traced, so the attempt is not in the code, and the case is an expected failure.
+That fix caused [R96](bug-R96-message-loses-its-heir.md), whose own fix no longer goes by likeness alone.

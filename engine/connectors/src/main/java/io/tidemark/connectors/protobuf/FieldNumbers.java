@@ -5,6 +5,7 @@ import com.squareup.wire.schema.internal.parser.MessageElement;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -125,8 +126,12 @@ record FieldNumbers(
     return byName.equals(other.byName);
   }
 
+  boolean isMostLike(FieldNumbers other, List<FieldNumbers> rivals) {
+    return rivals.stream().noneMatch(rival -> byLikeness().compare(rival, other) > 0);
+  }
+
   /** Orders other messages by how likely they are to be versions of this one. */
-  Comparator<FieldNumbers> byLikeness() {
+  private Comparator<FieldNumbers> byLikeness() {
     return Comparator.comparing(this::hasNameOf)
         .thenComparing(this::hasFieldsOf)
         .thenComparingLong(

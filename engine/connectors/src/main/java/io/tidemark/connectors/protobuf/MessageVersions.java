@@ -73,29 +73,26 @@ final class MessageVersions {
     return names;
   }
 
-  /** Returns the messages that are most like one, of those that are first used where it ends. */
+  /** Returns what a message may have become or been, of those first used where it ends. */
   private List<String> heirsOf(String message, int step) {
-    int last = endOf(message, step);
-    int next = last + step;
-    if (next < 0 || next >= files.size()) {
-      return List.of();
-    }
-    FieldNumbers own = requireNonNull(files.get(last).get(message));
-    List<FieldNumbers> ended = endingIn(last, step);
-    List<FieldNumbers> heirs =
-        endingIn(next, -step).stream()
-            .filter(each ->
-                own.hasNameOf(each)
-                    || own.hasFieldsOf(each)
-                    || (isOutermost(message) == isOutermost(each.message()) && own.resembles(each)))
-            .filter(each ->
-                ended.stream().noneMatch(rival -> each.byLikeness().compare(rival, own) > 0))
-            .toList();
-    return heirs.stream()
-        .filter(
-            each -> heirs.stream().noneMatch(rival -> own.byLikeness().compare(rival, each) > 0))
+    return successionOf(message, step).heirsOf(lastOf(message, step)).stream()
         .map(FieldNumbers::message)
         .toList();
+  }
+
+  private Succession successionOf(String message, int step) {
+    int last = endOf(message, step);
+    int next = last + step;
+    boolean isFinal = next < 0 || next >= files.size();
+    return new Succession(
+        isFinal ? List.of() : endingIn(last, step),
+        isFinal ? List.of() : endingIn(next, -step),
+        step > 0,
+        this::isOutermost);
+  }
+
+  private FieldNumbers lastOf(String message, int step) {
+    return requireNonNull(files.get(endOf(message, step)).get(message));
   }
 
   private List<FieldNumbers> endingIn(int version, int step) {
@@ -116,13 +113,28 @@ final class MessageVersions {
       String heir = open.remove();
       if (met.add(heir)) {
         List<String> names = chainOf(heir, step);
-        List<FieldNumbers> versions =
-            (step > 0 ? names : names.reversed()).stream().flatMap(this::versionsNamed).toList();
-        forks.add(step > 0 ? versions : versions.reversed());
+        forks.add(versionsAlong(names, step));
         open.addAll(heirsOf(names.getLast(), step));
       }
     }
     return forks;
+  }
+
+  private List<FieldNumbers> versionsAlong(List<String> chain, int step) {
+    List<FieldNumbers> versions =
+        (step > 0 ? chain : chain.reversed()).stream().flatMap(this::versionsNamed).toList();
+    return step > 0 ? versions : versions.reversed();
+  }
+
+  /**
+   * Returns the versions that follow for each message that may have taken some of one's fields
+   * over, although it has changed too much to be its heir.
+   */
+  private List<List<FieldNumbers>> strangersTo(String message, int step) {
+    return chainOf(message, step).stream()
+        .flatMap(name -> successionOf(name, step).strangersTo(lastOf(name, step)))
+        .map(stranger -> versionsAlong(chainOf(stranger.message(), step), step))
+        .toList();
   }
 
   /** Returns the last version that has a message, or for a step back the first. */
@@ -204,14 +216,12 @@ final class MessageVersions {
     List<FieldNumbers> versions = byMessage.getOrDefault(own.message(), List.of());
     int at = versions.contains(own) ? versions.indexOf(own) : versions.size();
     Map<Integer, FieldHistory> fields = new LinkedHashMap<>();
-    List<FieldNumbers> before = versions.subList(0, at).reversed();
-    List<FieldNumbers> after = versions.subList(at, versions.size());
-    List<List<FieldNumbers>> origins = versions.isEmpty() ? List.of() : forksOf(own.message(), -1);
-    List<List<FieldNumbers>> fates = versions.isEmpty() ? List.of() : forksOf(own.message(), 1);
+    Course past = courseOf(own, versions.subList(0, at).reversed(), -1);
+    Course future = courseOf(own, versions.subList(at, versions.size()), 1);
     for (Numbered field : own.fields()) {
       List<String> doubtful = new ArrayList<>();
-      List<String> earlier = namesAlong(field, own, before, origins, false, doubtful);
-      List<String> later = namesAlong(field, own, after, fates, true, doubtful);
+      List<String> earlier = namesAlong(field, own, past, doubtful);
+      List<String> later = namesAlong(field, own, future, doubtful);
       fields.put(
           field.number(),
           new FieldHistory(field.name(), earlier, List.of(), true, later, doubtful));
@@ -219,21 +229,44 @@ final class MessageVersions {
     return fields;
   }
 
-  /**
-   * Returns a field's names in the sure versions. Those that it has only in a fork are doubtful.
-   */
-  private static List<String> namesAlong(
-      Numbered field,
-      FieldNumbers own,
+  /** The versions that follow one of a message, in one direction. */
+  private record Course(
       List<FieldNumbers> sure,
       List<List<FieldNumbers>> forks,
-      boolean areLater,
-      List<String> doubtful) {
-    List<String> names = namesOf(field, own, sure, areLater, doubtful);
-    for (List<FieldNumbers> fork : forks) {
-      namesOf(field, own, Stream.concat(sure.stream(), fork.stream()).toList(), areLater, doubtful)
-          .stream()
+      List<List<FieldNumbers>> strangers,
+      boolean areLater) {}
+
+  private Course courseOf(FieldNumbers own, List<FieldNumbers> sure, int step) {
+    boolean isKnown = byMessage.containsKey(own.message());
+    return new Course(
+        sure,
+        isKnown ? forksOf(own.message(), step) : List.of(),
+        isKnown ? strangersTo(own.message(), step) : List.of(),
+        step > 0);
+  }
+
+  /**
+   * Returns a field's names in the sure versions. Those that it has only in a fork are doubtful, as
+   * are those that a stranger's field of the same name gets.
+   */
+  private static List<String> namesAlong(
+      Numbered field, FieldNumbers own, Course course, List<String> doubtful) {
+    List<String> names = namesOf(field, own, course.sure, course.areLater, doubtful);
+    List<String> sure = Stream.concat(Stream.of(field.name()), names.stream()).toList();
+    for (List<FieldNumbers> fork : course.forks) {
+      List<FieldNumbers> all = Stream.concat(course.sure.stream(), fork.stream()).toList();
+      namesOf(field, own, all, course.areLater, doubtful).stream()
           .filter(name -> !names.contains(name))
+          .forEach(doubtful::add);
+    }
+    for (List<FieldNumbers> stranger : course.strangers) {
+      FieldNumbers first = stranger.getFirst();
+      sure.stream()
+          .flatMap(name -> Stream.ofNullable(first.byName().get(name)))
+          .filter(field::fits)
+          .map(same -> namesOf(same, first, stranger, course.areLater, null))
+          .flatMap(List::stream)
+          .filter(name -> !sure.contains(name))
           .forEach(doubtful::add);
     }
     return names;
@@ -275,7 +308,6 @@ final class MessageVersions {
         version = next;
       }
     }
-
     return List.copyOf(names);
   }
 }

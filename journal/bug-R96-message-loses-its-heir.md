@@ -1,0 +1,22 @@
+# R96: a renamed Protobuf message lost its heir
+
+**Found by** a tester of [the fix for messages that are renamed at once](bug-messages-renamed-at-once.md).
+
+**How it showed.** `Order` became `Sale` and gained a field, and `amount` became `cents` a version later. Old orders had NULL in `cents`, with no error.
+
+**Cause.** Only the messages that were most like each other were paired. A merged message, a new part or a sibling could be more alike than the real heir.
+
+**Fix.** `Succession` keeps every message that resembles the old one, unless a namesake or an only twin rules it out. If several remain, the names that they give a field are doubtful, so the source stops and asks.
+
+The same NULL came if the heir did not resemble it at all, as when a number got a type of another kind. Such a message's numbers mean nothing. But if it has a field of the same name, that field's later names are doubtful too.
+
+| Option | Verdict |
+| --- | --- |
+| Take every new message for a possible heir, by its numbers | Any two types that share a subject would stop the source. |
+| Break ties by the position in the file | Files are reordered freely. |
+
+**A wrong guess.** The first attempt was set aside, since its case hung at the first view. The case was at fault. Its source was named like its topic, so the step first waited for an offset, and a source without a view never advances.
+
+**Cost.** A source stops once if two similar messages change their names and fields in one version, and a record lacks a column that either of them has for its field.
+
+**Test.** `MessageVersionsTest` and `protobuf-message-with-several-heirs.case`, which were seen to fail first.
