@@ -17,7 +17,11 @@ Every column without a field is now noted. A view of an earlier release is taken
 The next tester found that `aliases` marked no such view if it was set before the registry first answered, if the topic had no subject, or if the version had been deleted.
 Earlier releases' reads are now worked out without the option, and an unknown schema is taken to have any field that the option names. `FilledColumnsTest` has all three.
 
-**Cost.** A request a second from the leader while a view has counted such events, and two from each reader while they come. After a pause they wait for the answer, at most half a second.
+**A changed alias.** That tester also corrected `cents = price` to `cents = amount`, and the view mixed both fields, unmarked. Only columns without a field were noted.
+A note now also names the field that filled a column under another name. A view is marked if another field fills it today, or if the option that chose the field is gone.
+To mark at each `ALTER SOURCE` would be simpler. But that would hit the views that never read such an event, and an alias that goes because the registry now has the rename.
+
+**Cost.** A request a second from the leader while a view has counted events of either kind, and two from each reader while events without the column come. After a pause they wait for the answer, at most half a second.
 
 **What cannot be seen.** Until then, these give the same input. They stay a known issue.
 
@@ -28,6 +32,4 @@ Earlier releases' reads are now worked out without the option, and an unknown sc
 
 An upsert source stops once a record shows the rename, and its rows are not marked.
 
-Only columns without a field are noted, so an alias that changes from one field to another marks nothing. No fix has been attempted.
-
-**Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.
+**Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case`, `changed-alias-marks-the-views-that-used-it.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.

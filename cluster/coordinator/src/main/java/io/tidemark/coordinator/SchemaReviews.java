@@ -112,7 +112,7 @@ final class SchemaReviews {
     Catalog next = catalog.updating(source.reviewed(review));
     for (String column : unmarked.columns().map(UnfilledColumn::column).distinct().toList()) {
       String cause =
-          "source %s read events before it knew that a field of theirs was renamed to column \"%s\""
+          "source %s read events before a rename or an alias changed which field of theirs fills column \"%s\""
               .formatted(source.name(), column);
       next =
           migration.mark(

@@ -19,7 +19,7 @@ public interface SchemaSurvey {
   /**
    * What all versions of the schemas show.
    *
-   * @param filled those of the columns asked about that a field fills by now
+   * @param filled those of the columns asked about that are filled otherwise by now
    * @param unfilled all that events of these schemas have no field for. It and the next are empty
    *     once the source has a {@link io.tidemark.plan.SchemaReview}.
    * @param ofOldReleases what the releases before 0.5.0 read wrongly in events of these schemas

@@ -11,15 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which columns a reader would fill today, of those that events were read without. It reads
- * their schemas as a reader does. Calls block, and come one at a time.
+ * Tells which columns a reader would fill otherwise today, of those that events had no field of
+ * that name for. It reads their schemas as a reader does. Calls block, and come one at a time.
  */
 final class FilledColumns<S> {
   /** A replica of the registry may lag behind the one that a reader has asked. */
@@ -72,9 +71,9 @@ final class FilledColumns<S> {
     Set<UnfilledColumn> all = new HashSet<>();
     edition.byDigest.forEach((digest, texts) ->
         edition
-            .unfilledByRow(texts, false, renames::unfilledWithoutOptionBy)
-            .forEach((row, columns) ->
-                columns.stream().map(new EventType(digest, row)::without).forEach(all::add)));
+            .rowsOf(texts, false)
+            .forEach((row, fields) ->
+                renames.unfilledWithoutOptionBy(fields).map(new EventType(digest, row)::without).forEach(all::add)));
     return all;
   }
 
@@ -103,7 +102,7 @@ final class FilledColumns<S> {
   private final class Edition {
     private final Subject<S> subject;
     private final Map<String, List<String>> byDigest = new HashMap<>();
-    private final Map<String, Map<String, Set<String>>> unfilledBySchema = new HashMap<>();
+    private final Map<String, Map<String, List<FieldHistory>>> rowsBySchema = new HashMap<>();
 
     Edition(Versions versions) {
       subject = language.subject(versions, false);
@@ -112,34 +111,38 @@ final class FilledColumns<S> {
 
     /** An unknown or deleted schema has no texts, and may have had any former name. */
     Predicate<String> filledIn(EventType type, @Nullable List<String> texts) {
-      if (texts == null) {
+      Filler then = type.filler();
+      if (texts == null && then != null) {
+        return column -> then.isDeclared() && !renames.declares(column, then.field());
+      } else if (texts == null) {
         return Stream.concat(
                     subject.fields(false).flatMap(renames::aliasesNeededFor).map(Alias::column),
                     renames.aliasedColumns())
                 .collect(Collectors.toSet())
             ::contains;
       }
-      Set<String> unfilled =
-          unfilledBySchema
-              .computeIfAbsent(type.schema(), _ -> unfilledByRow(texts, true, renames::unfilledBy))
-              .get(type.row());
-      return column -> unfilled != null && !unfilled.contains(column);
+      List<FieldHistory> fields =
+          rowsBySchema.computeIfAbsent(type.schema(), _ -> rowsOf(texts, true)).get(type.row());
+      if (fields == null) {
+        return _ -> false;
+      } else if (then == null) {
+        return Predicate.not(renames.unfilledBy(fields).collect(Collectors.toSet())::contains);
+      }
+      Map<String, Filler> fillers = renames.fillersIn(fields);
+      return column -> {
+        Filler now = fillers.get(column);
+        // A rename stays true although the version that showed it is deleted.
+        return now == null ? then.isDeclared() : !now.field().equals(then.field());
+      };
     }
 
-    Map<String, Set<String>> unfilledByRow(
-        List<String> texts,
-        boolean withParts,
-        Function<List<FieldHistory>, Stream<String>> unfilledBy) {
-      Map<String, Set<String>> unfilled = new HashMap<>();
+    Map<String, List<FieldHistory>> rowsOf(List<String> texts, boolean withParts) {
       try {
-        language
-            .rowsOf(subject.parse(texts), withParts)
-            .forEach((row, fields) ->
-                unfilled.put(row, unfilledBy.apply(fields).collect(Collectors.toSet())));
+        return language.rowsOf(subject.parse(texts), withParts);
       } catch (RuntimeException | StackOverflowError _) {
         // The records of such a schema are rejected.
+        return Map.of();
       }
-      return unfilled;
     }
   }
 }

@@ -4,7 +4,9 @@ import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.types.Column;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -63,6 +65,23 @@ public final class LateRenames {
   /** Returns the same for a release that had no option for aliases. */
   Stream<String> unfilledWithoutOptionBy(List<FieldHistory> fields) {
     return unfilledWith(ColumnAliases.NONE, fields);
+  }
+
+  /** Returns the field of each column that a row fills only under another name. */
+  Map<String, Filler> fillersIn(List<FieldHistory> fields) {
+    Map<String, Filler> fillers = new HashMap<>();
+    for (FieldHistory field : fields) {
+      Stream.concat(field.otherNames(), known.columnsOf(field.name()))
+          .flatMap(this::columnOf)
+          .forEach(column ->
+              fillers.putIfAbsent(column, new Filler(field.name(), declares(column, field.name()))));
+    }
+    fields.stream().map(FieldHistory::name).flatMap(this::columnOf).forEach(fillers::remove);
+    return fillers;
+  }
+
+  boolean declares(String column, String field) {
+    return known.declared().contains(new Alias(column, field));
   }
 
   /** Returns the columns that the option gives a field of another name. */

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,21 +75,31 @@ public final class SchemaLookups<S> {
     return settled;
   }
 
-  /** Notes the columns that a value of one of a schema's types has been read without. */
+  /** Notes the columns for which a value of one of a schema's types had no field of their name. */
   void noteRead(SchemaId id, Lease<S> lease, String row) {
     List<UnfilledColumn> columns =
-        lease.unfilledByRow.computeIfAbsent(
-            row,
-            _ ->
-                Optional.ofNullable(language.rowsOf(lease.schema, true).get(row)).stream()
-                    .flatMap(renames::unfilledBy)
-                    .filter(unfilled.wanted::contains)
-                    .map(new EventType(id.toString(), row)::without)
-                    .toList());
+        lease.unfilledByRow.computeIfAbsent(row, _ -> unfilledIn(id, lease, row));
     if (!columns.isEmpty()) {
-      lease.leftUnfilled.set(true);
       unfilled.add(columns);
     }
+  }
+
+  private List<UnfilledColumn> unfilledIn(SchemaId id, Lease<S> lease, String row) {
+    List<FieldHistory> fields = language.rowsOf(lease.schema, true).get(row);
+    if (fields == null) {
+      return List.of();
+    }
+    List<String> empty = renames.unfilledBy(fields).filter(unfilled.wanted::contains).toList();
+    if (!empty.isEmpty()) {
+      lease.leftUnfilled.set(true);
+    }
+    return Stream.concat(
+            empty.stream().map(new EventType(id.toString(), row)::without),
+            renames.fillersIn(fields).entrySet().stream()
+                .filter(each -> unfilled.wanted.contains(each.getKey()))
+                .map(each ->
+                    new EventType(id.toString(), row, each.getValue()).without(each.getKey())))
+        .toList();
   }
 
   synchronized Optional<String> obstacle() {
