@@ -17,7 +17,9 @@ the references. With `decimal_handling_mode = 'string'` digits are a number, and
 **Tried in vain.** Always reading digits as a number misread some negative decimals in silence. Going by the column's last
 unambiguous string made the verdict depend on the order in which lanes decode, and a case failed now and then.
 
-**Narrowed.** One setting covers all of a row's decimals. So if another `numeric` of the same event has a point, digits are a number. That needs no other event, and so no order.
+**Narrowed.** One setting covers all of a row's decimals. So if another `numeric` of the new row, or one of the old row, is a number that is no base64, digits are a number. That needs no other event, and so no order.
 `debezium-decimals-that-show-their-mode.case` was seen to fail first.
+
+**Not chosen.** The column's precision could rule the bytes out, since eight digits are at least 13 as base64. But the origin may have a larger scale than the column, and the value would then be wrong.
 
 **What is left.** A lone `"1200"` is 1200 from a connector that writes strings, and -26590.20 from one that writes bytes. It is rejected, and the reason names the option.

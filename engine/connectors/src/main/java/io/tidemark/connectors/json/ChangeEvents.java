@@ -215,7 +215,7 @@ public final class ChangeEvents {
   }
 
   private JsonValue plain(JsonValue row) throws UnreadableEvent {
-    return typed ? row : connect.withoutSchema(row, decimalsAreText);
+    return typed ? row : connect.withoutSchema(row, before, decimalsAreText);
   }
 
   private static long readMicrosOf(Envelope event) {

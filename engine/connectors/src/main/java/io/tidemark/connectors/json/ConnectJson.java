@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.regex.Pattern;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -43,12 +42,6 @@ final class ConnectJson {
   // The first eight bytes of a wrapper's first name, as Kafka Connect spells it.
   private static final long SCHEMA_WORD = ByteTests.at("\"schema\"".getBytes(UTF_8), 0);
   private static final long PAYLOAD_WORD = ByteTests.at("\"payload".getBytes(UTF_8), 0);
-
-  /** Base64 that is not empty. */
-  private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]+={0,2}");
-
-  private static final Pattern FRACTION = Pattern.compile("-?\\d+\\.\\d+");
-  private static final Pattern DIGITS = Pattern.compile("\\d+");
 
   /** How to rewrite a value. */
   private sealed interface Plan {}
@@ -151,7 +144,18 @@ final class ConnectJson {
 
   /** Rewrites a row that Debezium wrote with no schema, as far as its columns leave no doubt. */
   JsonValue withoutSchema(JsonValue row, boolean decimalsAreText) throws UnreadableEvent {
-    return rewritten(row, new Untyped(() -> decimalsAreText || hasDecimalInText(row)));
+    return withoutSchema(row, JsonValue.NULL, decimalsAreText);
+  }
+
+  /** Also takes the same event's old row, which may show how its decimals are written. */
+  JsonValue withoutSchema(JsonValue row, JsonValue old, boolean decimalsAreText)
+      throws UnreadableEvent {
+    return rewritten(
+        row,
+        new Untyped(() ->
+            decimalsAreText
+                || hasDecimalInText(row)
+                || (old.startsWith('{') && hasDecimalInText(old))));
   }
 
   /** One setting of Debezium's covers all of a row's decimals. */
@@ -163,7 +167,7 @@ final class ConnectJson {
           column >= 0
               && columns.get(column).type().kind() == SqlType.Kind.NUMERIC
               && value.startsWith('"')
-              && FRACTION.matcher(value.text()).matches();
+              && DecimalTexts.isPlainlyANumber(value.text());
     });
     return found[0];
   }
@@ -398,7 +402,7 @@ final class ConnectJson {
           case BYTEA -> isBase64(value) ? BYTES : null;
           case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> {
             if (value.startsWith('"')) {
-              checkIsNoBase64(value.text(), row.decimalsAreText);
+              DecimalTexts.checkIsNoBase64(value.text(), row.decimalsAreText);
             }
             yield value.startsWith('{') ? SCALED : null;
           }
@@ -417,25 +421,6 @@ final class ConnectJson {
       throw new UnreadableEvent(BinaryText.WHY_AMBIGUOUS);
     }
     return true;
-  }
-
-  /** Some strings, such as "1200", are both a number and base64. Only the user knows which. */
-  private static void checkIsNoBase64(String text, BooleanSupplier decimalsAreText)
-      throws UnreadableEvent {
-    if (text.length() % 4 != 0
-        || !BASE64.matcher(text).matches()
-        || text.equalsIgnoreCase("Infinity")) {
-      return;
-    } else if (!DIGITS.matcher(text).matches()) {
-      throw new UnreadableEvent(
-          "a decimal in base64 has its scale only in the schema: set Kafka Connect's"
-              + " schemas.enable to true, or Debezium's decimal.handling.mode to string");
-    } else if (!decimalsAreText.getAsBoolean()) {
-      throw new UnreadableEvent(
-          Wrappers.quoted(text)
-              + " may be a decimal in base64: if Debezium's decimal.handling.mode is string,"
-              + " give the source decimal_handling_mode = 'string'");
-    }
   }
 
   /** A value in another form, such as a decimal as a number, is left for its column to read. */
