@@ -20,7 +20,13 @@ Only the columns that differ are marked, in the operators that read them. A sour
 
 **Defaults and imports** came later. `OldDefinitions` links each Protobuf schema as 0.4.0 did and as today, and compares the fields in depth. So an escape such as `\n`, or two imports that agree in what a column uses, mark nothing.
 
-**Cost.** A column is marked even if the source never read a record of the version at fault.
+**Widened added columns** were thought to leave no trace. But a widening replaces all of a source's views, so the state that it kept is older than each of them. `WidenedColumns` marks such state if it reads an added column
+of a type that another widens to. `WidenedColumnsTest` was seen to fail first. On a real cluster of 0.4.0, a sum of 5 was marked, and its replacement gave 5,000,000,005.
+
+**Tried and undone: large floats.** We marked each `float8` and `numeric` that a `float` fills, as integers are. On a real cluster of 0.4.0, a view whose only value was 1.5 then failed too.
+The schema does not show a value's size, and a sum does not show its terms. So every such view would fail after the upgrade, for a difference that only values above 2²⁴ have, and that is below the float's own precision.
+
+**Cost.** A column is marked even if the source never read a record of the version at fault. So is an added column that was never widened, if its state has outlived a replacement and no older view shows that.
 
 **What is left.** Each of these leaves the same catalog and registry as a view that is right.
 
@@ -28,8 +34,8 @@ Only the columns that differ are marked, in the operators that read them. A sour
 | --- | --- |
 | A source had a column from the start, and a field was renamed to it later, or the registry stalled. | The rename came first. |
 | A float above 2²⁴ went into a `float8` or `numeric`. | All were smaller. |
-| An added column or a padded `varchar` was widened. | It always had that type. |
+| A padded `varchar` was widened. | It always had that type. |
 
-`testing/known-bugs/upgrade/widened-column-keeps-its-nulls.py` shows the last.
+`testing/known-bugs/upgrade/large-float-stays-rounded.py` shows the second.
 
 Pins from before the mark are not covered.

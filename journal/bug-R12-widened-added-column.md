@@ -18,6 +18,6 @@
 
 **Cost.** Earlier releases noted nothing, so widening a column that they added needs the history of the views that read it.
 
-**What is left.** A view that 0.4.0 has already widened shows no trace of it, and is not marked.
+A view that 0.4.0 has already widened is [marked](bug-K52-misread-state-is-unmarked.md).
 
 **Test.** `widened-columns-keep-their-meaning.case`.

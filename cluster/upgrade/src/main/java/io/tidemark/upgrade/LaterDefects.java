@@ -25,7 +25,8 @@ record LaterDefects(
             plans.in(view, graphs).stream(),
             SplitSums.suspectedIn(view.id(), graphs.physical(view), latest.epoch() + 1, isComplete)
                 .stream(),
-            inputs.in(view))
+            inputs.in(view),
+            WidenedColumns.in(view, catalog, graphs))
         .flatMap(defects -> defects)
         .toList();
   }

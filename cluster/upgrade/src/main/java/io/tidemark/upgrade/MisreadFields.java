@@ -24,7 +24,7 @@ record MisreadFields(
     return misread.isEmpty() ? catalog : Defect.addAll(id -> in(catalog.get(id), graphs), catalog);
   }
 
-  private Stream<Defect> in(Relation relation, ViewGraphs graphs) {
+  Stream<Defect> in(Relation relation, ViewGraphs graphs) {
     if (Upserts.feed(source)) {
       return misread.stream()
           .filter(_ -> relation.id().equals(source.id()))

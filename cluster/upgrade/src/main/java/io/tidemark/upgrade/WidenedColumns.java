@@ -1,0 +1,67 @@
+package io.tidemark.upgrade;
+
+import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.ColumnDefault;
+import io.tidemark.plan.Defect;
+import io.tidemark.plan.KeptState;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Upserts;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Widenings;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Finds the state that release 0.4.0 may have kept when it widened an added column, although a
+ * backfill had given that column its default for a large value. A widening replaced all views of
+ * the source, so only state that is older than each of them can have been through one.
+ */
+final class WidenedColumns {
+  private static final String CAUSE =
+      "release 0.4.0 kept the default for any value that was too large, if it widened the added column \"%s\"";
+
+  private WidenedColumns() {}
+
+  static Stream<Defect> in(Relation.View view, Catalog catalog, ViewGraphs graphs) {
+    KeptState state = view.inheritance();
+    if (state == null || state.predatesProvisos()) {
+      return Stream.empty();
+    }
+    return catalog.sources().stream()
+        .filter(source -> !Upserts.feed(source))
+        .flatMap(source -> {
+          List<Defect> doubts = doubtsAbout(source);
+          return doubts.isEmpty()
+              ? Stream.empty()
+              : new MisreadFields(source, doubts, owner -> predatesViewsOf(source, owner, catalog))
+                  .in(view, graphs);
+        });
+  }
+
+  private static List<Defect> doubtsAbout(Relation.Source source) {
+    return source.defaults().stream()
+        .filter(each -> each.earlier() != null)
+        .map(ColumnDefault::column)
+        .map(source.columns()::get)
+        .filter(column -> mayHaveBeenNarrower(column.type()))
+        .map(Column::name)
+        .map(name -> new Defect(CAUSE.formatted(name), 0, name, true))
+        .toList();
+  }
+
+  private static boolean mayHaveBeenNarrower(SqlType type) {
+    return switch (type.kind()) {
+      case INTEGER, BIGINT -> true;
+      case NUMERIC -> type.precision() != SqlType.ANY;
+      default -> Widenings.holds(SqlType.TEXT, type);
+    };
+  }
+
+  private static boolean predatesViewsOf(Relation.Source source, RelationId owner, Catalog catalog) {
+    return catalog.inputs().readersOf(source.id()).stream()
+        .allMatch(view -> view.compareTo(owner) > 0);
+  }
+}
