@@ -60,7 +60,8 @@ final class WidenedColumns {
     };
   }
 
-  private static boolean predatesViewsOf(Relation.Source source, RelationId owner, Catalog catalog) {
+  private static boolean predatesViewsOf(
+      Relation.Source source, RelationId owner, Catalog catalog) {
     return catalog.inputs().readersOf(source.id()).stream()
         .allMatch(view -> view.compareTo(owner) > 0);
   }

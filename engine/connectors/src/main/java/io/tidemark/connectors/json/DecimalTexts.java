@@ -22,8 +22,7 @@ final class DecimalTexts {
   }
 
   /** Some strings, such as "1200", are both a number and base64. Only the user knows which. */
-  static void checkIsNoBase64(String text, BooleanSupplier decimalsAreText)
-      throws UnreadableEvent {
+  static void checkIsNoBase64(String text, BooleanSupplier decimalsAreText) throws UnreadableEvent {
     if (!mayBeBase64(text) || text.equalsIgnoreCase("Infinity")) {
       return;
     } else if (!DIGITS.matcher(text).matches()) {

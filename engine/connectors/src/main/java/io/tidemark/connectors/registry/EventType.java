@@ -40,6 +40,7 @@ record EventType(String schema, String row, @Nullable Filler filler) {
   }
 
   UnfilledColumn without(String column) {
-    return new UnfilledColumn(schema + " " + row + (filler == null ? "" : BEFORE_FILLER + filler.text()), column);
+    return new UnfilledColumn(
+        schema + " " + row + (filler == null ? "" : BEFORE_FILLER + filler.text()), column);
   }
 }

@@ -73,7 +73,10 @@ final class FilledColumns<S> {
         edition
             .rowsOf(texts, false)
             .forEach((row, fields) ->
-                renames.unfilledWithoutOptionBy(fields).map(new EventType(digest, row)::without).forEach(all::add)));
+                renames
+                    .unfilledWithoutOptionBy(fields)
+                    .map(new EventType(digest, row)::without)
+                    .forEach(all::add)));
     return all;
   }
 

@@ -74,7 +74,8 @@ public final class LateRenames {
       Stream.concat(field.otherNames(), known.columnsOf(field.name()))
           .flatMap(this::columnOf)
           .forEach(column ->
-              fillers.putIfAbsent(column, new Filler(field.name(), declares(column, field.name()))));
+              fillers.putIfAbsent(
+                  column, new Filler(field.name(), declares(column, field.name()))));
     }
     fields.stream().map(FieldHistory::name).flatMap(this::columnOf).forEach(fillers::remove);
     return fillers;

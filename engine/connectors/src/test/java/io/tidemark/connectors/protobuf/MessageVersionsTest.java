@@ -17,7 +17,9 @@ class MessageVersionsTest {
   /** Returns the history of the field "amount" in the first message of the first version. */
   private static FieldHistory amountIn(String... versions) {
     List<String> texts =
-        Stream.of(versions).map(text -> "syntax = \"proto3\"; " + text.replace("@", FIELDS)).toList();
+        Stream.of(versions)
+            .map(text -> "syntax = \"proto3\"; " + text.replace("@", FIELDS))
+            .toList();
     var file = ProtoSchema.parse(texts.getFirst());
     MessageElement first = (MessageElement) file.getTypes().getFirst();
     return new MessageVersions(texts)
