@@ -20,9 +20,6 @@ import java.util.stream.Stream;
  * the source, so only state that is older than each of them can have been through one.
  */
 final class WidenedColumns {
-  private static final String CAUSE =
-      "release 0.4.0 kept the default for any value that was too large, if it widened the added column \"%s\"";
-
   private WidenedColumns() {}
 
   static Stream<Defect> in(Relation.View view, Catalog catalog, ViewGraphs graphs) {
@@ -48,8 +45,15 @@ final class WidenedColumns {
         .map(source.columns()::get)
         .filter(column -> mayHaveBeenNarrower(column.type()))
         .map(Column::name)
-        .map(name -> new Defect(CAUSE.formatted(name), 0, name, true))
+        .map(WidenedColumns::doubtAbout)
         .toList();
+  }
+
+  private static Defect doubtAbout(String column) {
+    String cause =
+        "release 0.4.0 kept the default for any value that was too large, if it widened the added column \"%s\""
+            .formatted(column);
+    return new Defect(cause, 0, column, true);
   }
 
   private static boolean mayHaveBeenNarrower(SqlType type) {
