@@ -9,6 +9,7 @@ import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
+import io.tidemark.sql.logical.QueryDomains;
 import io.tidemark.sql.logical.WindowTies;
 import java.util.List;
 
@@ -21,7 +22,7 @@ public final class Optimizer {
     return FilterGuards.apply(
         WrittenFormTies.apply(
             Lowering.lower(
-                SealedViews.apply(pushed(node, outputs)),
+                SealedViews.apply(pushed(QueryDomains.narrowed(folded(node)), outputs)),
                 Expr.map(outputs, ConstantFolding::fold))),
         Failures::arePossible);
   }
@@ -31,7 +32,7 @@ public final class Optimizer {
    * it is compiled, since they depend on the release that made the view.
    */
   public static Rel optimizeView(LogicalNode node, List<Expr> outputs, ColumnIds ids) {
-    LogicalNode pushed = pushed(node, outputs);
+    LogicalNode pushed = pushed(folded(node), outputs);
     LogicalNode bounded = SharedRankings.bound(pushed, ids);
     return UnboundedRankings.asWindows(
         Lowering.lower(
@@ -39,9 +40,11 @@ public final class Optimizer {
             Expr.map(outputs, ConstantFolding::fold)));
   }
 
-  private static LogicalNode pushed(LogicalNode node, List<Expr> outputs) {
-    LogicalNode folded =
-        LogicalNodes.mapExpressions(InputOrder.withoutNotes(node), ConstantFolding::fold);
+  private static LogicalNode folded(LogicalNode node) {
+    return LogicalNodes.mapExpressions(InputOrder.withoutNotes(node), ConstantFolding::fold);
+  }
+
+  private static LogicalNode pushed(LogicalNode folded, List<Expr> outputs) {
     return PredicatePushdown.push(WindowTies.ofCopies(folded, Exprs.columns(outputs)), List.of());
   }
 }
