@@ -21,3 +21,6 @@ unread columns decide too. PostgreSQL leaves these ties open. One order for all 
 
 **Tried and undone.** I let only the columns that a shared `WITH` query reads break its ties. The expected failure then passed. But an upgrade from 0.4.0 marked an ordinary view of each day's latest row, which then
 gave `55000` and would have needed its history. Its rows were as right as PostgreSQL's, so that is worse than the bug.
+
+**Why no other fix is left.** The upgrade could accept the old order without a mark. But such a view would go on choosing by the unread column while its own query no longer did,
+and today the two agree. It cannot be repaired in place either: a ranking over events has dropped the rows that lost a tie. So any other order marks right views or parts them from their queries.
