@@ -116,7 +116,11 @@ public final class Domains {
   }
 
   private static LogicalNode filtered(
-      LogicalNode copy, LogicalNode left, List<Expr> conditions, Set<ColumnRef> ignoredTotals, Predicate<Expr> varies) {
+      LogicalNode copy,
+      LogicalNode left,
+      List<Expr> conditions,
+      Set<ColumnRef> ignoredTotals,
+      Predicate<Expr> varies) {
     Set<ColumnRef> columns = LogicalNodes.columns(copy);
     List<Expr> tests = new ArrayList<>();
     for (Expr written : conditions) {

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
- * Narrows {@link Domains} by the conditions that only a query can afford: those on the time, and
- * IN and EXISTS. A view would need further state for them.
+ * Narrows {@link Domains} by the conditions that only a query can afford: those on the time, and IN
+ * and EXISTS. A view would need further state for them.
  */
 public final class QueryDomains {
   private QueryDomains() {}
@@ -20,8 +20,7 @@ public final class QueryDomains {
     LogicalNode node = LogicalNodes.mapInputs(plan, QueryDomains::narrowed);
     return switch (node) {
       case LogicalNode.Filter(var input, var conditions) -> {
-        List<Expr> timed =
-            Exprs.conjuncts(conditions).stream().filter(Domains::readsTime).toList();
+        List<Expr> timed = Exprs.conjuncts(conditions).stream().filter(Domains::readsTime).toList();
         yield timed.isEmpty()
             ? node
             : new LogicalNode.Filter(
