@@ -4,10 +4,8 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.GapReport;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * compressed, and how far delivery has come. It is guarded by the lock of its {@link Partitions}.
  */
 final class PartitionBuffer {
-  /** How many later records, and how many later batches, may outvote a record's time. */
-  static final int MOST_VOTES = 15;
-
-  private static final int LEAST_VOTES = 2;
   private static final long NO_ANSWER = -1;
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
@@ -77,6 +71,7 @@ final class PartitionBuffer {
   private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
+  private final TimeVotes times = new TimeVotes(() -> batches.stream().map(Held::batch));
   private final TransactionEnds transactions = new TransactionEnds();
   private final FenceSearch fences = new FenceSearch();
   private @Nullable Unsettled unsettled;
@@ -103,7 +98,6 @@ final class PartitionBuffer {
   /** When the log last had nothing from the fetch offset on, or 0. */
   private long endSeenMillis;
 
-  private long lastMillis = Backlog.UNKNOWN;
   private int deliveredMark = SourceReader.NO_MARK;
 
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
@@ -329,7 +323,7 @@ final class PartitionBuffer {
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
       deliveredMark = batches.getFirst().mark;
-      lastMillis = Math.min(slice.lastMillis, order.horizonMillis());
+      times.pass(slice, order.horizonMillis(), isCaughtUp());
     } else if (slice.end != Slicer.End.BATCH
         && Math.min(order.limit(), slice.nextOffset) > position) {
       position = Math.min(order.limit(), slice.nextOffset);
@@ -374,8 +368,10 @@ final class PartitionBuffer {
     if (stableEnd == NO_ANSWER) {
       return Backlog.UNKNOWN;
     }
+    long lastMillis = times.lastMillis();
     if (blockedMillis != NOT_BLOCKED) {
-      return undecided && lastMillis != Backlog.UNKNOWN
+      // No more votes come while a gap waits for this very record to be delivered.
+      return undecided && question() == null && lastMillis != Backlog.UNKNOWN
           ? Math.min(blockedMillis, lastMillis)
           : blockedMillis;
     }
@@ -383,11 +379,10 @@ final class PartitionBuffer {
       return isCaughtUp() ? SourceReader.UNLIMITED : lastMillis;
     }
     // A batch's first time may be a stray one, so a backlog is taken to go on from the last.
-    long firstMillis = firstMillis(batches.getFirst().batch);
-    boolean goesOn = resting != null || !isCaughtUp() || batches.size() > MOST_VOTES;
+    boolean goesOn = resting != null || !isCaughtUp() || batches.size() > TimeVotes.MOST_VOTES;
     return goesOn && lastMillis != Backlog.UNKNOWN
         ? lastMillis
-        : Math.min(firstMillis, firstMillis(batches.getLast().batch));
+        : Math.min(times.startMillis(), TimeVotes.firstMillis(batches.getLast().batch));
   }
 
   /**
@@ -401,14 +396,15 @@ final class PartitionBuffer {
     if (batches.isEmpty()) {
       return oldestMillis();
     }
-    Held last =
+    long before =
         fetchOffset - position <= events
-            ? batches.getLast()
+            ? batches.size()
             : batches.stream()
-                .filter(held -> held.batch.nextOffset() - position >= events)
-                .findFirst()
-                .orElseGet(batches::getLast);
-    return Math.max(batches.getFirst().batch.maxTimestamp(), last.batch.maxTimestamp());
+                .takeWhile(held -> held.batch.nextOffset() - position < events)
+                .count();
+    return Math.max(
+        times.endOfFirstMillis(position, oldestMillis()),
+        times.endMillis((int) Math.min(before, batches.size() - 1), batches.size()));
   }
 
   /**
@@ -420,39 +416,11 @@ final class PartitionBuffer {
    */
   long dueMillis(long ownMillis, long[] later) {
     synchronized (lock) {
-      long[] firsts =
-          batches.stream()
-              .skip(1)
-              .limit(MOST_VOTES)
-              .mapToLong(held -> firstMillis(held.batch))
-              .toArray();
-      long[] next = Arrays.copyOf(later, Math.min(MOST_VOTES, later.length + firsts.length));
-      System.arraycopy(firsts, 0, next, later.length, next.length - later.length);
+      TimeVotes.Due due = times.due(ownMillis, later);
       judgedUpTo = fetchOffset;
-      undecided = next.length < LEAST_VOTES && !isCaughtUp();
-      return Math.min(ownMillis, Math.min(vote(next), vote(firsts)));
+      undecided = due.lacksVotes() && !isCaughtUp();
+      return due.millis();
     }
-  }
-
-  /** Returns the median. A lone time counts only if it continues from the last one delivered. */
-  private long vote(long[] times) {
-    if (times.length < LEAST_VOTES) {
-      return times.length == 1 && lastMillis != Backlog.UNKNOWN && times[0] >= lastMillis
-          ? times[0]
-          : SourceReader.UNLIMITED;
-    }
-    Arrays.sort(times);
-    return times[times.length / 2];
-  }
-
-  /**
-   * The base is the producer's time also if the broker's counts, and may be a cleaner's deadline.
-   */
-  private static long firstMillis(DefaultRecordBatch batch) {
-    return batch.timestampType() == TimestampType.LOG_APPEND_TIME
-            || batch.deleteHorizonMs().isPresent()
-        ? batch.maxTimestamp()
-        : batch.baseTimestamp();
   }
 
   private void passGap() {

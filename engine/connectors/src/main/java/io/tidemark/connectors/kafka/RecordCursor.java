@@ -101,7 +101,7 @@ final class RecordCursor {
   /** Returns the times of a few records after the next one, which has this size. */
   long[] timesAfter(int size) throws UnreadableLog {
     int start = at;
-    long[] times = new long[PartitionBuffer.MOST_VOTES];
+    long[] times = new long[TimeVotes.MOST_VOTES];
     int count = 0;
     at = (int) Math.min(end, (long) at + size);
     while (count < times.length && next()) {

@@ -61,6 +61,7 @@ final class Slicer {
   int bytes;
   long lastOffset;
   long lastMillis;
+  long lastButOneMillis;
   @Nullable OpenBatch resting;
 
   /** The offset and the time of the record at which a slice of no records ended. */
@@ -281,6 +282,7 @@ final class Slicer {
       count = alike;
       bytes = run.recordEnds[alike - 1] - record.at;
       lastOffset = run.firstOffset + alike - 1;
+      lastButOneMillis = run.timeMillis(record, Math.max(0, alike - 2));
       lastMillis = run.timeMillis(record, alike - 1);
       record.at += bytes;
     }
@@ -373,6 +375,7 @@ final class Slicer {
     count++;
     bytes += size;
     lastOffset = record.offset;
+    lastButOneMillis = lastMillis;
     lastMillis = record.timeMillis;
   }
 
