@@ -16,9 +16,6 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -41,16 +38,8 @@ class ClearanceTest implements SourceReader.Sink {
     String identity = ScriptedLog.identityOf(source, surroundings);
     front.change =
         (request, answer) -> {
-          if (answer instanceof DescribeConfigsResponseData settings) {
-            var both =
-                List.of(
-                    setting("cleanup.policy", "compact"),
-                    setting("delete.retention.ms", "" + retentionMillis));
-            settings.results().add(new DescribeConfigsResult().setConfigs(both));
-          } else {
-            String now = log;
-            new ScriptedLog(now, now.length(), 2).serve(request, answer);
-          }
+          String now = log;
+          new ScriptedLog(now, now.length(), 2).serveCompacted(request, answer, retentionMillis);
         };
     reader = closeLater(source.reader(surroundings, new WantedColumns(new BitSet())));
     reader.seek(identity, 0, 0);
@@ -154,10 +143,6 @@ class ClearanceTest implements SourceReader.Sink {
         new NeededRecords(System.currentTimeMillis(), sinceMillis, 1, new long[0], List.of())
             .unwatchedUntil(unwatchedMillis)
             .clearing(questions));
-  }
-
-  private static DescribeConfigsResourceResult setting(String name, String value) {
-    return new DescribeConfigsResourceResult().setName(name).setValue(value);
   }
 
   private <T extends AutoCloseable> T closeLater(T resource) {

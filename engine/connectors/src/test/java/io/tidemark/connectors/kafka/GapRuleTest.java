@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.ManualClock;
+import io.tidemark.plan.GapReport;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.runtime.Clock;
@@ -14,8 +15,6 @@ import java.util.List;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
-import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResult;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
@@ -24,9 +23,19 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader passes gaps of compaction, while {@code delete.retention.ms} changes. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class GapRuleTest {
+  private static final long HOUR = 3_600_000;
+
+  /** Whether somebody would answer the reader's questions, as the leader does. */
+  @Parameter boolean isLed;
+
   private final ManualClock clock = new ManualClock();
   private long skewMillis;
   private boolean isRedpanda = true;
@@ -95,6 +104,33 @@ class GapRuleTest {
   }
 
   @Test
+  void aGapWaitsForHalfTheTimeThatItsDeletesHaveLeft() throws UnreadableLog {
+    clock.advance(Duration.ofSeconds(20));
+    needsSince(clock.wallMillis() - 4000, -1);
+    answer(10_000);
+
+    var question = new GapReport.Question(clock.nanos(), 0, 0);
+    assertThat(verdict(null, null))
+        .isEqualTo(isLed ? new Clearance.Request(question, 3000, 0) : GapRule.Plain.PASS);
+  }
+
+  @Test
+  void onlyTheAnswerToItsQuestionMakesALaterGapCountFromTheSurvey() throws UnreadableLog {
+    clock.advance(Duration.ofSeconds(20));
+    needsSince(0, -1);
+    answer(10_000);
+    var question = new GapReport.Question(clock.nanos(), 0, 0);
+    var clearance =
+        new Clearance(new Clearance.Request(question, HOUR, 0), 1, 0, Moment.now(readersClock));
+
+    assertThat(clearance.endWait(List.of(new GapReport.Question(-1, 0, 0)), clock.nanos())).isFalse();
+    assertThatThrownBy(() -> verdict(null, clearance)).hasMessageContaining("of 10000");
+
+    assertThat(clearance.endWait(List.of(question), clock.nanos())).isTrue();
+    assertThat(verdict(null, clearance)).isNotEqualTo(GapRule.Plain.FETCH_AGAIN);
+  }
+
+  @Test
   void aTopicThatKeepsDeletesForEverLosesNone() throws UnreadableLog {
     answer(-1);
     assertThat(passesGapAfter(Duration.ofDays(400).toMillis())).isTrue();
@@ -115,18 +151,18 @@ class GapRuleTest {
     NeededRecords needs = new NeededRecords(now, now - 10_000, 0, new long[0], List.of());
     answer(60_000);
 
-    gapRule.needs(needs.unwatchedUntil(now - 15_000));
+    needs(needs.unwatchedUntil(now - 15_000));
     assertThat(passesGap(null)).isTrue();
-    gapRule.needs(needs.unwatchedUntil(now));
+    needs(needs.unwatchedUntil(now));
     assertThatThrownBy(() -> passesGap(null)).hasMessageContaining("nobody could watch");
   }
 
   @Test
   void aSourceThatOnlyAppendsPassesOnlyTheGapsThatWereWaived() throws UnreadableLog {
-    gapRule.needs(NeededRecords.events(true, 1, List.of(new SourceGaps.Gap(0, 0, 5))));
-    assertThat(passesGap(null)).isTrue();
+    needs(NeededRecords.events(true, 1, List.of(new SourceGaps.Gap(0, 0, 5))));
+    assertThat(verdict(null, null)).isEqualTo(GapRule.Plain.PASS);
 
-    gapRule.needs(NeededRecords.events(true, 1, List.of(new SourceGaps.Gap(0, 0, 4))));
+    needs(NeededRecords.events(true, 1, List.of(new SourceGaps.Gap(0, 0, 4))));
     assertThatThrownBy(() -> passesGap(null)).hasMessageContaining("events that views count");
   }
 
@@ -143,7 +179,7 @@ class GapRuleTest {
     answer("compact", 0);
     assertThat(hasGap(2, event(1, 7))).isTrue();
     answer("delete", 0);
-    gapRule.needs(NeededRecords.events(true, 1, List.of()));
+    needs(NeededRecords.events(true, 1, List.of()));
     assertThat(hasGap(2, event(1, 7))).isTrue();
   }
 
@@ -185,7 +221,7 @@ class GapRuleTest {
   }
 
   private void needsSince(long millis, long goneBeforeMillis) {
-    gapRule.needs(
+    needs(
         new NeededRecords(clock.wallMillis(), millis, goneBeforeMillis, new long[0], List.of()));
   }
 
@@ -195,7 +231,21 @@ class GapRuleTest {
     return passesGap(null);
   }
 
+  private void needs(NeededRecords needs) {
+    gapRule.needs(isLed ? needs.clearing(List.of()) : needs);
+  }
+
+  /** Returns whether the settings excuse a gap. With a leader, it must then wait to be cleared. */
   private boolean passesGap(Moment caughtUp) throws UnreadableLog {
+    GapRule.Verdict verdict = verdict(caughtUp, null);
+    if (verdict == GapRule.Plain.FETCH_AGAIN) {
+      return false;
+    }
+    assertThat(verdict instanceof Clearance.Request).isEqualTo(isLed);
+    return true;
+  }
+
+  private GapRule.Verdict verdict(Moment caughtUp, Clearance clearance) throws UnreadableLog {
     PartitionBuffer partition =
         new PartitionBuffer(this, new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
     MemoryRecords later =
@@ -203,8 +253,7 @@ class GapRuleTest {
     return gapRule.judge(
             new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
             FetchedBatches.of(new PartitionData().setRecords(later), 0),
-            null)
-        == GapRule.Plain.PASS;
+            clearance);
   }
 
   private void answer(long retentionMillis) {
@@ -212,14 +261,7 @@ class GapRuleTest {
   }
 
   private void answer(String policy, long retentionMillis) {
-    DescribeConfigsResult result =
-        new DescribeConfigsResult()
-            .setConfigs(
-                List.of(
-                    new DescribeConfigsResourceResult().setName("cleanup.policy").setValue(policy),
-                    new DescribeConfigsResourceResult()
-                        .setName("delete.retention.ms")
-                        .setValue("" + retentionMillis)));
+    var result = ScriptedLog.settings(policy, retentionMillis);
     DescribeConfigsResponse body =
         new DescribeConfigsResponse(new DescribeConfigsResponseData().setResults(List.of(result)));
     gapRule.asked().accept(new ClientResponse(null, null, "1", 0, 0, false, null, null, body));

@@ -33,8 +33,29 @@ record ScriptedLog(String offsets, int stableEnd, int batchesPerFetch) {
     }
   }
 
+  /** Returns the settings of a topic that keeps deletes for so long. */
+  static DescribeConfigsResult settings(String policy, long retentionMillis) {
+    return new DescribeConfigsResult()
+        .setConfigs(
+            List.of(
+                setting("cleanup.policy", policy),
+                setting("delete.retention.ms", "" + retentionMillis)));
+  }
+
+  private static DescribeConfigsResourceResult setting(String name, String value) {
+    return new DescribeConfigsResourceResult().setName(name).setValue(value);
+  }
+
+  void serveCompacted(ApiMessage request, ApiMessage answer, long retentionMillis) {
+    if (answer instanceof DescribeConfigsResponseData described) {
+      described.results().add(settings("compact", retentionMillis));
+    } else {
+      serve(request, answer);
+    }
+  }
+
   void serve(ApiMessage request, ApiMessage answer) {
-    var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
+    var policy = setting("cleanup.policy", "delete");
     switch (answer) {
       case MetadataResponseData metadata -> metadata.setClusterId("redpanda.1f0c");
       case DescribeConfigsResponseData settings ->

@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -184,7 +185,53 @@ class KafkaLogTest extends TwoBrokers {
     assertThat(site.source("error", "outage")).contains("delete.retention.ms");
   }
 
-  /** A change of the settings between two looks cannot be timed, so the log is edited instead. */
+  @Test
+  void soDoesOneWhoseTopicKeptDeletesBrieflyOnlyInTheOutage() throws Exception {
+    readTwoKeys("dipped", 3_600_000);
+    site.cluster.killAll();
+    try {
+      doomDeleteOfA("dipped");
+      compactUntilGone("dipped", "a");
+    } finally {
+      site.restart();
+    }
+    await(() -> site.source("state", "dipped"), "stopped");
+    assertThat(site.source("error", "dipped")).contains("nobody could watch");
+  }
+
+  /** A freeze that takes over 5 s on a busy machine counts as an outage, and stops it as one. */
+  @Test
+  void orOnlyWhileAllNodesWereFrozenForAMoment() throws Exception {
+    readTwoKeys("blinked", 3_600_000);
+    pause("blinked");
+    IntStream.range(0, 3).forEach(site.cluster::pause);
+    try {
+      doomDeleteOfA("blinked");
+    } finally {
+      IntStream.range(0, 3).forEach(site.cluster::resume);
+    }
+    compactUntilGone("blinked", "a");
+
+    site.run("ALTER SOURCE blinked RESUME");
+    await(() -> site.source("state", "blinked"), "stopped");
+    assertThat(site.source("error", "blinked"))
+        .containsAnyOf("lacks 1 of the stored keys, such as (a)", "nobody could watch");
+  }
+
+  /** Lowers the setting for only as long as the cleaner needs to meet a delete. */
+  private static void doomDeleteOfA(String topic) throws Exception {
+    keepDeletes(topic, 1);
+    put(topic, "a", null);
+    await(
+        () -> {
+          put(topic, "filler", 0);
+          return keys(topic).stream().filter("a"::equals).count() < 2;
+        },
+        true);
+    keepDeletes(topic, 3_600_000);
+  }
+
+  /** The log is edited, so that only the comparison of keys can tell, however busy the machine. */
   @Test
   void aKeyThatHasVanishedStopsTheSourceWhateverTheSettingsSay() throws Exception {
     create(
