@@ -127,6 +127,14 @@ public interface SourceReader extends AutoCloseable {
     return UNLIMITED;
   }
 
+  /**
+   * Returns a record time up to which at least about so many events are known to wait, or else
+   * {@link #UNLIMITED}.
+   */
+  default long millisHolding(long events) {
+    return UNLIMITED;
+  }
+
   /** Returns why reading has stopped for good: going on would skip or repeat events. */
   Optional<String> failure();
 

@@ -83,6 +83,34 @@ class AlignmentTest {
   }
 
   @Test
+  void norMayALightPartitionOfTheWiresRunAheadOfTheCheques() {
+    simulation.nodes().forEach(SimulatedNode::kill);
+    simulation.runFor(Duration.ofSeconds(BUSY_SECONDS));
+    lastMillis = nowMillis();
+    for (int ago = 600; ago >= 0; ago--) {
+      long millis = lastMillis - ago * 1000L;
+      cheques.append(0, millis, 1, 2, 3L);
+      wires.append(1, millis, 2, 1, 3L);
+      IntStream.range(0, ago < BUSY_SECONDS ? 2000 : 1)
+          .forEach(_ -> wires.append(0, millis, 3, 4, 5L));
+    }
+    simulation.nodes().forEach(SimulatedNode::start);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    Duration deadline = simulation.now().plusSeconds(60);
+    long chequesMillis;
+    do {
+      simulation.runFor(Duration.ofMillis(100));
+      List<String> offsets = offsets();
+      List<String> light = offsets.stream().filter(row -> row.startsWith("wires 1 ")).toList();
+      chequesMillis = bank.oldestUnread(offsets, "cheques");
+      assertThat(Math.min(lastMillis, bank.oldestUnread(light, "wires")) - chequesMillis)
+          .isLessThan(12_000);
+      assertThat(simulation.now()).isLessThan(deadline);
+    } while (chequesMillis < lastMillis - BUSY_SECONDS * 1000 / 2);
+  }
+
+  @Test
   void wrongClocksHoldNothingBackEvenAtRest() {
     for (long lead : new long[] {HOUR_MILLIS, -HOUR_MILLIS, 0}) {
       simulation.runFor(Duration.ofSeconds(13));

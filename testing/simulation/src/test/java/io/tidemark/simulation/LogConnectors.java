@@ -177,6 +177,16 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     }
 
     @Override
+    public long millisHolding(long events) {
+      return positions.entrySet().stream()
+          .map(at -> log.next(at.getKey(), at.getValue() + events))
+          .filter(Objects::nonNull)
+          .mapToLong(EventLog.Event::timeMillis)
+          .min()
+          .orElse(UNLIMITED);
+    }
+
+    @Override
     public Optional<String> failure() {
       return Optional.of("the log is broken").filter(_ -> log.breaksReaders());
     }

@@ -14,6 +14,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.Timings;
+import io.tidemark.protocol.Unread;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
@@ -89,6 +90,19 @@ final class SourceAlignment {
       }
       long covered = Math.clamp(oldestMillis - (horizonMillis - windowMillis), 0, windowMillis);
       return (3 * windowMillis + CUTS_AHEAD * covered) / 4;
+    }
+
+    /**
+     * Ends where the readers have enough, and takes its window from the pace there. One that grew
+     * over a quiet stretch would let light partitions run through the busy one behind it.
+     */
+    Cut narrowedTo(Unread unread) {
+      double spanMillis = 2 * ((double) unread.fullMillis() - unread.nearMillis());
+      return new Cut(
+          Math.max(unread.fullMillis(), after(unread.oldestMillis(), MIN_WINDOW_MILLIS)),
+          Math.clamp((long) spanMillis, MIN_WINDOW_MILLIS, windowMillis),
+          false,
+          1);
     }
 
     boolean isReached(long oldestMillis) {
@@ -295,8 +309,12 @@ final class SourceAlignment {
     }
 
     private long oldestOf(RelationId source) {
+      return unreadOf(source).oldestMillis();
+    }
+
+    private Unread unreadOf(RelationId source) {
       Standing standing = standings.get(source);
-      return standing == null ? SourceReader.UNLIMITED : standing.unread().oldestMillis();
+      return standing == null ? Unread.NOTHING : standing.unread();
     }
 
     private long completeMillis(RelationId source) {
@@ -308,8 +326,13 @@ final class SourceAlignment {
         return Long.MIN_VALUE;
       }
       Cut cut = next(cuts.get(group), oldestMillis);
-      long window = cut.windowMillis;
-      long lagMillis = Math.max(window, behindMillis);
+      long horizon = after(oldestMillis, cut.windowMillis);
+      Unread unread = group.stream().map(this::unreadOf).reduce(Unread.NOTHING, Unread::plus);
+      if (unread.fullMillis() >= oldestMillis && unread.fullMillis() < horizon) {
+        cut = cut.narrowedTo(unread);
+        horizon = cut.horizonMillis;
+      }
+      long lagMillis = Math.max(cut.windowMillis, behindMillis);
       if (group.size() == 1
           ? oldestMillis >= nowMillis - lagMillis
           : group.stream().noneMatch(source -> isBehind(source, lagMillis))) {
@@ -317,7 +340,7 @@ final class SourceAlignment {
         return SourceReader.UNLIMITED;
       }
       nextCuts.put(group, cut);
-      return after(oldestMillis, window);
+      return horizon;
     }
 
     /** Workers read sources with equal horizons in step, which must not happen by chance. */

@@ -230,7 +230,8 @@ final class SourcePosition implements AutoCloseable {
   synchronized Unread unread() {
     return new Unread(
         oldestUnreadMillis(),
-        reader == null ? SourceReader.UNLIMITED : reader.millisAfter(intake.fewEpochs()));
+        reader == null ? SourceReader.UNLIMITED : reader.millisAfter(intake.fewEpochs()),
+ reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * intake.fewEpochs()));
   }
 
   synchronized long oldestUnreadMillis() {

@@ -221,6 +221,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public long millisHolding(long events) {
+    return partitions.millisHolding(events);
+  }
+
+  @Override
   public Optional<String> failure() {
     return partitions
         .failure()

@@ -6,6 +6,7 @@ import io.tidemark.plan.GapReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -405,6 +406,11 @@ final class PartitionBuffer {
     return Math.max(
         times.endOfFirstMillis(position, oldestMillis()),
         times.endMillis((int) Math.min(before, batches.size() - 1), batches.size()));
+  }
+
+  /** See {@link TimeVotes#countByEnd}. */
+  void countByEnd(long events, Map<Long, Long> counts) {
+    times.countByEnd(position, events, counts);
   }
 
   /**

@@ -338,6 +338,24 @@ final class Partitions {
         .orElse(SourceReader.UNLIMITED);
   }
 
+  /** See {@link SourceReader#millisHolding}. Only what has been fetched is known. */
+  synchronized long millisHolding(long events) {
+    List<PartitionBuffer> open = all().stream().filter(each -> obstacleOf(each) == null).toList();
+    if (open.stream().mapToLong(each -> each.fetchOffset() - each.position()).sum() < events) {
+      return SourceReader.UNLIMITED;
+    }
+    Map<Long, Long> byEnd = new TreeMap<>();
+    open.forEach(partition -> partition.countByEnd(events, byEnd));
+    long sum = 0;
+    for (Map.Entry<Long, Long> part : byEnd.entrySet()) {
+      sum += part.getValue();
+      if (sum >= events) {
+        return part.getKey();
+      }
+    }
+    return SourceReader.UNLIMITED;
+  }
+
   synchronized Optional<String> obstacle() {
     for (PartitionBuffer partition : all()) {
       String reason = obstacleOf(partition);

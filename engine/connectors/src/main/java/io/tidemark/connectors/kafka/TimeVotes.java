@@ -3,6 +3,8 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -27,6 +29,8 @@ final class TimeVotes {
   /** A time that is further from the last one needs witnesses. */
   private static final long LEAP_MILLIS = 1000;
 
+  private static final int STEPS = 64;
+
   /**
    * When a record is due.
    *
@@ -37,7 +41,7 @@ final class TimeVotes {
   private final Supplier<Stream<DefaultRecordBatch>> held;
   private long lastMillis = Backlog.UNKNOWN;
 
-  // As their producers dated them.
+  // Where the last slice and the last whole batch ended, without witnesses.
   private long lastRecordMillis = SourceReader.UNLIMITED;
   private long lastBatchMillis = SourceReader.UNLIMITED;
 
@@ -66,7 +70,7 @@ final class TimeVotes {
       millis = Math.min(byRecord, byBatch);
     }
     lastMillis = Math.min(millis, horizonMillis);
-    lastRecordMillis = slice.lastMillis;
+    lastRecordMillis = Math.min(slice.lastMillis, horizonMillis);
     lastBatchMillis = slice.end == Slicer.End.BATCH ? slice.lastMillis : lastBatchMillis;
   }
 
@@ -116,6 +120,28 @@ final class TimeVotes {
   }
 
   /**
+   * Counts about so many unread records by when their batches end, in a few steps. A batch ends no
+   * later than the next begins, whatever its greatest time.
+   */
+  void countByEnd(long position, long events, Map<Long, Long> counts) {
+    Iterator<DefaultRecordBatch> later = held.get().iterator();
+    DefaultRecordBatch next = later.hasNext() ? later.next() : null;
+    long counted = 0;
+    long step = 0;
+    while (next != null && counted < events) {
+      DefaultRecordBatch batch = next;
+      next = later.hasNext() ? later.next() : null;
+      step += Math.min(batch.countOrNull(), batch.nextOffset() - position);
+      if (next == null || step >= events / STEPS) {
+        long nextMillis = next == null ? SourceReader.UNLIMITED : voteOf(next);
+        counts.merge(Math.min(batch.maxTimestamp(), nextMillis), step, Long::sum);
+        counted += step;
+        step = 0;
+      }
+    }
+  }
+
+  /**
    * The base is the producer's time also if the broker's counts, and may be a cleaner's deadline.
    */
   static long firstMillis(DefaultRecordBatch batch) {
@@ -141,7 +167,7 @@ final class TimeVotes {
   /** Returns the median. A lone time counts only if it continues from the last one delivered. */
   private long vote(long[] times) {
     if (times.length < LEAST_VOTES) {
-      return times.length == 1 && lastMillis != Backlog.UNKNOWN && times[0] >= lastMillis
+      return times.length == 1 && times[0] >= lastRecordMillis
           ? times[0]
           : SourceReader.UNLIMITED;
     }

@@ -4,10 +4,12 @@ import static io.tidemark.connectors.SourceReader.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.GapReport;
 import io.tidemark.types.Batch;
 import io.tidemark.types.MemoryPool;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -93,6 +95,22 @@ class TimeVotesTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FIRST_OF_EACH_BATCH")
+  void fetchedEventsAreCountedWhereTheyLie(Strays strays) throws UnreadableLog {
+    Partitions partitions = new Partitions(budget, new ManualClock(), () -> {});
+    Reading busy = new Reading(10, strays, HOUR, 100);
+    Reading quiet = new Reading(HOUR, Strays.NONE, 0, 100);
+    for (Reading reading : List.of(busy, quiet)) {
+      int index = partitions.all().size();
+      partitions.seek("log", index, 0);
+      reading.fetchInto(partitions.get(index));
+    }
+
+    assertThat(partitions.millisHolding(500)).isBetween(busy.trueMillis(499), busy.trueMillis(700));
+    assertThat(partitions.millisHolding(2 * END + 1)).isEqualTo(UNLIMITED);
+  }
+
   @Test
   void aBatchThatIsAheadIsNotBelievedBeforeTheNextIsFetched() throws UnreadableLog {
     Reading reading = new Reading(10, Strays.WHOLE_BATCHES, HOUR, 4);
@@ -166,12 +184,16 @@ class TimeVotesTest {
     }
 
     void fetch() throws UnreadableLog {
+      fetchInto(partition);
+    }
+
+    void fetchInto(PartitionBuffer target) throws UnreadableLog {
       ByteBuffer bytes = ByteBuffer.allocate(batchesPerFetch * 1000);
-      LongStream.iterate(partition.fetchOffset(), base -> base < END, base -> base + BATCH)
+      LongStream.iterate(target.fetchOffset(), base -> base < END, base -> base + BATCH)
           .limit(batchesPerFetch)
           .forEach(base -> bytes.put(batchAt(base).buffer()));
       var data = new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip()));
-      partition.append(FetchedBatches.of(data, 0), END, END, new Moment(0, 0), false);
+      target.append(FetchedBatches.of(data, 0), END, END, new Moment(0, 0), false);
     }
 
     MemoryRecords batchAt(long base) {
