@@ -410,7 +410,7 @@ final class PartitionBuffer {
 
   /** See {@link TimeVotes#countByEnd}. */
   void countByEnd(long events, Map<Long, Long> counts) {
-    times.countByEnd(position, events, counts);
+    times.countByEnd(position, oldestMillis(), events, counts);
   }
 
   /**

@@ -121,9 +121,10 @@ final class TimeVotes {
 
   /**
    * Counts about so many unread records by when their batches end, in a few steps. A batch ends no
-   * later than the next begins, whatever its greatest time.
+   * later than the next begins, whatever its greatest time. Late ones tell nothing of the pace
+   * ahead, and are left out.
    */
-  void countByEnd(long position, long events, Map<Long, Long> counts) {
+  void countByEnd(long position, long oldestMillis, long events, Map<Long, Long> counts) {
     Iterator<DefaultRecordBatch> later = held.get().iterator();
     DefaultRecordBatch next = later.hasNext() ? later.next() : null;
     long counted = 0;
@@ -134,8 +135,11 @@ final class TimeVotes {
       step += Math.min(batch.countOrNull(), batch.nextOffset() - position);
       if (next == null || step >= events / STEPS) {
         long nextMillis = next == null ? SourceReader.UNLIMITED : voteOf(next);
-        counts.merge(Math.min(batch.maxTimestamp(), nextMillis), step, Long::sum);
-        counted += step;
+        long endMillis = Math.min(batch.maxTimestamp(), nextMillis);
+        if (endMillis >= oldestMillis) {
+          counts.merge(endMillis, step, Long::sum);
+          counted += step;
+        }
         step = 0;
       }
     }
