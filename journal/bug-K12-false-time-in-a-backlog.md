@@ -22,4 +22,5 @@ Excusing none would fail every key that moves in a backlog while the cluster's c
 
 **What is left.** Take two records of a key in two partitions, dated noon and two o'clock, and read at three. Either the second was written first by a
 producer whose clock was ahead, or both times are right. The log is the same in both cases, and the right rows differ. At half past one, the clock may be half an hour fast and the order right, or three hours and the order wrong.
+A reader that sees both arrive knows which was written last, but not which is newer: the second may be an old change from a slow producer, or a new one after a fast clock's.
 Only the broker can record the order, with `message.timestamp.type = LogAppendTime`. `testing/known-bugs/sources/false-time-keeps-a-key-in-a-backlog.py` shows it.

@@ -34,9 +34,9 @@ Separate cuts now never share a horizon.
 **Test.** `AlignmentTest`. Its pauses, its outage and its quiet month fail without the fix. Its `RESUME` passes either way, so only the tester's script shows that form.
 That script went from 11 to 25 wrong epochs to none, in each of its three forms. The pauses at first passed without the fix too: the simulated reader was too slow to take 30 cheques in one epoch.
 
-## What is left
+## Further forms
 
-Reading the fix gave four more forms. Each was tried on three real nodes and a broker, which shared three CPUs. One breaks the promise, so R94 stays open.
+Reading the fix gave four more forms. Each was tried on three real nodes and a broker, which shared three CPUs. One broke the promise.
 
 | Form | Trial | Epochs with sales before their deliveries |
 | --- | --- | --- |
@@ -50,7 +50,4 @@ Reading the fix gave four more forms. Each was tried on three real nodes and a b
 The last three are not ruled out. No trial made a reader slow to open while its source counted as reachable, or forced the order of the workers' reports.
 In both outages an epoch ended, and the source was shown as `unreachable`, so an outage that goes unnoticed was not reached.
 
-**Cause of the open form,** from reading. `PartitionBuffer.millisAfter` takes a batch's greatest time for its end. With a stray time in every batch, the limit is lifted in every report, and only the window is left, which grew over the quiet hour.
-
-**No fix was tried.** A batch's first time can be a stray one too, and a bound that comes too early makes reading crawl behind late records. A vote among the times, as `dueMillis` takes, is the next thing to try.
-The expected failure is [stray-times-let-a-light-source-run-ahead.py](../testing/known-bugs/sources/stray-times-let-a-light-source-run-ahead.py). It is listed as `racy`, since a faster machine reads the backlog in fewer epochs.
+The first form, and one of light partitions, have [a page of their own](bug-R94-stray-times-and-light-partitions.md), which also says what is left.
