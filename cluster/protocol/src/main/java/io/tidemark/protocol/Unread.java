@@ -12,7 +12,9 @@ public record Unread(long oldestMillis, long nearMillis, long fullMillis) {
 
   public Unread plus(Unread other) {
     return new Unread(
-        Math.min(oldestMillis, other.oldestMillis), Math.min(nearMillis, other.nearMillis), Math.min(fullMillis, other.fullMillis));
+        Math.min(oldestMillis, other.oldestMillis),
+        Math.min(nearMillis, other.nearMillis),
+        Math.min(fullMillis, other.fullMillis));
   }
 
   public boolean isNothing() {

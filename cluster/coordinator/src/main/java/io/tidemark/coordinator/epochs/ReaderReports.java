@@ -151,7 +151,8 @@ final class ReaderReports {
     Standing standing(SourceProgress progress) {
       if (!isKnown && unknownNanos < PATIENCE_NANOS) {
         return new Standing(
-            unread.plus(new Unread(progress.completeMillis(), unread.nearMillis(), unread.fullMillis())),
+            unread.plus(
+                new Unread(progress.completeMillis(), unread.nearMillis(), unread.fullMillis())),
             !wasKnown || !keepsUp);
       }
       return new Standing(

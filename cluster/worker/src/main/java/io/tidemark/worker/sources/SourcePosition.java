@@ -231,7 +231,7 @@ final class SourcePosition implements AutoCloseable {
     return new Unread(
         oldestUnreadMillis(),
         reader == null ? SourceReader.UNLIMITED : reader.millisAfter(intake.fewEpochs()),
- reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * intake.fewEpochs()));
+        reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * intake.fewEpochs()));
   }
 
   synchronized long oldestUnreadMillis() {

@@ -171,9 +171,7 @@ final class TimeVotes {
   /** Returns the median. A lone time counts only if it continues from the last one delivered. */
   private long vote(long[] times) {
     if (times.length < LEAST_VOTES) {
-      return times.length == 1 && times[0] >= lastRecordMillis
-          ? times[0]
-          : SourceReader.UNLIMITED;
+      return times.length == 1 && times[0] >= lastRecordMillis ? times[0] : SourceReader.UNLIMITED;
     }
     Arrays.sort(times);
     return times[times.length / 2];

@@ -123,7 +123,8 @@ class GapRuleTest {
     var clearance =
         new Clearance(new Clearance.Request(question, HOUR, 0), 1, 0, Moment.now(readersClock));
 
-    assertThat(clearance.endWait(List.of(new GapReport.Question(-1, 0, 0)), clock.nanos())).isFalse();
+    assertThat(clearance.endWait(List.of(new GapReport.Question(-1, 0, 0)), clock.nanos()))
+        .isFalse();
     assertThatThrownBy(() -> verdict(null, clearance)).hasMessageContaining("of 10000");
 
     assertThat(clearance.endWait(List.of(question), clock.nanos())).isTrue();
@@ -221,8 +222,7 @@ class GapRuleTest {
   }
 
   private void needsSince(long millis, long goneBeforeMillis) {
-    needs(
-        new NeededRecords(clock.wallMillis(), millis, goneBeforeMillis, new long[0], List.of()));
+    needs(new NeededRecords(clock.wallMillis(), millis, goneBeforeMillis, new long[0], List.of()));
   }
 
   private boolean passesGapAfter(long pauseMillis) throws UnreadableLog {
@@ -251,9 +251,9 @@ class GapRuleTest {
     MemoryRecords later =
         MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
     return gapRule.judge(
-            new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
-            FetchedBatches.of(new PartitionData().setRecords(later), 0),
-            clearance);
+        new FetchAnswers.Asked(partition, 0, 0, caughtUp, false, -1),
+        FetchedBatches.of(new PartitionData().setRecords(later), 0),
+        clearance);
   }
 
   private void answer(long retentionMillis) {
