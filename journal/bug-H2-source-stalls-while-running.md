@@ -29,3 +29,14 @@ A trace of the run of 73 s shows 92 kB/s, which is all that the broker gives. Th
 Reading beside the survey would serve rows before their gaps are judged, so it stays a known issue: a later run on a busy machine took 82 s,
 and delivered nothing in its first 54. The tests are `FetchSizeTest` and
 `UnusualBrokersTest.fetchesShrinkUnderAQuota`.
+
+**Where the time goes.** A proxy logged each fetch of one more run, which took 73 s. The topic needs 25 s at its quota.
+
+| Seconds | Fetches | Received | Refused by the quota |
+| --- | --- | --- | --- |
+| 0 to 5 | The first, which meets a gap and is dropped. The survey's first is twice as large, and is refused. | 512 KiB | 1 |
+| 5 to 36 | The survey, which delivers nothing | 2,541 KiB | 22 |
+| 36 to 70 | The read | 2,732 KiB | 24 |
+
+That is 84 kB/s, and the reader waited for nothing but the broker's throttle. So better fetches could gain a third at most, and the two passes would still take 50 s.
+One pass would have to keep the surveyed batches, which only a partition that fits the reader's 32 MiB allows, or serve rows before their gaps are judged. Neither was built.
