@@ -13,3 +13,6 @@
 
 **The same for subqueries.** Materialize's suite repeats a correlated subquery in `GROUP BY` and the select list. Each copy had its own placeholder, so none matched.
 They now match by their text (`aggregate-by-a-repeated-subquery.case`).
+
+**With grouping sets.** A tester of the core found wrong subtotals for `ROLLUP (subquery, the column that it reads)`. The match was tried only for a subquery that was not grouped otherwise,
+so this one was computed again from a key that its set lacks. With several sets it is now always tried, and the same case has three such queries. The upgrade marks stored views of this kind, since their plans differ.

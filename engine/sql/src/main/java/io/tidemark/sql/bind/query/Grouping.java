@@ -79,7 +79,8 @@ final class Grouping {
     if (key != null) {
       return key;
     }
-    if (hasSubqueryKey && !isGrouped(expr)) {
+    // Computed again from other keys, it would be NULL in other sets than its own key is.
+    if (hasSubqueryKey && (sets.sets().size() > 1 || !isGrouped(expr))) {
       List<Expr> alike =
           sets.keys().stream().filter(each -> subqueries.areWrittenAlike(expr, each)).toList();
       if (alike.size() > 1 && sets.sets().size() > 1) {
