@@ -44,3 +44,6 @@ the two with `on_error = 'skip'` counted 2 for 1.
 **Test.** `StoredCostlyRowsTest`, which was seen to fail on the build before, and `DefectsTest`. The runs above were repeated.
 
 **Cost.** Right views of 0.1.0 are marked too: all that skip and compute with an unbounded `numeric`, and those whose costly row was never changed.
+
+**Numbers that a formula makes long.** A tester of the core found `power(i::numeric, 900) * 2`, `round(r, i) * 2` and a product of four `numeric(900)` still counted, unmarked. Only columns of unbounded `numeric` were suspected.
+`NumberLengths` now bounds the digits of each formula, so ordinary arithmetic on bounded columns stays unmarked (`NumberLengthsTest`).

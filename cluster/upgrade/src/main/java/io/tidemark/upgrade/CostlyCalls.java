@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.Expr;
+import io.tidemark.types.Decimals;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import java.util.List;
@@ -60,21 +61,25 @@ final class CostlyCalls {
     };
   }
 
-  /** Returns whether only a very long number or text in a column makes any of these too costly. */
+  /** Returns whether only a very long number or text makes any of these too costly. */
   static boolean mayMeetLongValues(List<Expr> expressions) {
     return ExprTrees.nodes(expressions).stream()
         .anyMatch(expr ->
             expr instanceof Expr.Call call
                 && (replacesAllMatches(call)
                     || (call.type().kind() == Kind.NUMERIC
-                        && ExprTrees.nodes(call.arguments()).stream()
-                            .anyMatch(CostlyCalls::mayBeLongNumber))));
+                        && mayComputeWithLongNumbers(call))));
   }
 
   private static boolean replacesAllMatches(Expr.Call call) {
     return call.function().equals("regexp_replace")
         && call.arguments().size() > 3
         && constant(call, 3).orElse("g").contains("g");
+  }
+
+  private static boolean mayComputeWithLongNumbers(Expr.Call call) {
+    return NumberLengths.maxDigits(call) > Decimals.MAX_CHEAP_DIGITS
+        || ExprTrees.nodes(call.arguments()).stream().anyMatch(CostlyCalls::mayBeLongNumber);
   }
 
   private static boolean mayBeLongNumber(Expr expr) {
