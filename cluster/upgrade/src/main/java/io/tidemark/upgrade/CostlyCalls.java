@@ -67,8 +67,7 @@ final class CostlyCalls {
         .anyMatch(expr ->
             expr instanceof Expr.Call call
                 && (replacesAllMatches(call)
-                    || (call.type().kind() == Kind.NUMERIC
-                        && mayComputeWithLongNumbers(call))));
+                    || (call.type().kind() == Kind.NUMERIC && mayComputeWithLongNumbers(call))));
   }
 
   private static boolean replacesAllMatches(Expr.Call call) {

@@ -6,7 +6,9 @@ import io.tidemark.types.SqlType;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Bounds the digits, before and after the point together, that an expression's numbers can have. */
+/**
+ * Bounds the digits, before and after the point together, that an expression's numbers can have.
+ */
 final class NumberLengths {
   private static final double UNBOUNDED = Double.POSITIVE_INFINITY;
 
@@ -45,7 +47,8 @@ final class NumberLengths {
         + switch (call.function()) {
           case "power", "pow", "^" ->
               maxDigits(call.arguments().getFirst()) * Math.max(1, lastArgument(call));
-          case "round", "trunc" -> operands + (call.arguments().size() > 1 ? lastArgument(call) : 0);
+          case "round", "trunc" ->
+              operands + (call.arguments().size() > 1 ? lastArgument(call) : 0);
           default -> operands;
         };
   }
