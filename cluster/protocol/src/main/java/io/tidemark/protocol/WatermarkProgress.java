@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     epoch. It is null in what releases before 0.5.0 committed.
  * @param floorMicros events before this are late in this epoch and all later ones
  * @param micros the one in force: all events in time from before it were read in earlier epochs
- * @param quietSinceMicros by partition, the cluster's time when it was last not known to be quiet
+ * @param quietSinceMicros by partition, the cluster's time when it was last not known to be quiet,
+ *     plus the leaps of that time since
  * @param cursors the partitions' watermarks at the offsets of the source, and of each new view
  * @param views for each view that skips late events, the watermark that its operators had in this
  *     epoch. They have finished with all events from before it.

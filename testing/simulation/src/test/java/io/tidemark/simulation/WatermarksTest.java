@@ -69,6 +69,27 @@ class WatermarksTest {
         LongStream.concat(LongStream.of(50, 120, 121), LongStream.rangeClosed(100, 130)).toArray());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStepOfTheClocksMakesNoPartitionIdle(boolean duringARestart) {
+    send(1, 50);
+    send(0, 100);
+    pass(2);
+    if (duringARestart) {
+      cluster.kill(0, 1, 2);
+    }
+    cluster.simulation.nodes().forEach(node -> node.jumpWallClock(Duration.ofMinutes(2)));
+    if (duringARestart) {
+      cluster.start(0, 1, 2);
+    }
+    pass(10);
+    send(1, 55);
+    assertInTime(50, 55, 100);
+
+    pass(30);
+    assertThat(watermark()).isEqualTo("90");
+  }
+
   @Test
   void aPartitionThatTheLeaderCouldNotSeeYetHoldsTheWatermarkBack() {
     send(0, 20);

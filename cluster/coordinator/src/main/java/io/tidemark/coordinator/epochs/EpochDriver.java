@@ -126,7 +126,7 @@ public final class EpochDriver {
     generation = state.placement().generation();
     proposed = state.history().latest();
     priorVersions = new PriorVersions(proposed, state.history().catalogOf(proposed));
-    time = new EpochTime(proposed, state.history().catalogOf(proposed));
+    time = new EpochTime(proposed, state.history().catalogOf(proposed), clock.nanos());
     proposedNanos = clock.nanos();
     resentNanos = proposedNanos;
   }
@@ -338,8 +338,7 @@ public final class EpochDriver {
     UncommittedEpoch closing = epochs.peekLast();
     long timeMicros = time.atBarrier(closing, commits.agreedWallMillis());
     if (closing != null) {
-      closing.closedNanos = clock.nanos();
-      closing.timeMicros = timeMicros;
+      time.close(closing, clock.nanos());
     }
     if (closing == null) {
       firstNumber = EpochNumbers.firstAfter(proposed, commits.agreedWallMillis());
@@ -436,7 +435,7 @@ public final class EpochDriver {
       return false;
     }
     EpochSummary summary =
-        new EpochSummary(epoch.planned, epoch.timeMicros, epoch.results, proposed);
+        new EpochSummary(epoch.planned, epoch.timeMicros, epoch.leapMicros, epoch.results, proposed);
     CommittedEpoch next =
         summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
     next =

@@ -31,6 +31,9 @@ final class UncommittedEpoch {
 
   long timeMicros;
 
+  /** How much of the time since the epoch before this leader has not seen pass. */
+  long leapMicros;
+
   /** Empty until all members have sealed it. */
   List<EpochResult> results = List.of();
 

@@ -40,8 +40,13 @@ record WatermarkSummary(
     SourceMonitor.@Nullable Sighting sighting,
     WatermarkCeiling ceiling) {
 
+  /** A leap of the time may be a step of the clocks, so no partition has been quiet for it. */
   WatermarkProgress after(
-      List<EpochResult.Reading> readings, long[] offsets, long timeMicros, long wallMillis) {
+      List<EpochResult.Reading> readings,
+      long[] offsets,
+      long timeMicros,
+      long leapMicros,
+      long wallMillis) {
     WatermarkProgress before = previous.watermarkOf(feed.source());
     SortedMap<RelationId, long[]> cursors = new TreeMap<>();
     Stream.concat(Stream.of(feed.source()), feed.replays().stream().map(EpochPlan.Replay::view))
@@ -67,7 +72,7 @@ record WatermarkSummary(
         IntStream.range(0, offsets.length)
             .mapToLong(p ->
                 p < before.quietSinceMicros().length && isQuiet(p, offsets[p])
-                    ? Math.min(timeMicros, before.quietSinceMicros()[p])
+                    ? Math.min(timeMicros, before.quietSinceMicros()[p] + leapMicros)
                     : timeMicros)
             .toArray();
     // A look at the log proves nothing about the time since.

@@ -1,0 +1,14 @@
+# A step of the clocks made live partitions idle
+
+**Found by** a tester of the core, with libfaketime.
+
+**How it showed.** A clock that was two minutes slow was corrected. The watermark leapt to the leading partition's, 6 of 20 events were judged late, and closed windows lacked them for good.
+
+**Cause.** A partition's quiet was a difference of epochs' times, which follow the wall clocks.
+
+**Fix.** The leader compares each step of that time with its monotonic clock. If over 2 s are unexplained, they do not count as quiet. A new generation has no such reading for the time before it,
+so it takes that for a leap too. Limiting each epoch's step was rejected: an epoch at rest lasts longer than a short `idle_after`.
+
+**Test.** `WatermarksTest.aStepOfTheClocksMakesNoPartitionIdle`, with and without a restart. Both lost an event without the fix. The tester's script then had no late event on three nodes.
+
+**Cost.** An outage of over 2 s does not count towards `idle_after`, so a quiet partition can hold the watermark back that much longer. One that was idle already stays so.
