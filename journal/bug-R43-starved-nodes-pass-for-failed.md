@@ -22,9 +22,17 @@ Three nodes shared one CPU with busy loops for 40 s, while a client created view
 Half or all of the statements failed under their limit of 8 s, before and after.
 
 **Test.** `StarvedNodesTest`, whose three pauses each began a generation without the fix, and `CpuShortageTest`. The former script, with sixteen nodes on two CPUs, passed before the fix although two connections dropped.
-`faults/busy-processors-pass-for-failures.py` now counts those too, and has the last row's load.
+`faults/busy-processors-pass-for-failures.py` now counts those too, and has the last row's load. The former is back as `faults/sixteen-nodes-on-two-processors.py`, with that count added. It passed its one run with the fix.
 
-**Cost.** On starved processors, a node that really hangs or is cut off is noticed up to 4 s later.
+**Cost.** On starved processors, a node that really hangs or is cut off is noticed up to 4 s later. A tester suspected the same of a killed leader, which proved wrong.
+Three nodes shared three CPUs with 12 busy loops. These are the seconds from the leader's fault to the next generation:
+
+| Fault | 0.4.0 | With the fix |
+| --- | --- | --- |
+| Killed | 3.0, 1.9, 1.5 | 2.9, 1.7, 2.1 |
+| Paused | 1.7 | 5.2 |
+
+The pause keeps its cost, since a starved node can be just as silent on all its connections.
 
 **Left.** Silences of over 4 s, and a node that is starved while those that watch it are not. Neither can be told from a pause.
 With the fix, one of two runs of the fault checker still had two elections as its load began. A shortage takes half a second to measure, which is the likely cause.

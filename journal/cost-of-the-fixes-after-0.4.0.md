@@ -39,3 +39,15 @@ The release (5b9c50d9) and 8eac1062 ran in turn, with the same command on the sa
 Every run held the load and refused no query. Every checked answer, about 7,000 a run, and all final tables were right.
 The medians of 8eac1062 against the release's are 2.24 against 2.26 CPU seconds, 252 against 288 ms of freshness, and 7.29 against 6.15 ms for queries, which is worse.
 Each lies within the release's range, but that range is wide because of run 1, which the host disturbed most. Queries in runs 2 and 4 had a higher p99 than in both of the release's quiet runs.
+
+## A restart of all nodes
+
+Three pairs of runs had put it 0.6 to 3.2 s behind the release. The release and 51097c01d then ran in turn, five times each, with three nodes on three CPUs of a busy machine.
+
+| Seconds from `cluster up`, after a kill of all nodes | 0.4.0 | 51097c01d |
+| --- | --- | --- |
+| To the first write | 11.8, 10.2, 10.2, 9.6, 10.1 | 11.2, 11.4, 10.6, 10.4, 10.2 |
+| Until a view has Kafka's newest events, in other runs | 12.1, 13.3, 13.9, 13.0, 11.2 | 12.7, 12.7, 13.0, 12.0, 16.3 |
+
+The medians are 0.3 s worse and 0.3 s better. We suspected [the roll call](bug-L5-mixed-histories.md), but in the four logs that were read, the leader was at work before the last worker had loaded its replicas.
+It began its generation within 0.15 s of that, and within 0.7 s in the run of 16.3 s, where loading and the first epoch were slow too. No added wait was found. These runs had no steady load.
