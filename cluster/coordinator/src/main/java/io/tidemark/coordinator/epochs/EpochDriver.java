@@ -435,7 +435,8 @@ public final class EpochDriver {
       return false;
     }
     EpochSummary summary =
-        new EpochSummary(epoch.planned, epoch.timeMicros, epoch.leapMicros, epoch.results, proposed);
+        new EpochSummary(
+            epoch.planned, epoch.timeMicros, epoch.leapMicros, epoch.results, proposed);
     CommittedEpoch next =
         summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
     next =
