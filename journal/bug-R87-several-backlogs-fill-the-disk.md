@@ -20,4 +20,14 @@ the live rows alone. It now waits for 30 s, and compares them with all of the no
 It is gone. No source waits for such a backlog either, since that wait lasts until 16% are free, and nothing would end it. `aBriefShortageSparesABacklogThatIsAllThatGrows` tests the shortage.
 A backlog that grows fast now takes the disk down to 8% and beyond, where it used to go at 25%.
 
-**What that fix costs.** A tester of it had a paused backlog grow by 4 MB a second on a disk of 400 MB. The disk filled during the 30 s, and larger writes got `53000` for 23 s. Release 0.4.0 deleted it sooner. The fix stays, since the old rule deleted confirmed changes needlessly, and this is a known issue.
+**What that fix costs.** A tester of it had a paused backlog grow by 4 MB a second on a disk of 400 MB. The disk filled during the 30 s, and larger writes got `53000` for 23 s. Release 0.4.0 deleted it sooner. The old rule could not come back, since it deleted confirmed changes needlessly.
+
+**Fix of that.** There is no wait if the backlogs' own growth is about to fill the disk. `BacklogRoom` takes that growth from the slices' reports. The workers' figures for a relation
+would not do, since they jump at each checkpoint and each new replica. A snapshot, a write that may still be taken back, and a new leader's first reports do not count.
+The growth is compared with the most space that the store has had in the last minute, so a program that fills the disk briefly still costs no backlog.
+
+**Tried.** With only the bound of 16%, the tester's script passed at 4 and 12 MB a second, and had four refusals at full speed. Hence the second bound of 25%, for three times the growth.
+
+**Test.** `FastBacklogTest`. One case failed without the new rule, and the other when it went by the space that is free right now.
+
+**Cost.** A backlog is lost if its growth would have ended within the last 16% or 25% of the disk.

@@ -54,9 +54,13 @@ final class DiskHogs {
     /** Since when each has waited. */
     final Map<RelationId, Long> racing = new TreeMap<>();
 
+    /** At the same intervals, its files and what was free, or 0 if the disk was short. */
+    final Deque<Long> spaces = new ArrayDeque<>();
+
     long sampledNanos;
     long roomyNanos;
     long fileBytes;
+    long freeBytes;
   }
 
   DiskHogs(Clock clock) {
@@ -82,32 +86,51 @@ final class DiskHogs {
   }
 
   /**
-   * Returns the largest of some relations on a disk that stays short, if it would not be without
-   * them. It does not matter how many they are, or how slowly they have grown.
+   * Returns the largest of some backlogs on a disk that stays short or that they are about to fill,
+   * if it would not be short without them. It does not matter how many they are.
    */
-  Optional<RelationId> largestInTheWay(Set<RelationId> some, Predicate<NodeId> workers) {
+  Optional<RelationId> largestInTheWay(
+      Map<RelationId, SinkBacklog> backlogs, Predicate<NodeId> workers) {
     for (Map.Entry<NodeId, Sizes> worker : sizesByWorker.entrySet()) {
       Sizes sizes = worker.getValue();
-      if (clock.nanos() - sizes.roomyNanos > WAIT_NANOS / 2 && workers.test(worker.getKey())) {
-        Map<RelationId, Long> theirs = new TreeMap<>(sizes.latest);
-        theirs.keySet().retainAll(some);
-        if (sum(theirs) > SHORT_SHARE * Math.max((double) sizes.fileBytes, sum(sizes.latest))) {
-          return theirs.entrySet().stream()
-              .max(Map.Entry.comparingByValue())
-              .map(Map.Entry::getKey);
-        }
+      Map<RelationId, Long> theirs = new TreeMap<>();
+      double grownBytes = 0;
+      for (Map.Entry<RelationId, SinkBacklog> backlog : backlogs.entrySet()) {
+        long heldBytes = sizes.latest.getOrDefault(backlog.getKey(), 0L);
+        theirs.put(backlog.getKey(), heldBytes);
+        grownBytes += backlog.getValue().grownBytesOf(heldBytes);
+      }
+      boolean staysShort = clock.nanos() - sizes.roomyNanos > SinkBacklog.GRACE.toNanos();
+      if ((staysShort || isAboutToFill(sizes, grownBytes))
+          && workers.test(worker.getKey())
+          && sum(theirs) > SHORT_SHARE * Math.max((double) sizes.fileBytes, sum(sizes.latest))) {
+        return theirs.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
       }
     }
     return Optional.empty();
   }
 
-  /** Takes a worker's report, given the share of its disk that is free. */
-  void accept(NodeId worker, ToCoordinator.StorageStatus status, double freeShare) {
+  /**
+   * Returns whether little is left of a disk, and as much growth again would take it. Growth may
+   * end, so this waits as long as leaves the time to free the space. What other programs have just
+   * taken counts as free, since they may give it back.
+   */
+  private static boolean isAboutToFill(Sizes sizes, double grownBytes) {
+    long spaceBytes = sizes.spaces.stream().mapToLong(Long::longValue).max().orElse(0);
+    long leftBytes = Math.max(sizes.freeBytes, spaceBytes - sizes.fileBytes);
+    return leftBytes < Math.min(grownBytes, RECOVERED_SHARE * spaceBytes)
+        || leftBytes < Math.min(grownBytes / 3, WATCHED_SHARE * spaceBytes);
+  }
+
+  /** Takes a worker's report, given its last word on how much of its disk is free. */
+  void accept(NodeId worker, ToCoordinator.StorageStatus status, ToCoordinator.Strain strain) {
+    double freeShare = strain.freeDiskShare();
     Sizes sizes = sizesByWorker.computeIfAbsent(worker, _ -> new Sizes());
     if (freeShare >= SHORT_SHARE || sizes.earlier.isEmpty()) {
       sizes.roomyNanos = clock.nanos();
     }
     sizes.fileBytes = status.bytes().stream().mapToLong(ToCoordinator.Bytes::diskBytes).sum();
+    sizes.freeBytes = strain.freeDiskBytes();
     sizes.latest = new HashMap<>();
     for (ToCoordinator.Bytes held : status.bytes()) {
       if (held.relation() != null && held.purpose().equals("live rows")) {
@@ -117,9 +140,12 @@ final class DiskHogs {
     if (sizes.earlier.isEmpty() || clock.nanos() - sizes.sampledNanos >= SAMPLE_NANOS) {
       sizes.sampledNanos = clock.nanos();
       sizes.earlier.add(sizes.latest);
+      boolean showsSpace = freeShare >= SHORT_SHARE && sizes.freeBytes < Long.MAX_VALUE;
+      sizes.spaces.add(showsSpace ? sizes.fileBytes + sizes.freeBytes : 0);
     }
     if (sizes.earlier.size() > SAMPLES) {
       sizes.earlier.removeFirst();
+      sizes.spaces.removeFirst();
     }
     // A relation that waits does not grow, so its growth cannot say when to let it go.
     sizes

@@ -74,14 +74,14 @@ public final class WorkerHeartbeats {
   }
 
   /** See {@link DiskHogs#largestInTheWay}. */
-  public Optional<RelationId> largestOnAShortDisk(Set<RelationId> relations) {
-    return diskHogs.largestInTheWay(relations, this::isUp);
+  public Optional<RelationId> largestOnAShortDisk(Map<RelationId, SinkBacklog> backlogs) {
+    return diskHogs.largestInTheWay(backlogs, this::isUp);
   }
 
   public void accept(NodeId worker, ToCoordinator.StorageStatus status) {
     Heard last = heard.get(worker);
     if (last != null) {
-      diskHogs.accept(worker, status, last.status.strain().freeDiskShare());
+      diskHogs.accept(worker, status, last.status.strain());
     }
   }
 

@@ -1,10 +1,15 @@
 package io.tidemark.coordinator.sinks;
 
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.placement.SinkBacklog;
+import io.tidemark.protocol.ToCoordinator.SliceStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the backlogs that are deleted, because sources and writes would wait for the disks. */
@@ -14,6 +19,10 @@ final class BacklogRoom {
 
   private final Clock clock;
   private final WorkerHeartbeats workers;
+
+  /** By second, how much each backlog has grown or shrunk in it. */
+  private final NavigableMap<Long, Map<RelationId, Long>> growth = new TreeMap<>();
+
   private @Nullable RelationId chosen;
   private long chosenNanos;
 
@@ -23,13 +32,30 @@ final class BacklogRoom {
     chosenNanos = clock.nanos() - PAUSE_NANOS;
   }
 
-  /** Takes the sinks whose backlogs may grow, by the ids of their first versions. */
-  void review(Set<RelationId> sinks) {
-    workers.exemptFromHogs(sinks);
-    chosen =
-        sinks.isEmpty() || clock.nanos() - chosenNanos < PAUSE_NANOS
-            ? null
-            : workers.largestOnAShortDisk(sinks).orElse(null);
+  /** Takes two reports of a slice that follow each other. */
+  void note(SliceStatus before, SliceStatus now) {
+    // A slice that cannot be read reports nothing, and what is not owed may still be taken back.
+    if (before.backlogBytes() > 0 && isAllOwed(before) && isAllOwed(now)) {
+      recentGrowth()
+          .computeIfAbsent(second(), _ -> new HashMap<>())
+          .merge(now.sink(), now.backlogBytes() - before.backlogBytes(), Long::sum);
+    }
+  }
+
+  private static boolean isAllOwed(SliceStatus status) {
+    return status.owedBytes() == status.backlogBytes();
+  }
+
+  /** Takes the sizes of the backlogs that may grow, by the ids of their sinks' first versions. */
+  void review(Map<RelationId, Long> bytes) {
+    workers.exemptFromHogs(bytes.keySet());
+    chosen = null;
+    if (bytes.isEmpty() || clock.nanos() - chosenNanos < PAUSE_NANOS) {
+      return;
+    }
+    Map<RelationId, SinkBacklog> backlogs = new HashMap<>();
+    bytes.forEach((sink, size) -> backlogs.put(sink, new SinkBacklog(size, grownBytes(sink))));
+    chosen = workers.largestOnAShortDisk(backlogs).orElse(null);
     if (chosen != null) {
       chosenNanos = clock.nanos();
     }
@@ -37,5 +63,18 @@ final class BacklogRoom {
 
   boolean mustGiveWay(RelationId sink) {
     return sink.equals(chosen);
+  }
+
+  private long grownBytes(RelationId sink) {
+    return recentGrowth().values().stream().mapToLong(each -> each.getOrDefault(sink, 0L)).sum();
+  }
+
+  private Map<Long, Map<RelationId, Long>> recentGrowth() {
+    growth.headMap(second() - SinkBacklog.GRACE.toSeconds()).clear();
+    return growth;
+  }
+
+  private long second() {
+    return Duration.ofNanos(clock.nanos()).toSeconds();
   }
 }

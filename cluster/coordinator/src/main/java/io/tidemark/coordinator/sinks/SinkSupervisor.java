@@ -140,7 +140,11 @@ public final class SinkSupervisor {
   public void accept(NodeId worker, SliceStatus status) {
     List<NodeId> nodes = senders.get(status.sink());
     if (nodes != null && nodes.get(status.slice()).equals(worker)) {
-      statuses.computeIfAbsent(status.sink(), _ -> new TreeMap<>()).put(status.slice(), status);
+      SliceStatus before =
+          statuses.computeIfAbsent(status.sink(), _ -> new TreeMap<>()).put(status.slice(), status);
+      if (before != null) {
+        room.note(before, status);
+      }
     }
   }
 
@@ -164,8 +168,7 @@ public final class SinkSupervisor {
     room.review(
         last.sinks().stream()
             .filter(progress -> hasGrowingBacklog(progress, history.catalogOf(last)))
-            .map(SinkProgress::origin)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toMap(SinkProgress::origin, this::backlogBytes)));
     List<SinkProgress> after = new ArrayList<>();
     before.forEach((id, progress) -> {
       Relation.View view = (Relation.View) catalog.get(id);
