@@ -143,6 +143,12 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     if (owner == null || Identity.sinkOf(owner).equals(Identity.sinkOf(slice))) {
       return;
     }
+    // Any program may choose such a name, and a fence would end it. Only a sink has a position.
+    // Reading that takes a moment, in which the owner may have begun to write the marker itself.
+    if (marksOf(owner) == null
+        || SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).isEmpty()) {
+      return;
+    }
     SliceMarkers markers = new SliceMarkers(sink, asked, owner);
     var end = markers.fence();
     Map<Integer, SliceProgress.Mark> marks = marksOf(owner);
@@ -152,7 +158,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     }
   }
 
-  /** Reads where the committed records of a fenced slice end, or returns null if nothing tells. */
+  /** Reads where the committed records of a slice end, or returns null if nothing tells. */
   private @Nullable Map<Integer, SliceProgress.Mark> marksOf(String other)
       throws ExecutionException, InterruptedException {
     SinkBrokers asked = requireNonNull(brokers);

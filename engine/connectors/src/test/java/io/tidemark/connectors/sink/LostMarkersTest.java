@@ -178,6 +178,27 @@ class LostMarkersTest extends SliceWriterFixture {
   }
 
   @Test
+  void anotherProgramsProducerIsNotFencedForItsName() throws Exception {
+    KafkaSink sink = newSink("shared");
+    try (var stranger = inTransaction(kafka, "tidemark-importer-1")) {
+      stranger.send(new ProducerRecord<>(sink.topic, new byte[1])).get();
+      stranger.commitTransaction();
+      crashAndLoseLastMarker(sink, sink.topic);
+      SliceWriter writer = send(sink, "tidemark-shared-0", 2, "sent");
+      TestTopic.await(() -> {
+        writer.verify().join();
+        return writer.holdup().isPresent();
+      });
+
+      stranger.beginTransaction();
+      stranger.send(new ProducerRecord<>(sink.topic, new byte[1])).get();
+      stranger.commitTransaction();
+    }
+
+    assertThat(readableRecords(sink)).isEqualTo(4);
+  }
+
+  @Test
   void aLoginThatMayNotReadItsTopicNeitherLosesNorRepeatsRecordsInSilence() throws Exception {
     KafkaSink losing = newSink("blind-commit");
     KafkaSink repeating = newSink("blind-abort");
