@@ -13,7 +13,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
-/** A new topic, as Kafka's own consumer reads it with {@code read_committed}. */
+/** A topic, as Kafka's own consumer reads it with {@code read_committed}. */
 final class SinkTopic implements AutoCloseable {
   private static final int PARTITIONS = 3;
 
@@ -23,7 +23,11 @@ final class SinkTopic implements AutoCloseable {
   record Sent(long epoch, String key, String value) {}
 
   SinkTopic(KafkaBroker kafka, String name, Map<String, String> settings) {
-    kafka.createTopic(name, PARTITIONS, settings);
+    this(kafka, created(kafka, name, settings), PARTITIONS);
+  }
+
+  /** Reads one that exists. */
+  SinkTopic(KafkaBroker kafka, String name, int partitions) {
     consumer =
         new KafkaConsumer<>(
             Map.of(
@@ -38,9 +42,14 @@ final class SinkTopic implements AutoCloseable {
             new StringDeserializer(),
             new StringDeserializer());
     consumer.assign(
-        IntStream.range(0, PARTITIONS)
+        IntStream.range(0, partitions)
             .mapToObj(number -> new TopicPartition(name, number))
             .toList());
+  }
+
+  private static String created(KafkaBroker kafka, String name, Map<String, String> settings) {
+    kafka.createTopic(name, PARTITIONS, settings);
+    return name;
   }
 
   /** Returns the records that have come so far. */
