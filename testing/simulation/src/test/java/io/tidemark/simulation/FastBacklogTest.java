@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class FastBacklogTest {
   private static final int DISK_BYTES = 8 << 20;
   private static final int ROWS = 8;
-  private static final String UPDATE = "UPDATE notes SET body = repeat(md5('%d'), 220) WHERE id = %d";
+  private static final String UPDATE =
+      "UPDATE notes SET body = repeat(md5('%d'), 220) WHERE id = %d";
 
   private final Payments one = new Payments(SimulatedCluster.Shape.small(1).withCoordinators(1));
 

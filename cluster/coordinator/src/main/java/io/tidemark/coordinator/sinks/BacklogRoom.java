@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.sinks;
 
-import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.placement.SinkBacklog;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.protocol.ToCoordinator.SliceStatus;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
