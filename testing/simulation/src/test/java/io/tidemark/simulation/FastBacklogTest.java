@@ -9,8 +9,6 @@ import org.junit.jupiter.api.Test;
 class FastBacklogTest {
   private static final int DISK_BYTES = 8 << 20;
   private static final int ROWS = 8;
-  private static final String UPDATE =
-      "UPDATE notes SET body = repeat(md5('%d'), 220) WHERE id = %d";
 
   private final Payments one = new Payments(SimulatedCluster.Shape.small(1).withCoordinators(1));
 
@@ -43,7 +41,7 @@ class FastBacklogTest {
     one.runAndWait("ALTER SINK out PAUSE");
     for (int second = 0; second < seconds; second++) {
       for (int id = 1; id <= ROWS; id++) {
-        var _ = one.session(0).write(UPDATE.formatted(second, id), 0);
+        var _ = one.session(0).write("UPDATE notes SET body = repeat(md5('%d'), 220) WHERE id = %d".formatted(second, id), 0);
       }
       one.simulation.runFor(Duration.ofSeconds(1));
       assertThat(one.disk(0).usedBytes()).isLessThan(DISK_BYTES * 95L / 100);
