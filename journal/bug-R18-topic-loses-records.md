@@ -46,6 +46,9 @@ After 4 s, a sink's first slice asks whose transaction that is. If it is another
 Only one slice does so, since a second one's fence would abort the commit. For the same reason, a new sink's fences now give open transactions a second to end.
 A mender that dies between its two requests still leaves an abort. A living sink then notices that and stops, but nobody does for a dropped one.
 
+A script with a relay before the broker later showed that a broken connection between the two requests was enough: the consumer got row 4 of 4 rows, and the successor showed `running`.
+Both requests are now repeated for up to 10 s. `LostMarkersTest.aConnectionThatBreaks…` failed without that. `SinksAfterLostMarkersTest` has real nodes, with a running, a paused and a dropped sink. It failed when successors were kept from mending.
+
 **A wrong guess.** We first looked for the position in one progress topic. A run under load then dropped a sink of 0.4.0, whose name does not lead to its progress topic, and gave the successor another. The default is now tried too.
 
 ## A login that may not read its topic
@@ -68,3 +71,10 @@ On real processes, a plain sink, one without `Read` and one on a compacted topic
 
 **What is left.** A loss under 0.4.0 that spared some record of the last epoch, or after which that release went on. Only folding the whole topic and comparing it with the relation would show that,
 and retention, compaction or another producer may rightly make them differ.
+A partition that is empty because the broker lost it gives the same input as one to which no key was sent, since a position of 0.4.0 names no partition.
+
+`testing/known-bugs/sinks/dropped-sinks-lost-marker-is-not-mended.py` shows two more forms on real processes. No fix of these was built.
+
+- The successor's node is killed between its two requests. Kafka has no single request that writes a commit marker for a client, so its coordinator aborts the transaction, and the hanging records with it.
+  The successor could notice that afterwards, by reading back the last records of all dropped sinks at each opening.
+- Release 0.4.0 last ran the dropped sink. Its position has no offsets. Hanging records of the position's own epoch may be its last commit, or an aborted next part of that epoch. A guess would lose them or show them twice, so the successor names the offset and waits.

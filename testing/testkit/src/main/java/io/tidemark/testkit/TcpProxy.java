@@ -5,9 +5,11 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** A link to a port on loopback, which a test can cut or slow down. */
 public final class TcpProxy implements AutoCloseable {
@@ -16,6 +18,7 @@ public final class TcpProxy implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile boolean cut;
   private volatile long bitsPerSecond = Long.MAX_VALUE;
+  private volatile Predicate<ByteBuffer> breaks = _ -> false;
   private long freeNanos = System.nanoTime();
 
   public TcpProxy(int targetPort) throws IOException {
@@ -36,6 +39,11 @@ public final class TcpProxy implements AutoCloseable {
   /** While the link is cut, connections stay open and carry nothing. */
   public void cut(boolean isCut) {
     cut = isCut;
+  }
+
+  /** Ends a connection in place of passing on some bytes, as they are read in either direction. */
+  public void breakAt(Predicate<ByteBuffer> bytes) {
+    breaks = bytes;
   }
 
   /** Limits all connections together. */
@@ -82,6 +90,9 @@ public final class TcpProxy implements AutoCloseable {
       to.setTcpNoDelay(true);
       InputStream in = from.getInputStream();
       for (int count = in.read(bytes); count >= 0; count = in.read(bytes)) {
+        if (breaks.test(ByteBuffer.wrap(bytes, 0, count))) {
+          return;
+        }
         while (cut) {
           Thread.sleep(10);
         }

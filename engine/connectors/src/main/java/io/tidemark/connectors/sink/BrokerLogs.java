@@ -13,9 +13,11 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 import org.apache.kafka.common.requests.EndTxnRequest;
@@ -120,7 +122,25 @@ final class BrokerLogs implements AutoCloseable {
             AddPartitionsToTxnRequest.Builder.forClient(
                 end.transactionalId(), end.producerId(), end.producerEpoch(), partitions),
             new EndTxnRequest.Builder(end, /* isTransactionV2Enabled= */ false))) {
-      var _ = requests.ask(coordinator, request, AbstractResponse.class, BrokerLogs::succeeded);
+      insist(coordinator, request);
+    }
+  }
+
+  /** A transaction that is left open is aborted, with the committed records that hang before it. */
+  private void insist(Node broker, AbstractRequest.Builder<?> request)
+      throws ExecutionException, InterruptedException {
+    Patience patience = new Patience();
+    while (true) {
+      try {
+        var _ = requests.ask(broker, request, AbstractResponse.class, BrokerLogs::succeeded);
+        return;
+      } catch (ExecutionException | RetriableException e) {
+        Throwable cause = e instanceof ExecutionException ? e.getCause() : e;
+        if (!(cause instanceof RetriableException)) {
+          throw e;
+        }
+        patience.pause("the end of a transaction cannot be written again: " + cause.getMessage());
+      }
     }
   }
 

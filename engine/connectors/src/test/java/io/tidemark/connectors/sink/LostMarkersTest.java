@@ -8,6 +8,7 @@ import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.SinkTarget.SliceWriter;
 import io.tidemark.connectors.TestTopic;
 import io.tidemark.plan.Sink;
+import io.tidemark.testkit.TcpProxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,15 +21,18 @@ import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -175,6 +179,31 @@ class LostMarkersTest extends SliceWriterFixture {
     assertThat(successors.subList(0, 3)).allMatch(writer -> writer.holdup().isEmpty());
     assertThat(Stream.of(committed, aborted, moved).map(LostMarkersTest::readableRecords))
         .containsExactly(5, 5, 5);
+  }
+
+  @Test
+  void aConnectionThatBreaksDoesNotTurnACommitMarkerIntoAnAbort() throws Exception {
+    KafkaSink sink = newSink("broken");
+    send(sink, "tidemark-broken-0", 1, "sent");
+    AtomicInteger ends = new AtomicInteger();
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        BrokerLogs logs = new BrokerLogs(sink);
+        TcpProxy link = new TcpProxy(Utils.getPort(kafka.address()))) {
+      link.breakAt(bytes ->
+          bytes.remaining() > 6
+              && bytes.getShort(Integer.BYTES) == ApiKeys.END_TXN.id
+              && ends.getAndIncrement() == 0);
+      SliceMarkers markers = new SliceMarkers(sink, brokers, "tidemark-broken-0");
+
+      logs.writeMarkers(
+          new Node(1, Utils.getHost(link.address()), Utils.getPort(link.address())),
+          markers.fence().setCommitted(true),
+          List.of(new TopicPartition(sink.topic, 0)));
+
+      assertThat(ends).hasValueGreaterThan(1);
+      assertThat(markers.awaitEnd().orElseThrow().state())
+          .isEqualTo(TransactionState.COMPLETE_COMMIT);
+    }
   }
 
   @Test
