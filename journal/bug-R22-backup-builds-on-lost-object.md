@@ -43,5 +43,6 @@ within a pass. It goes by the store's clock alone, and proves nothing by itself,
 
 **Cost.** Manifests gain a field. A listing of a folder asks for each file's time.
 
-**What is left.** Only reading an object shows damage that leaves its time alone, so in a large backup that is found late, or not before the object has passed `keep`. Reading all of the newest point each hour
+**What is left.** Only reading an object shows damage that leaves its time alone, so in a large backup that is found late, or not before the object has passed `keep`. Until it is read, a damaged object and a sound one give the same input: a listing with the same name, size and time.
+Reading all of the newest point each hour
 would still leave an hour, and cost up to 72 times the state in downloads each day. The loss of an old object can take a nineteenth of `keep` to show.

@@ -26,4 +26,16 @@ Positions now name their cluster, and a slice also shows the leader those of van
 **A successor with another progress topic.** This was a lead, which we reproduced both with a restore and with an old disk. A sink's name now has a hash of its progress topic. So the brokers' list of
 transactional ids leads to the positions of all sinks of a topic (`TopicNeighbours`). `KafkaSliceWriterTest.aSinkThatComesBackFindsASuccessor…` failed with that taken out. Each opening now needs that list, and so all brokers that coordinate transactions.
 
+**Three ways past the check of `RESUME`.** A tester of the sinks found them, and each let a restored sink run on its successor's rows.
+
+| Way | Cause | Fix |
+| --- | --- | --- |
+| Back the restored copy up, and restore that | Successors counted only from the latest restore's epoch. | They count from the end of the history in which the sink last wrote. |
+| `RESUME` as the sink's view is replaced | The trial of the statement got "is being replaced", so nothing was checked. The real one ran after the switch. | A `RESUME` is checked whatever its trial gives. |
+| Rename the sink to a name that its transaction has freed | The trial could not follow the `DROP`, and so lost the sink. | A `RESUME` that cannot be followed checks each sink whose rename could not. |
+
+For the second we first guessed that the sink's new id hid it. With only that mended, the test still failed. `SinkHistoriesTest` has a case for each.
+
 **Left.** The brokers forget an id after a week, and those of 0.4.0 have no hash. The topic's own records would show a successor, but do not tell it from a sink that runs beside this one.
+Two pasts give the same input: this sink was dropped and a successor wrote, or another cluster's sink shared the topic all along. Both leave the same backup, the same position,
+and later records from an unknown producer with an epoch in their header. A refusal would be right in the first, and would end a sound sink in the second.

@@ -2,6 +2,7 @@ package io.tidemark.plan;
 
 import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -82,6 +83,11 @@ public record SinkProgress(
     public Stream<String> sliceNames() {
       return IntStream.range(0, slices).mapToObj(identity::sliceName);
     }
+  }
+
+  /** Finds the id that it has in a later catalog, in which its view may have been replaced. */
+  public Optional<RelationId> versionIn(Catalog catalog) {
+    return catalog.find(version).map(Relation::id).or(() -> catalog.successorOf(version));
   }
 
   public boolean hasLostChanges() {

@@ -8,6 +8,7 @@ import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.codec.Codec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -201,8 +202,7 @@ class SinkHistoriesTest {
 
   @Test
   void aRestoredSinkIsNotResumedIfItsSuccessorHasWrittenToItsTopic() {
-    RestorePoint backup =
-        RestoreTest.originOf(nodes.outcome(nodes.session(0).latest()).orElseThrow());
+    RestorePoint backup = backup();
     run("DROP SINK out");
     run(CREATE);
     run("INSERT INTO stock VALUES (2)");
@@ -211,10 +211,81 @@ class SinkHistoriesTest {
     assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("topic is ahead");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondRestoreForgetsNoSuccessor(boolean hasSuccessor) {
+    RestorePoint first = backup();
+    if (hasSuccessor) {
+      run("DROP SINK out");
+      run(CREATE);
+      run("INSERT INTO stock VALUES (2)");
+    }
+    RestoreTest.restore(nodes.simulation, first, 0, 1, 2);
+    assertThat(nodes.pay(0, 50)).isTrue();
+    RestoreTest.restore(nodes.simulation, backup(), 0, 1, 2);
+
+    if (hasSuccessor) {
+      assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("topic is ahead");
+    } else {
+      run("ALTER SINK out RESUME");
+      assertThatItSendsTheNextRow();
+    }
+  }
+
+  @Test
+  void aResumeIsJudgedAsTheViewOfItsSinkIsReplaced() {
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT * FROM stock WHERE id > -";
+    run("DROP SINK out");
+    run(view + 1);
+    run(CREATE.replace("stock", "v"));
+    RestorePoint backup = backup();
+    run("INSERT INTO stock VALUES (2)");
+    RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
+    assertThat(nodes.pay(0, 1)).isTrue();
+
+    CompletableFuture<?> replaced = nodes.session(0).define(view + 2);
+    List<CompletableFuture<?>> resumes = new ArrayList<>();
+    while (!replaced.isDone()) {
+      resumes.add(nodes.session(1).define("ALTER SINK out RESUME"));
+      nodes.simulation.runFor(Duration.ofMillis(2));
+    }
+    nodes.simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(replaced).isCompleted();
+    assertThat(resumes).isNotEmpty().allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void aResumeIsJudgedUnderANameThatItsTransactionHasFreed() {
+    run("CREATE TABLE old (id INT)");
+    RestorePoint backup = backup();
+    run("INSERT INTO stock VALUES (2)");
+    RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
+
+    List<String> ddl =
+        List.of(
+            "CREATE TABLE fresh (id INT)",
+            "DROP TABLE fresh, old",
+            "ALTER SINK out RENAME TO old",
+            "ALTER SINK old RESUME");
+
+    assertThatThrownBy(() ->
+            nodes.cluster.eventually(session ->
+                session
+                    .latest()
+                    .thenCompose(
+                        epoch -> session.commit(epoch, 1, ddl, List.of(), new CompletableFuture<>()))))
+        .rootCause()
+        .hasMessageContaining("topic is ahead");
+  }
+
+  private RestorePoint backup() {
+    return RestoreTest.originOf(nodes.outcome(nodes.session(0).latest()).orElseThrow());
+  }
+
   @Test
   void aResumeIsJudgedWithTheRestOfItsTransaction() {
-    RestorePoint backup =
-        RestoreTest.originOf(nodes.outcome(nodes.session(0).latest()).orElseThrow());
+    RestorePoint backup = backup();
     run("INSERT INTO stock VALUES (2)");
     RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
 

@@ -21,6 +21,10 @@ import java.util.Set;
 final class OutputStarts {
   private final List<Sink> newSinks = new ArrayList<>();
   private final Set<RelationId> resumedSinks = new HashSet<>();
+
+  /** Their new names could not be followed here, so a RESUME of any unknown name may mean them. */
+  private final Set<RelationId> unrenamed = new HashSet<>();
+
   private final Set<String> backups = new HashSet<>();
   private Catalog catalog;
 
@@ -35,8 +39,11 @@ final class OutputStarts {
           when view.isSink() && catalog.find(view.name()).isEmpty() ->
           newSinks.add(Sink.of(view));
       case Statement.AlterSink alter -> {
-        if (apply(alter) && alter.action() == Statement.AlterSink.Action.RESUME) {
-          catalog.find(alter.name()).map(Relation::id).ifPresent(resumedSinks::add);
+        boolean isApplied = apply(alter);
+        if (alter.action() == Statement.AlterSink.Action.RESUME) {
+          // One that is refused here may pass when it runs, as once a replacement has ended.
+          resumedSinks.addAll(idOf(alter.name()));
+          resumedSinks.addAll(isApplied ? Set.of() : unrenamed);
         }
       }
       case Statement.ChangeBackup change -> {
@@ -45,11 +52,20 @@ final class OutputStarts {
           backups.add(change.name());
         }
       }
-      case Statement.Rename _, Statement.Drop _ -> {
+      case Statement.Rename rename -> {
+        if (!apply(rename)) {
+          unrenamed.addAll(idOf(rename.name()));
+        }
+      }
+      case Statement.Drop _ -> {
         var _ = apply(ddl);
       }
       default -> {}
     }
+  }
+
+  private List<RelationId> idOf(String name) {
+    return catalog.find(name).map(Relation::id).stream().toList();
   }
 
   /** Returns whether a statement has had an effect. */

@@ -114,8 +114,9 @@ public final class SinkChecks {
       checks.add(ask(sink, List.of(), _ -> Optional.empty(), Optional.empty()));
     }
     for (SinkProgress progress : state.history().latest().sinks()) {
-      starts
-          .resumedSink(progress.version())
+      progress
+          .versionIn(starts.catalog())
+          .flatMap(starts::resumedSink)
           .ifPresent(sink -> checks.add(checkResume(sink, progress)));
     }
     return checks;
@@ -152,7 +153,8 @@ public final class SinkChecks {
       SequencedMap<String, String> positions, SinkProgress.Identity identity) {
     List<String> known =
         state.history().latest().sinks().stream().map(each -> each.identity().sink()).toList();
-    long restoredEpoch = Collections.max(identity.earlierHistories().values());
+    // After several restores, it has stood still since the history in which it last wrote.
+    long restoredEpoch = Collections.min(identity.earlierHistories().values());
     boolean isSucceeded = false;
     boolean hasGoneOn = false;
     for (Map.Entry<String, String> each : positions.entrySet()) {
@@ -164,6 +166,8 @@ public final class SinkChecks {
         return position.conflictWith(identity);
       } else {
         isSucceeded = false;
+        restoredEpoch =
+            Math.max(restoredEpoch, identity.earlierHistories().getOrDefault(position.history(), 0L));
         hasGoneOn |= position.history() == identity.history();
       }
     }

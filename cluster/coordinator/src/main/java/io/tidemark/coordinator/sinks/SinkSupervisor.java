@@ -226,11 +226,7 @@ public final class SinkSupervisor {
       List<SinkProgress> earlier, Catalog catalog) {
     SortedMap<RelationId, SinkProgress> all = new TreeMap<>();
     for (SinkProgress progress : earlier) {
-      catalog
-          .find(progress.version())
-          .map(Relation::id)
-          .or(() -> catalog.successorOf(progress.version()))
-          .ifPresent(id -> all.put(id, progress));
+      progress.versionIn(catalog).ifPresent(id -> all.put(id, progress));
     }
     catalog
         .views()
