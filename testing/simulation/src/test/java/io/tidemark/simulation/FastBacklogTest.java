@@ -41,7 +41,12 @@ class FastBacklogTest {
     one.runAndWait("ALTER SINK out PAUSE");
     for (int second = 0; second < seconds; second++) {
       for (int id = 1; id <= ROWS; id++) {
-        var _ = one.session(0).write("UPDATE notes SET body = repeat(md5('%d'), 220) WHERE id = %d".formatted(second, id), 0);
+        var _ =
+            one.session(0)
+                .write(
+                    "UPDATE notes SET body = repeat(md5('%d'), 220) WHERE id = %d"
+                        .formatted(second, id),
+                    0);
       }
       one.simulation.runFor(Duration.ofSeconds(1));
       assertThat(one.disk(0).usedBytes()).isLessThan(DISK_BYTES * 95L / 100);

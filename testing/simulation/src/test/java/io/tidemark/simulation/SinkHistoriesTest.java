@@ -273,8 +273,8 @@ class SinkHistoriesTest {
             nodes.cluster.eventually(session ->
                 session
                     .latest()
-                    .thenCompose(
-                        epoch -> session.commit(epoch, 1, ddl, List.of(), new CompletableFuture<>()))))
+                    .thenCompose(epoch ->
+                        session.commit(epoch, 1, ddl, List.of(), new CompletableFuture<>()))))
         .rootCause()
         .hasMessageContaining("topic is ahead");
   }

@@ -167,7 +167,8 @@ public final class SinkChecks {
       } else {
         isSucceeded = false;
         restoredEpoch =
-            Math.max(restoredEpoch, identity.earlierHistories().getOrDefault(position.history(), 0L));
+            Math.max(
+                restoredEpoch, identity.earlierHistories().getOrDefault(position.history(), 0L));
         hasGoneOn |= position.history() == identity.history();
       }
     }
