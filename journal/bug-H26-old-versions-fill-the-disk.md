@@ -31,3 +31,6 @@ old versions take a quarter of the free space. Larger UPDATEs on a full disk are
 
 **A script for what is left.** Beside a program that appends in an endless loop, a client's seventh `DELETE` failed, and `DROP TABLE` got `40003`. When the program stopped at the full disk, the `DROP` freed 25 of 29 MiB.
 The node frees a piece of its headroom and then writes, and the other program comes between. Only writing into blocks that the node already owns would prevent that, for logs, segments and manifests alike. That was not tried.
+
+**Smaller steps, tried in vain.** We had the headroom give way in a 1,024th of the reserve in place of an eighth, so that each lost race costs less. In one run, 58 deletes passed, and `DROP TABLE` still got `40003`.
+The other program keeps winning races, so this only delays the end. The change was not kept.

@@ -15,3 +15,4 @@
 **What is left.** A replica whose link is slower than its shard's changes never gets in sync, as `faults/replica-behind-a-narrow-link-never-catches-up.py` shows.
 A replica that is in sync must get every delta before its commit, so no way of copying can help. Only slower ingest could, for as long as the link is narrow.
 That would make all tables stale for one bad link, while two copies keep every commit safe. So it was not built.
+We tried its effect by slowing the script's source from 300,000 events a second to 3,000. All replicas were then in sync within 40 s. No rate in between was run.

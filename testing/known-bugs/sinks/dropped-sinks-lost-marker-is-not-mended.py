@@ -5,7 +5,7 @@ Steps: a sink sends rows 1 to 3, and is dropped. Kill the broker, cut the marker
   killed: the successor's node is killed as it writes the marker again, between its two requests. It then starts again.
 Right: a consumer gets all four rows, or the successor is `stopped`. CONTROL=1 has this release run the first sink, and kills no node.
 """
-import json, os, signal, socket, struct, threading, time
+import json, os, signal, socket, struct, threading
 from rig import HOST, Rig, Short, bar, exactly, parts, until
 from sinklib import records, sink, status, upserted
 
