@@ -21,5 +21,8 @@ A column that was added to a join's left side broke ties before those of the rig
 replaced plan reads it (`SpareColumns`). Always leaving added columns out would have cost the views that were created after `ADD COLUMN` their state.
 A `SELECT *` reads the column, and still needs history.
 
+**Why these refusals stay.** In each, the stored ranking has broken its ties in another order than the new text asks for, and over events it has dropped the rows that lost.
+Keeping it would serve other rows than the view's own query, and the two uses of a `WITH` query could disagree. Leaving the added column out of the order is the change that [R28](bug-R28-subquery-changes-ties.md) tried and undid.
+
 **Test.** `KeptRankingsTest`, `replace-keeps-shared-ranking-after-add-column.case`. What is left shows in
 `shared-ranking-needs-history-after-add-column.py`.

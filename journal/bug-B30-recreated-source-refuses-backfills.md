@@ -30,3 +30,4 @@ leaves the very same row as a namesake that had the wrong registry.
 **Looked at again.** The refusal stays. For another registry no program can decide, since 0.1.0 never stored which source rejected an event. For another topic one
 could: the row has the start of the event, which a replay could compare with the record at that offset. That was not built. The list joins its offsets into
 64 spans, so it would need a stored digest of each event, for a refusal that names its way out.
+Lifting it without that proof risks a wrong answer: if the rejection was this source's own and a corrected event was sent later, a backfill that can now read both counts the order twice.

@@ -6,6 +6,10 @@
 
 **Cause.** Such a view stores only its totals, and each read computes the formula.
 
-**Not attempted.** Counting the failures means computing the formula for every changed group, which is the work that this layout saves. No answer is wrong.
+**Tried and undone.** I had such a view store its results apart, as one that skips does. The expected failure then passed, but seven tests in `UnreachedErrorsTest` and `FailedRowsTest` failed.
+A stored row fails as a whole, so queries and views that do not read the formula's column got its error. The manual promises that they do not, and stored views would have stayed uncounted.
+
+**Not built.** The aggregate could compute the formula before and after each change of a group. But it knows nothing of the groups that failed earlier, so the count would go below zero as they heal.
+Each upgrade, and each replacement that keeps the totals, would first have to read all groups. No answer is wrong.
 
 **Test.** `failing-formula-is-not-counted.case` is expected to fail.

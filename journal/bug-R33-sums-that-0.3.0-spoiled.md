@@ -39,4 +39,4 @@ All checks of a lane now share 3 s (`ReplayBudget`). And a graph does tell that 
 We had held that no checksum fits them, since they are rounded. But only a read rounds: every release has stored the exact sum of the finite terms, and each float is an exact decimal.
 The check now reads that sum unrounded (`AggregateSpec.unrounded`). Three new cases of `OldTotalsTest` failed without this.
 
-**What is left.** Input that has failing rows, or cannot be read again, is not compared. The reproduction now has a `FULL JOIN`, which does not store its right rows with NULL keys. Marking all of these would fail many right views for a bug that took megabytes of keys in one epoch.
+**What is left.** Input that has failing rows, or cannot be read again, is not compared. The reproduction now has a failing row. Events that no join has stored are gone, and a failed row's share is not known. Marking all of these would fail many right views for a bug that took megabytes of keys in one epoch.

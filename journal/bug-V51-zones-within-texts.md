@@ -22,6 +22,8 @@ if that meets a changed zone, or cannot read all of the input. The watch on late
 
 **Cost.** An old view that casts the texts of events is marked, although nearly all are right, and even if 0.4.0 has served it. It needs one `ACCEPT STATE`. The first epoch takes longer.
 
+**Full joins** were not read again at first. A second pass now gives their unmatched right rows, which also serves the check of sums. Three cases of `OldTotalsTest` cover it, and the reproduction has a filter on `now()` instead.
+
 **What is left.** V52, for input that cannot be read again. Two histories of events, one with Vancouver's name and one with its old offset, leave the same groups, and Kafka may have neither any more.
 
 `PathsTest` required that the decoder leave such texts to the views, for the watch on later rows that this fix removed. It now checks the instant that they give.

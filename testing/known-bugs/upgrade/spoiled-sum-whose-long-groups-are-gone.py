@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Sums over a FULL JOIN that release 0.3.0 spoiled are served unmarked, if the long groups beside them have gone since.
+"""Sums that release 0.3.0 spoiled are served unmarked, if the long groups beside them have gone since and another group fails.
 
-Steps: in 0.3.0, one transaction has rows come and go beside 6,600 groups with keys of 4 kB. Delete those groups, and upgrade.
+Steps: in 0.3.0, one transaction has rows come and go beside 6,600 groups with keys of 4 kB. Delete those groups, have another overflow, and upgrade.
 Right: the view equals its query, or gives 55000. It needs two CPUs.
 """
 from rig import Short, SqlError, bar
@@ -11,7 +11,7 @@ KEY = "o.name || " + " || ".join(["o.note"] * 16) + " || s.tag"
 
 
 def query(n, where=""):
-    return f"SELECT {KEY} AS label, sum(s.units * o.price) AS total FROM sales{n} s FULL JOIN offers{n} o ON s.item = o.item {where} GROUP BY 1"
+    return f"SELECT {KEY} AS label, sum(s.units * o.price) AS total FROM sales{n} s JOIN offers{n} o ON s.item = o.item {where} GROUP BY 1"
 
 
 def wrong_rows(sql, n):
@@ -40,6 +40,7 @@ def check(rig):
         raise OSError("the release spoiled no sum")
     sql.read(f"DELETE FROM offers{n} WHERE id = -1")
     sql.read(f"SELECT count(*) FROM totals{n}")
+    sql.query(f"INSERT INTO offers{n} VALUES (-2, -2, 'x', 99999, ''); INSERT INTO sales{n} VALUES (99999, -2, 99999, '')")
     sql = cluster.switch_to().up(memory="3g").session()
     try:
         if wrong := wrong_rows(sql, n):

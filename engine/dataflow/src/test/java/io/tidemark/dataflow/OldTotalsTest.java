@@ -34,6 +34,9 @@ class OldTotalsTest {
         "SELECT s, sum(CASE k WHEN 1 THEN 'NaN' WHEN 2 THEN '-0' ELSE id * 1e-310::float8 END) FROM t GROUP BY s",
         "SELECT name, sum(n), count(DISTINCT s) FROM t JOIN u USING (k) GROUP BY name",
         "SELECT name, n, sum(id) FROM t LEFT JOIN u ON t.k = u.k AND id > u.k GROUP BY name, n",
+        "SELECT s, sum(id) AS a, sum(u.k), count(name) FROM u FULL JOIN t ON t.k = u.k AND id > 9 GROUP BY s",
+        "SELECT name, sum(id), count(u.k) FROM t FULL JOIN u ON t.k = u.k + 2 GROUP BY name",
+        "SELECT a.s, sum(b.id) FROM t a FULL JOIN t b ON a.id = b.id + 10 AND a.k = b.k GROUP BY a.s",
         "SELECT s, sum(id) FROM t WHERE EXISTS (SELECT FROM u WHERE u.k = t.k) GROUP BY s",
         "SELECT s, sum(id) FROM t WHERE NOT EXISTS (SELECT FROM u WHERE u.k = t.k) GROUP BY s",
         "SELECT s, sum(k) FROM (SELECT s, k FROM t UNION ALL SELECT name, k FROM u) a GROUP BY s"

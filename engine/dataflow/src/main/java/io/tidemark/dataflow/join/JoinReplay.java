@@ -17,6 +17,7 @@ import java.util.function.LongPredicate;
 public final class JoinReplay {
   private static final int KEYS_PER_PAGE = 256;
 
+  private final boolean omitsPairs;
   private final Side side;
   private final Side other;
   private final TableId keysTable;
@@ -25,13 +26,19 @@ public final class JoinReplay {
   private final JoinChanges asked;
   private final Records rows = new Records();
 
-  /** Takes an operator that nothing else uses, and that {@link JoinOperator#keepsAllRows}. */
+  /**
+   * Takes an operator that nothing else uses, and that {@link JoinOperator#keepsAllRows}.
+   *
+   * @param onlyRightAlone whether it gives just the unmatched right rows, which a FULL JOIN adds
+   */
   public JoinReplay(
       Rel.Join join,
       JoinOperator operator,
       List<TableId> tables,
-      JoinOperator.FailedPairs failures) {
-    int number = operator.sides().getFirst().table instanceof SharedTable ? 1 : 0;
+      JoinOperator.FailedPairs failures,
+      boolean onlyRightAlone) {
+    omitsPairs = onlyRightAlone;
+    int number = onlyRightAlone || operator.sides().getFirst().table instanceof SharedTable ? 1 : 0;
     side = operator.sides().get(number);
     other = operator.sides().get(1 - number);
     keysTable = tables.get(number);
@@ -47,7 +54,6 @@ public final class JoinReplay {
    * @param goesOn hears how many rows or pairs have been looked at since its last call
    */
   public void run(ShardWriter state, LongPredicate goesOn, Consumer<Batch> consumer) {
-    output.sendTo(consumer);
     Records heads = new Records();
     byte[] after = null;
     do {
@@ -57,11 +63,11 @@ public final class JoinReplay {
               .lastKey();
       asked.loadKeys(heads.keys);
       side.table.open(asked.keys(), state);
-      var _ = side.table.read(asked, null, null, state, page -> pair(page, state, goesOn));
+      var _ = side.table.read(asked, null, null, state, page -> pair(page, state, goesOn, consumer));
     } while (after != null && goesOn.test(0));
   }
 
-  private boolean pair(JoinPage page, ShardWriter state, LongPredicate goesOn) {
+  private boolean pair(JoinPage page, ShardWriter state, LongPredicate goesOn, Consumer<Batch> consumer) {
     if (!goesOn.test(page.size())) {
       return false;
     }
@@ -70,6 +76,7 @@ public final class JoinReplay {
       rows.keys.addFrom(page.rows, row);
       Counts.append(rows.values, page.counts[row]);
     }
+    output.sendTo(omitsPairs ? _ -> {} : consumer);
     side.changes.load(rows);
     other.table.open(side.changes.keys(), state);
     var _ =
@@ -86,6 +93,7 @@ public final class JoinReplay {
                       .map(side.changes::countOf)
                       .sum());
             });
+    output.sendTo(consumer);
     output.sendAlone(side);
     return goesOn.test(0);
   }

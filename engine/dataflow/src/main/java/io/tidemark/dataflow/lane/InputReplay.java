@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Computes once more the rows that a shard has sent to an operator and not taken back, from what
@@ -85,7 +84,7 @@ final class InputReplay {
 
   /** Runs the condition of a task that joins on all its pairs. */
   void pair(StageSchedule.Task task) {
-    pair(task, _ -> {});
+    pair(task, false, _ -> {});
   }
 
   /** Hands over the groups of a task that aggregates, before any formula. */
@@ -115,34 +114,48 @@ final class InputReplay {
   private void join(StageSchedule.Task task, Consumer<Batch> consumer) {
     OperatorNode.Joining node = (OperatorNode.Joining) task.node();
     Rel.Join join = node.join();
-    isWhole &= join.kind() != Rel.JoinKind.FULL;
-    pair(task, consumer);
-    if ((join.kind() == Rel.JoinKind.LEFT || join.kind() == Rel.JoinKind.ANTI)
-        && !join.nullsMatch()) {
-      for (Edge edge : node.inputs().getFirst().edges()) {
-        for (int key = 0; key < join.leftKeys().size(); key++) {
-          along(task, withFirstNullIn(key, edge, join), consumer);
-        }
+    boolean isFull = join.kind() == Rel.JoinKind.FULL;
+    pair(task, false, consumer);
+    if (isFull || join.kind() == Rel.JoinKind.LEFT || join.kind() == Rel.JoinKind.ANTI) {
+      nullKeysOf(task, 0, consumer);
+    }
+    if (isFull) {
+      pair(task, true, consumer);
+      nullKeysOf(task, 1, consumer);
+    }
+  }
+
+  /** Hands over what an outer join emits for the rows of one side that it does not store. */
+  private void nullKeysOf(StageSchedule.Task task, int side, Consumer<Batch> consumer) {
+    OperatorNode.Joining node = (OperatorNode.Joining) task.node();
+    Rel.Join join = node.join();
+    for (Edge edge : node.inputs().get(side).edges()) {
+      for (int key = 0; key < join.leftKeys().size() && !join.nullsMatch(); key++) {
+        along(task, withFirstNullIn(key, edge, join, side == 0), consumer);
       }
     }
   }
 
-  /** Extends an edge to give what an outer join emits for the left rows that it does not store. */
-  private static Edge withFirstNullIn(int key, Edge edge, Rel.Join join) {
-    List<Expr> left = ExprTrees.columnsOf(join.left().types());
+  private static Edge withFirstNullIn(int key, Edge edge, Rel.Join join, boolean isLeft) {
+    List<Expr> own = ExprTrees.columnsOf((isLeft ? join.left() : join.right()).types());
+    List<Integer> keys = isLeft ? join.leftKeys() : join.rightKeys();
     List<Expr> tests =
         IntStream.rangeClosed(0, key)
             .mapToObj(each ->
-                ExprTrees.predicate(
-                    each == key ? "is null" : "is not null", left.get(join.leftKeys().get(each))))
+                ExprTrees.predicate(each == key ? "is null" : "is not null", own.get(keys.get(each))))
             .toList();
+    int first = isLeft ? 0 : join.left().types().size();
     List<Expr> padded =
-        Stream.concat(left.stream(), join.types().stream().skip(left.size()).map(ExprTrees::nullOf))
+        IntStream.range(0, join.types().size())
+            .mapToObj(column ->
+                column >= first && column < first + own.size()
+                    ? own.get(column - first)
+                    : ExprTrees.nullOf(join.types().get(column)))
             .toList();
     return edge.with(rows -> rows.filter(ExprTrees.and(tests).orElseThrow()).project(padded));
   }
 
-  private void pair(StageSchedule.Task task, Consumer<Batch> consumer) {
+  private void pair(StageSchedule.Task task, boolean onlyRightAlone, Consumer<Batch> consumer) {
     OperatorNode.Joining node = (OperatorNode.Joining) task.node();
     int shared = node.sharedSide();
     JoinOperator.FailedPairs failed = (_, _, error) -> failures.add(error.state());
@@ -161,7 +174,7 @@ final class InputReplay {
             failed);
     isWhole &= operator.keepsAllRows() && !deletesRows(task);
     if (isWhole()) {
-      new JoinReplay(node.join(), operator, node.tables(), failed)
+      new JoinReplay(node.join(), operator, node.tables(), failed, onlyRightAlone)
           .run(state, this::spend, consumer);
     }
   }
