@@ -63,11 +63,13 @@ public final class JoinReplay {
               .lastKey();
       asked.loadKeys(heads.keys);
       side.table.open(asked.keys(), state);
-      var _ = side.table.read(asked, null, null, state, page -> pair(page, state, goesOn, consumer));
+      var _ =
+          side.table.read(asked, null, null, state, page -> pair(page, state, goesOn, consumer));
     } while (after != null && goesOn.test(0));
   }
 
-  private boolean pair(JoinPage page, ShardWriter state, LongPredicate goesOn, Consumer<Batch> consumer) {
+  private boolean pair(
+      JoinPage page, ShardWriter state, LongPredicate goesOn, Consumer<Batch> consumer) {
     if (!goesOn.test(page.size())) {
       return false;
     }

@@ -142,7 +142,8 @@ final class InputReplay {
     List<Expr> tests =
         IntStream.rangeClosed(0, key)
             .mapToObj(each ->
-                ExprTrees.predicate(each == key ? "is null" : "is not null", own.get(keys.get(each))))
+                ExprTrees.predicate(
+                    each == key ? "is null" : "is not null", own.get(keys.get(each))))
             .toList();
     int first = isLeft ? 0 : join.left().types().size();
     List<Expr> padded =
