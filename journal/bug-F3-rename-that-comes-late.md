@@ -30,6 +30,6 @@ To mark at each `ALTER SOURCE` would be simpler. But that would hit the views th
 | 404 for the subject | The producers name their subjects in another way, and nothing was renamed. | A proxy hides it. |
 | An event with `amount`, and a column `cents` that no version has | `cents` is going to be added, so NULL is right. | `amount` is going to be renamed. |
 
-An upsert source stops once a record shows the rename, and its rows are not marked.
+An upsert source stops once a record shows the rename, and its rows are not marked. It notes no fields, so a changed alias leaves its rows unmarked too. No fix of that has been attempted.
 
 **Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case`, `changed-alias-marks-the-views-that-used-it.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.
