@@ -287,7 +287,10 @@ public final class AvroToJson extends JsonTexts {
     if ((column == Kind.JSON || column == Kind.JSONB)
         && logicalType(schema) instanceof LogicalType.JsonText) {
       String document = new String(bytes, start, length, UTF_8);
-      if (!document.equals(BinaryText.PLACEHOLDER)) {
+      if (document.isEmpty()) {
+        // Debezium fills a deleted row with it. In an envelope, a new row's column refuses it.
+        ambiguity = rules.debezium() ? ambiguity : "an empty string is no json document";
+      } else if (!document.equals(BinaryText.PLACEHOLDER)) {
         checkJson(bytes, start, length);
         json.writeRawValue(document.strip().equals("null") ? JSON_NULL : document);
         return;
