@@ -7,6 +7,7 @@ import io.tidemark.plan.ChangePosition;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.Upserts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -101,6 +102,28 @@ class RepeatedChangesTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void positionsOrderTwoPartitionsRecordsOfOneMillisecond(int later) {
+    String[][] pairs = new String[4][];
+    Arrays.setAll(
+        pairs,
+        key ->
+            new String[] {
+              inPartition(1 - later, event(Kind.WHOLE, key + ",1,large", at(3))),
+              inPartition(later, event(Kind.WITHOUT_BODY, key + ",2,NULL", at(4)))
+            });
+    send(pairs[0][0], pairs[1][1], pairs[2][0], pairs[2][1], pairs[3][1], pairs[3][0]);
+    assertThat(send(pairs[0][1], pairs[1][0]).read("copy"))
+        .containsExactly("0,2,large", "1,2,large", "2,2,large", "3,2,large");
+  }
+
+  private static String inPartition(int partition, String event) {
+    String[] fields = event.split(",", -1);
+    fields[3 + Upserts.PARTITION] = Integer.toString(partition);
+    return String.join(",", fields);
   }
 
   /** Gives key 1 more changes than it remembers, at the even positions up to 1000. */

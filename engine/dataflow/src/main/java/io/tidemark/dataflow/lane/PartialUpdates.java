@@ -5,6 +5,7 @@ import io.tidemark.dataflow.layout.Flaw;
 import io.tidemark.dataflow.layout.RowReader.FailedRow;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.EventNotes;
+import io.tidemark.plan.ChangePosition;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.Placeholders;
 import io.tidemark.plan.RecordNote;
@@ -214,7 +215,7 @@ final class PartialUpdates {
                   note == null ? 0 : note.keyHash(),
                   (int) step.partition,
                   !deletes));
-      boolean supersedes = step.supersedes(owner, millis);
+      boolean supersedes = supersedes(step, note);
       if (ids.isOfAnother(document)) {
         boolean isWhole = !deletes && !isRejected && leftOut.isEmpty();
         if (!supersedes || !isWhole || judge(step, note, false) != Verdict.APPLY) {
@@ -268,6 +269,17 @@ final class PartialUpdates {
       if (!doubts.outdated.isEmpty()) {
         reportIncomplete(step.row);
       }
+    }
+
+    /** Debezium sends many changes in a millisecond, so their positions break a tie of times. */
+    private boolean supersedes(Step step, @Nullable RecordNote note) {
+      RecordNote last = repeats.latest();
+      ChangePosition held = last == null ? null : last.position();
+      ChangePosition next = note == null ? null : note.position();
+      boolean isTie = step.partition != owner && step.millis == millis;
+      return isTie && held != null && next != null && held.precedes(next) != next.precedes(held)
+          ? held.precedes(next)
+          : step.supersedes(owner, millis);
     }
 
     private BytesVector notes() {

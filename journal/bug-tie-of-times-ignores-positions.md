@@ -1,0 +1,13 @@
+# A key that moved to another partition within a millisecond kept its older row
+
+**Found by** a tester with a real Debezium.
+
+**How it showed.** One transaction updated some rows, widened their primary key and updated them again. Some rows kept the first update, with no error.
+
+**Cause.** Kafka Connect's key holds its schema, so the keys moved to other partitions. Both records had one timestamp, and the higher partition won.
+
+**Fix.** `PartialUpdates` breaks such a tie by the two changes' positions, if they have an order.
+
+**What is left.** A record without a position, such as a bare tombstone, still goes by its partition's number. Rows that were stored earlier stay until their next change or a snapshot.
+
+**Test.** `RepeatedChangesTest`, which was seen to fail first.
