@@ -277,7 +277,7 @@ final class PartialUpdates {
       ChangePosition held = last == null ? null : last.position();
       ChangePosition next = note == null ? null : note.position();
       boolean isTie = step.partition != owner && step.millis == millis;
-      return isTie && held != null && next != null && held.precedes(next) != next.precedes(held)
+      return (isTie && held != null && next != null && held.precedes(next) != next.precedes(held))
           ? held.precedes(next)
           : step.supersedes(owner, millis);
     }
