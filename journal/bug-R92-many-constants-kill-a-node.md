@@ -28,3 +28,6 @@ The suites of DuckDB and Materialize gave 4,481 further queries that both system
 
 **What a later reading found.** `VALUES` applied those 2 MiB to each row, so 2,000 rows of `repeat(…, 250000)` were still computed ahead. `ListedConstants` now counts the sum.
 The rest get an edge each, and a view with over 512 of those is refused. `aLongListOfWideFormulasIsRefused` shows it.
+
+**What a tester of the core found.** It met that form too, and one more. A `CASE` of 3,000 branches over a series of 4,096 was copied for each row before the limit on terms applied.
+`WideCrossJoin` and `ConstantJoin` now copy only what a view can hold, and otherwise compute the formula after the join. `aLongFormulaIsNotCopiedForEachRowOfASeries` shows it.

@@ -34,6 +34,12 @@ public final class ViewTerms {
     }
   }
 
+  /** Returns whether a view could hold so many copies of some expressions. */
+  public static boolean fit(List<Expr> expressions, int copies) {
+    return !new Expr.Call("row", expressions, SqlType.UNKNOWN)
+        .exceeds(1 + MAX_WRITTEN_OUT / Math.max(1, copies));
+  }
+
   /** Returns whether a term reads a column. */
   private static boolean addComputed(Expr term, Set<Expr> computed) {
     boolean varies = false;

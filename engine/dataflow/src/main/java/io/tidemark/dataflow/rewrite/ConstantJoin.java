@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.rewrite;
 
+import io.tidemark.plan.ViewTerms;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Expr;
@@ -49,11 +50,12 @@ public record ConstantJoin(
     return Optional.of(new ConstantJoin(join, constantsAreLeft, copies));
   }
 
-  /** Returns a plan's rows if it only lists them, and otherwise none. */
+  /** Returns a plan's rows if it only lists them and they are not too long to write out, and otherwise none. */
   static List<List<Expr>> rowsOf(Rel rel) {
     return switch (rel) {
       case Rel.Values values -> values.rows();
-      case Rel.Project(Rel.Values values, List<Expr> outputs) ->
+      case Rel.Project(Rel.Values values, List<Expr> outputs)
+          when ViewTerms.fit(outputs, values.rows().size()) ->
           values.rows().stream().map(row -> ExprTrees.substitute(outputs, row)).toList();
       default -> List.of();
     };

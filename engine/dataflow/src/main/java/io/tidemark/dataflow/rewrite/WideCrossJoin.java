@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.rewrite;
 
+import io.tidemark.plan.ViewTerms;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
@@ -70,6 +71,9 @@ public record WideCrossJoin(Rel input, Rel.Values constants, UnaryOperator<Pipel
         .forEach(expr -> collectParts(expr, width, hoists, parts));
     List<Expr> early = parts.stream().filter(part -> readsBelow(part, width)).toList();
     List<Expr> fixed = parts.stream().filter(part -> !readsBelow(part, width)).toList();
+    if (!ViewTerms.fit(fixed, rows.size())) {
+      return Optional.empty();
+    }
     List<Expr> columns = Stream.concat(early.stream(), fixed.stream()).toList();
     List<List<Expr>> constants =
         rows.stream()

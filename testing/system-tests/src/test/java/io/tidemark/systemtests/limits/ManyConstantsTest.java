@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.limits;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -51,6 +53,21 @@ class ManyConstantsTest extends OneSmallNodeTest {
         "CREATE MATERIALIZED VIEW wide AS SELECT id, repeat(g::text, 20000) FROM t, generate_series(1, 4096) g");
 
     assertThat(value("SELECT count(*) FROM wide")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT %s AS n FROM t, generate_series(1, 4096) g",
+        "SELECT n FROM t, (SELECT %s AS n FROM generate_series(1, 4096) g) s",
+        "SELECT n FROM t, (SELECT g, %s AS n FROM generate_series(1, 4096) g) s WHERE id = g"
+      })
+  void aLongFormulaIsNotCopiedForEachRowOfASeries(String query) throws SQLException {
+    String branches = list("WHEN g = %1$d THEN %1$d", 3000).replace(',', ' ');
+    sql.execute("CREATE MATERIALIZED VIEW m AS " + query.formatted("CASE " + branches + " END"));
+    sql.execute("INSERT INTO t VALUES (7, 7, 'a')");
+
+    assertThat(value("SELECT count(*) FROM m WHERE n = 7")).isOne();
   }
 
   @Test
