@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.rewrite;
 
-import io.tidemark.plan.ViewTerms;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.ViewTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,7 +50,10 @@ public record ConstantJoin(
     return Optional.of(new ConstantJoin(join, constantsAreLeft, copies));
   }
 
-  /** Returns a plan's rows if it only lists them and they are not too long to write out, and otherwise none. */
+  /**
+   * Returns a plan's rows if it only lists them and they are not too long to write out, and
+   * otherwise none.
+   */
   static List<List<Expr>> rowsOf(Rel rel) {
     return switch (rel) {
       case Rel.Values values -> values.rows();

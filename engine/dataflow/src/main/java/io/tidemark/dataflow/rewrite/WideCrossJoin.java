@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.rewrite;
 
-import io.tidemark.plan.ViewTerms;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeCondition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.ViewTerms;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
