@@ -26,6 +26,8 @@ import java.util.stream.Stream;
  * @param apartFromKeys the names of the added columns that have no part in the text of a key
  * @param readAnew the names of the columns that a former {@link ReadingOption} read differently
  * @param schemasTellRows whether a record's schema, and not its JSON, shows if it is an envelope
+ * @param opensNamesakes false for a source from before {@code key_version = '5'}, whose only column
+ *     may take Kafka Connect's {@code payload} whole although the row has a field of that name
  */
 public record DecodingRules(
     TimestampUnits timestampUnits,
@@ -38,7 +40,8 @@ public record DecodingRules(
     Set<String> keyColumns,
     Set<String> apartFromKeys,
     Set<String> readAnew,
-    boolean schemasTellRows) {
+    boolean schemasTellRows,
+    boolean opensNamesakes) {
   public static final DecodingRules DEFAULT = new DecodingRules(TimestampUnits.NONE);
 
   /** Makes the rules of a new source that has no other option. */
@@ -54,7 +57,8 @@ public record DecodingRules(
         Set.of(),
         Set.of(),
         Set.of(),
-        false);
+        false,
+        true);
   }
 
   public static DecodingRules of(
@@ -84,7 +88,8 @@ public record DecodingRules(
                     .anyMatch(option -> option.hasChangedFor(column, source.options())))
             .map(Column::name)
             .collect(Collectors.toSet()),
-        options.text("format").equals("protobuf"));
+        options.text("format").equals("protobuf"),
+        keyVersion >= 5);
   }
 
   /**

@@ -107,7 +107,7 @@ public final class JsonDecoder {
         (int) columns.stream().filter(column -> !values.added().contains(column.name())).count();
     names = new ColumnNames(columns, values.rules(), primaryKey, firstAdded);
     wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
-    wrapped = new WrappedRows(columns, values.rules());
+    wrapped = new WrappedRows(columns, values.rules(), names);
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
@@ -132,8 +132,8 @@ public final class JsonDecoder {
     if (problem != null) {
       return start == from || problem.equals(NULL_EVENT) ? problem : NOT_JSON_AFTER_HEADER;
     }
-    Envelope members = foundColumn() ? null : JsonValue.ofEvent(bytes, start, end).envelope();
-    if (members == null || !members.isConnects()) {
+    Envelope members = wrapperIn(bytes, start, end);
+    if (members == null) {
       return addIfRow(bytes, start, end);
     }
     try {
@@ -147,12 +147,15 @@ public final class JsonDecoder {
   /** Returns why the source must stop before an event, or else null. */
   public @Nullable String reasonToStop(byte[] bytes, int from, int end) {
     String reason = wrapped.reasonToStop(bytes, from, end);
-    // A source with a column "schema" or "payload" takes the wrapper itself for the row.
-    return reason == null
-            || scan(bytes, RegistryHeader.skip(bytes, from, end), end) != null
-            || foundColumn()
+    int start = RegistryHeader.skip(bytes, from, end);
+    return reason == null || scan(bytes, start, end) != null || wrapperIn(bytes, start, end) == null
         ? null
         : reason;
+  }
+
+  /** Returns the members of the object that was scanned last, if it only wraps the row. */
+  @Nullable Envelope wrapperIn(byte[] bytes, int from, int end) {
+    return wrapped.wrapperIn(bytes, from, end, foundColumn());
   }
 
   /** Returns how many events in a row, from the first, have neither a header nor a wrapper. */

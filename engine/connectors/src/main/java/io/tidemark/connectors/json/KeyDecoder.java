@@ -198,8 +198,8 @@ public final class KeyDecoder {
   }
 
   private @Nullable String addScanned(JsonValue object) throws UnreadableEvent {
-    Envelope members = rows.foundColumn() ? null : object.envelope();
-    if (members != null && members.isConnects()) {
+    Envelope members = rows.wrapperIn(object.bytes, object.from, object.end);
+    if (members != null) {
       JsonValue key = connect.unwrap(members);
       String ambiguity = connect.ambiguity();
       return ambiguity != null ? ambiguity : addPlain(requireNonNullElse(mongo.keyOf(key), key));

@@ -65,6 +65,7 @@ final class ShapeDraft {
 
   private @Nullable EventShape shape() {
     BitSet named = new BitSet();
+    Set<String> fieldNames = new HashSet<>();
     int signs = 0;
     while (at == 0 || !Tokens.closes(event, at, event.length)) {
       String name = nextName(at == 0 ? '{' : ',');
@@ -76,6 +77,7 @@ final class ShapeDraft {
         named.set(match.column());
       }
       signs |= match.signs();
+      fieldNames.add(name);
       PathTree document = target.documents.get(match.column());
       if (!(document == null ? addValue(match, false) : addPaths(document, match.signs()))) {
         return null;
@@ -86,7 +88,7 @@ final class ShapeDraft {
     }
     filled.or(target.skipped);
     Vector[] vectors = target.vectors;
-    return Wrappers.inDoubt(signs)
+    return Wrappers.inDoubt(signs) || fieldNames.containsAll(WrappedRows.PARTS)
         ? null
         : new EventShape(
             fields,

@@ -4,20 +4,65 @@ import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.types.Column;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Takes plain rows out of Kafka Connect's wrapper, unless its schema casts doubt on a value. */
 final class WrappedRows {
+  static final List<String> PARTS = List.of("schema", "payload");
+
   private final List<Column> columns;
   private final DecodingRules rules;
+  private final ColumnNames names;
+
+  /** The row's columns that a wrapper's own fields would fill, and its other columns. */
+  private final BitSet namesakes = new BitSet();
+
+  private final BitSet others = new BitSet();
 
   /** Made on first use, since most sources see no wrapper. */
   private @Nullable ConnectJson connect;
 
-  WrappedRows(List<Column> columns, DecodingRules rules) {
+  WrappedRows(List<Column> columns, DecodingRules rules, ColumnNames names) {
     this.columns = columns;
     this.rules = rules;
+    this.names = names;
+    PARTS.forEach(name -> noteColumn(name, namesakes));
+    columns.forEach(column -> noteColumn(column.name(), others));
+    others.andNot(namesakes);
+  }
+
+  private void noteColumn(String field, BitSet found) {
+    ColumnNames.Match match = names.find(field);
+    if (match.column() >= 0 && !names.isAdded(match.column()) && (match.signs() & Wrappers.ROW) != 0) {
+      found.set(match.column());
+    }
+  }
+
+  /** Returns an object's members if it is a wrapper to be opened, and null if it is the row. */
+  @Nullable Envelope wrapperIn(byte[] bytes, int from, int end, boolean hasColumn) {
+    if (hasColumn && (namesakes.isEmpty() || !ConnectJson.mayWrap(bytes, from, end))) {
+      return null;
+    }
+    Envelope members = JsonValue.ofEvent(bytes, from, end).envelope();
+    return members != null && members.isConnects() && (!hasColumn || holdsRow(members))
+        ? members
+        : null;
+  }
+
+  /** A source may also have been made for the wrapper's own fields. It then has no other column. */
+  private boolean holdsRow(Envelope wrapper) {
+    BitSet inside = new BitSet();
+    wrapper.field("payload").forEachField((name, _) -> noteColumn(name, inside));
+    JsonValue schema = wrapper.field("schema");
+    if (schema.isNull()) {
+      return inside.intersects(others);
+    }
+    boolean[] isStruct = {false};
+    schema.forEachField((name, value) ->
+        isStruct[0] |= name.equals("type") && value.text().equals("struct"));
+    return isStruct[0] && (!others.isEmpty() || (rules.opensNamesakes() && inside.equals(namesakes)));
   }
 
   /** Returns a wrapper's row. One that the source has counted before is not doubted. */
