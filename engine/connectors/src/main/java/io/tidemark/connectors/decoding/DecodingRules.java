@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * @param schemasTellRows whether a record's schema, and not its JSON, shows if it is an envelope
  * @param opensNamesakes false for a source from before {@code key_version = '5'}, whose only column
  *     may take Kafka Connect's {@code payload} whole although the row has a field of that name
+ * @param isJson whether the records are JSON themselves, and not rewritten as that by a schema
  */
 public record DecodingRules(
     TimestampUnits timestampUnits,
@@ -41,7 +42,8 @@ public record DecodingRules(
     Set<String> apartFromKeys,
     Set<String> readAnew,
     boolean schemasTellRows,
-    boolean opensNamesakes) {
+    boolean opensNamesakes,
+    boolean isJson) {
   public static final DecodingRules DEFAULT = new DecodingRules(TimestampUnits.NONE);
 
   /** Makes the rules of a new source that has no other option. */
@@ -58,6 +60,7 @@ public record DecodingRules(
         Set.of(),
         Set.of(),
         false,
+        true,
         true);
   }
 
@@ -89,7 +92,8 @@ public record DecodingRules(
             .map(Column::name)
             .collect(Collectors.toSet()),
         options.text("format").equals("protobuf"),
-        keyVersion >= 5);
+        keyVersion >= 5,
+        options.text("format").equals("json"));
   }
 
   /**

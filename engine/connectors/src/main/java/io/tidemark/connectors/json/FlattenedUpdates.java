@@ -38,7 +38,9 @@ public final class FlattenedUpdates {
           SNAPSHOT_FIELD);
 
   /** The values of a record's {@link #OPERATION_FIELD} and {@link #CONNECTOR_HEADER}. */
-  public record ChangeHeaders(@Nullable ByteBuffer operation, @Nullable ByteBuffer connector) {}
+  public record ChangeHeaders(@Nullable ByteBuffer operation, @Nullable ByteBuffer connector) {
+    static final ChangeHeaders NONE = new ChangeHeaders(null, null);
+  }
 
   private final OnDoubt onNullArray;
   private final UnsentArrays arrays;
@@ -122,6 +124,21 @@ public final class FlattenedUpdates {
     Envelope row = event.unwrapped();
     return !valueOf(headers.operation).isNull()
         || (row != null && !row.field(OPERATION_FIELD).isNull());
+  }
+
+  /** Returns whether a field or a header shows that a row is Debezium's. */
+  static boolean showsOrigin(Envelope row, ChangeHeaders headers) {
+    return !headers.equals(ChangeHeaders.NONE)
+        || ADDED_FIELDS.stream().anyMatch(name -> !row.field(name).isNull());
+  }
+
+  /** Returns whether one of Debezium's rows may come from MongoDB. */
+  static boolean mayBeDocument(Envelope row, ChangeHeaders headers) {
+    JsonValue connector =
+        headers.connector == null ? row.field(CONNECTOR_FIELD) : valueOf(headers.connector);
+    return connector.isNull()
+        ? !row.field(MongoDocuments.ID).isNull()
+        : connector.text().equals("mongodb");
   }
 
   private static JsonValue valueOf(@Nullable ByteBuffer header) {

@@ -88,7 +88,7 @@ final class ShapeDraft {
     }
     filled.or(target.skipped);
     Vector[] vectors = target.vectors;
-    return Wrappers.inDoubt(signs) || fieldNames.containsAll(WrappedRows.PARTS)
+    return Wrappers.inDoubt(signs) || target.names.mayNeedOpening(fieldNames)
         ? null
         : new EventShape(
             fields,

@@ -287,7 +287,7 @@ final class UpsertDecoder implements RecordDecoder {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength >= 0 && changes == null) {
       check(record.wasCounted ? null : doubtAboutRow(OnDoubt.REJECT, record));
-      String problem = values.add(record.bytes, record.valueStart, end);
+      String problem = values.add(record.bytes, record.valueStart, end, headersOf(record));
       if (!JsonDecoder.NULL_EVENT.equals(problem)) {
         check(problem);
         return false;

@@ -50,6 +50,7 @@ class EnvelopeTest {
   @ValueSource(
       strings = {
         "{'schema':{'type':'struct','fields':[]},'payload':{'n':1,'payload':7}}",
+        "{'n':1,'payload':'7','__op':'c'}"
       })
   void noShapeTakesAnEventAsItStandsThatMustBeOpened(String event) {
     BitSet wanted = new BitSet();
