@@ -126,7 +126,9 @@ final class FlattenedValues {
     }
     return BinaryText.isHex(text) || !BinaryText.isWholeBase64(text)
         ? null
-        : "\"\\\\x" + HexFormat.of().formatHex(requireNonNull(BinaryText.BASE64.decode(text))) + '"';
+        : "\"\\\\x"
+            + HexFormat.of().formatHex(requireNonNull(BinaryText.BASE64.decode(text)))
+            + '"';
   }
 
   /** A row in which some values are replaced, from left to right. */

@@ -35,7 +35,9 @@ final class WrappedRows {
 
   private void noteColumn(String field, BitSet found) {
     ColumnNames.Match match = names.find(field);
-    if (match.column() >= 0 && !names.isAdded(match.column()) && (match.signs() & Wrappers.ROW) != 0) {
+    if (match.column() >= 0
+        && !names.isAdded(match.column())
+        && (match.signs() & Wrappers.ROW) != 0) {
       found.set(match.column());
     }
   }
@@ -60,9 +62,10 @@ final class WrappedRows {
       return inside.intersects(others);
     }
     boolean[] isStruct = {false};
-    schema.forEachField((name, value) ->
-        isStruct[0] |= name.equals("type") && value.text().equals("struct"));
-    return isStruct[0] && (!others.isEmpty() || (rules.opensNamesakes() && inside.equals(namesakes)));
+    schema.forEachField(
+        (name, value) -> isStruct[0] |= name.equals("type") && value.text().equals("struct"));
+    return isStruct[0]
+        && (!others.isEmpty() || (rules.opensNamesakes() && inside.equals(namesakes)));
   }
 
   /** Returns a wrapper's row. One that the source has counted before is not doubted. */
