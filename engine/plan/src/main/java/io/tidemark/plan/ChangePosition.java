@@ -102,7 +102,8 @@ public record ChangePosition(
     if (log != other.log) {
       return micros < other.micros && !other.isOfSnapshot();
     }
-    return transaction == UNKNOWN
+    // MongoDB's changes are numbered by their time, so only the step orders those of one tick.
+    return transaction == UNKNOWN && !(change == micros && change == other.change)
         ? micros <= other.micros && change < other.change
         : precedes(other);
   }

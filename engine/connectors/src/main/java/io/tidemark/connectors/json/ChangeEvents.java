@@ -114,7 +114,13 @@ public final class ChangeEvents {
     wrappersArrays = null;
     if (members != null && members.isConnects()) {
       typed |= members.field("schema").startsWith('{');
-      event = connect.unwrap(members);
+      try {
+        event = connect.unwrap(members);
+      } catch (UnreadableEvent e) {
+        Envelope asWritten = members.unwrapped();
+        position = asWritten == null ? null : positionOf(asWritten);
+        throw e;
+      }
       ambiguity = connect.ambiguity();
       doubtedDefault = connect.doubtedDefault();
       wrappersArrays = connect.arrays();
@@ -130,6 +136,7 @@ public final class ChangeEvents {
               ? JsonDecoder.NOT_JSON_AFTER_HEADER
               : "the event is not a JSON object");
     }
+    position = positionOf(members);
     before = members.field("before");
     after = members.field("after");
     String op = members.field("op").text();
@@ -141,17 +148,11 @@ public final class ChangeEvents {
       before = mongo.rowOf(before);
       after = mongo.rowOf(after);
     }
-    position =
-        positions.of(
-            members.field("source"),
-            op.equals("r"),
-            members.field("after").hash(),
-            readMicrosOf(members));
     return switch (op) {
       case "c", "r", "u" -> {
         if (!after.startsWith('{')) {
           throw new UnreadableEvent(
-              "the change event has no object under \"after\": for MongoDB, set Debezium's capture.mode to change_streams_update_full");
+              "the change event has no object under \"after\": " + MongoDocuments.WHY_MISSING);
         }
         yield false;
       }
@@ -180,7 +181,7 @@ public final class ChangeEvents {
     return rows.addUnwrapped(row.bytes, row.from, row.end);
   }
 
-  /** Returns where the change lies in its database's log, if the event says so. */
+  /** Returns where the change lies in its database's log, even if it could not be opened. */
   public @Nullable ChangePosition position() {
     return position;
   }
@@ -218,7 +219,15 @@ public final class ChangeEvents {
     return typed ? row : connect.withoutSchema(row, before, decimalsAreText);
   }
 
-  private static long readMicrosOf(Envelope event) {
-    return ChangePositions.microsIn(name -> event.field(name).text());
+  private @Nullable ChangePosition positionOf(Envelope event) {
+    JsonValue op = event.field("op");
+    JsonValue row = event.field("after");
+    // An update without its row must not pass for a delete at the same position.
+    JsonValue content = row.isNull() && !op.text().equals("d") ? op : row;
+    return positions.of(
+        event.field("source"),
+        op.text().equals("r"),
+        content.hash(),
+        ChangePositions.microsIn(name -> event.field(name).text()));
   }
 }

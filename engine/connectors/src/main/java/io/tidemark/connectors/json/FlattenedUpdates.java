@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for {@link UnsentArrays} in the rows that a field or a header shows to be Debezium's,
- * unless it also shows that they are no updates.
+ * unless it also shows that they are no updates. Also tells MongoDB's updates that lack the document.
  */
 public final class FlattenedUpdates {
   public static final String OPERATION_FIELD = "__op";
@@ -23,6 +23,8 @@ public final class FlattenedUpdates {
 
   private static final String CONNECTOR_FIELD = "__connector";
   private static final String SNAPSHOT_FIELD = "__snapshot";
+  private static final String MONGO_POSITION_FIELD = "__ord";
+  private static final String MONGO = "mongodb";
 
   /** Those that Debezium may add to a row, and that no other producer is likely to. */
   static final Set<String> ADDED_FIELDS =
@@ -34,6 +36,7 @@ public final class FlattenedUpdates {
           "__source_ts_ms",
           "__ts_ms",
           "__table",
+          MONGO_POSITION_FIELD,
           CONNECTOR_FIELD,
           SNAPSHOT_FIELD);
 
@@ -102,22 +105,75 @@ public final class FlattenedUpdates {
         : UnsentValues.NONE;
   }
 
+  /**
+   * Returns why an event has only the changed fields of a document, or else null. Flattening puts
+   * the id after those, whereas MongoDB has it first in a whole document.
+   */
+  public static @Nullable String whyPartial(
+      byte[] bytes, int from, int end, ChangeHeaders headers) {
+    if (headers.connector != null && !valueOf(headers.connector).text().equals(MONGO)) {
+      return null;
+    }
+    JsonValue event = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
+    Envelope members = event.envelope();
+    Envelope row = members == null ? null : members.unwrapped();
+    if (members == null || row == null || !isOfMongo(row, headers)) {
+      return null;
+    }
+    boolean isUpdate = saysUpdate(row, headers);
+    boolean mayUpdate =
+        isUpdate
+            || !(hasOperation(members, headers)
+                || row.field(Wrappers.DELETED_FIELD).text().equals("true"));
+    return mayUpdate && endsInId(members.isConnects() ? members.field("payload") : event, isUpdate)
+        ? "the update has only the changed fields: " + MongoDocuments.WHY_MISSING
+        : null;
+  }
+
+  /** An id alone counts only in an update, which has no changed field if it shortens an array. */
+  private static boolean endsInId(JsonValue row, boolean isUpdate) {
+    boolean[] counts = {isUpdate};
+    boolean[] endsInId = {false};
+    var _ =
+        row.forEachField((name, _) -> {
+          if (!name.startsWith("__")) {
+            endsInId[0] = counts[0] && name.equals(MongoDocuments.ID);
+          }
+          counts[0] = true;
+        });
+    return endsInId[0];
+  }
+
+  private static boolean saysUpdate(Envelope row, ChangeHeaders headers) {
+    return valueOf(headers.operation).text().equals("u")
+        || row.field(OPERATION_FIELD).text().equals("u");
+  }
+
   private static boolean mayBeUpdate(Envelope event, ChangeHeaders headers) {
     Envelope row = event.unwrapped();
-    if (row == null) {
+    if (row == null || isOfMongo(row, headers)) {
       return false;
     }
     if (hasOperation(event, headers)) {
-      return valueOf(headers.operation).text().equals("u")
-          || row.field(OPERATION_FIELD).text().equals("u");
+      return saysUpdate(row, headers);
     }
-    JsonValue connector =
-        headers.connector == null ? row.field(CONNECTOR_FIELD) : valueOf(headers.connector);
+    JsonValue connector = connectorOf(row, headers);
     return !row.field(Wrappers.DELETED_FIELD).text().equals("true")
         && !row.field(SNAPSHOT_FIELD).text().equals("true")
         && (connector.isNull()
             ? ADDED_FIELDS.stream().anyMatch(name -> !row.field(name).isNull())
             : connector.text().equals("postgresql"));
+  }
+
+  private static boolean isOfMongo(Envelope row, ChangeHeaders headers) {
+    JsonValue connector = connectorOf(row, headers);
+    return connector.isNull()
+        ? !row.field(MONGO_POSITION_FIELD).isNull()
+        : connector.text().equals(MONGO);
+  }
+
+  private static JsonValue connectorOf(Envelope row, ChangeHeaders headers) {
+    return headers.connector == null ? row.field(CONNECTOR_FIELD) : valueOf(headers.connector);
   }
 
   private static boolean hasOperation(Envelope event, ChangeHeaders headers) {
@@ -134,11 +190,8 @@ public final class FlattenedUpdates {
 
   /** Returns whether one of Debezium's rows may come from MongoDB. */
   static boolean mayBeDocument(Envelope row, ChangeHeaders headers) {
-    JsonValue connector =
-        headers.connector == null ? row.field(CONNECTOR_FIELD) : valueOf(headers.connector);
-    return connector.isNull()
-        ? !row.field(MongoDocuments.ID).isNull()
-        : connector.text().equals("mongodb");
+    return isOfMongo(row, headers)
+        || (connectorOf(row, headers).isNull() && !row.field(MongoDocuments.ID).isNull());
   }
 
   private static JsonValue valueOf(@Nullable ByteBuffer header) {

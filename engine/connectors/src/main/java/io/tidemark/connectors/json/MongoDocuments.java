@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.StringNode;
 
@@ -27,8 +29,14 @@ import tools.jackson.databind.node.StringNode;
 final class MongoDocuments {
   static final String ID = "_id";
   static final String KEY_FIELD = "id";
+  static final String WHY_MISSING =
+      "MongoDB's document has been deleted since, or Debezium's capture.mode is not change_streams_update_full";
   private static final int UUID_SUBTYPE = 4;
   private static final int UUID_BYTES = 16;
+
+  /** A string, or else a double that is not finite, which Debezium writes as a bare word. */
+  private static final Pattern NOT_FINITE =
+      Pattern.compile("\"(?:[^\"\\\\]++|\\\\.)*+\"?|(NaN|-?Infinity)");
 
   private final List<Column> columns;
   private final ColumnNames names;
@@ -59,7 +67,7 @@ final class MongoDocuments {
     JsonValue.Envelope members = renamesId ? event.envelope() : null;
     JsonValue.Envelope row = members == null ? null : members.unwrapped();
     return row == null || row.field(ID).isNull() || !row.field(KEY_FIELD).isNull()
-        ? IdType.NONE
+        ? idType
         : typeOfId(row.field(ID));
   }
 
@@ -85,7 +93,7 @@ final class MongoDocuments {
     StringJoiner row = new StringJoiner(",", "{", "}");
     boolean isObject =
         Utf8.isValid(value.bytes, value.from, value.end)
-            && jsonOf(value.text()).forEachField((name, field) -> addField(name, field, row));
+            && extendedJsonIn(value).forEachField((name, field) -> addField(name, field, row));
     if (!isObject) {
       throw new UnreadableEvent("the change event's row is a string that holds no JSON object");
     }
@@ -106,18 +114,22 @@ final class MongoDocuments {
   }
 
   /** Returns a key of MongoDB's as an object with the source's key. Returns null for any other. */
-  @Nullable JsonValue keyOf(JsonValue key) throws UnreadableEvent {
-    if (!rules.debezium() || !rules.rejectsAmbiguous() || !(renamesId || isKey(ID))) {
+  @Nullable JsonValue keyOf(JsonValue key, boolean primary) throws UnreadableEvent {
+    if (!rules.rejectsAmbiguous() || !(renamesId ? rules.debezium() : isKey(ID))) {
       return null;
     }
     Map<String, JsonValue> fields = fewFieldsOf(key);
     JsonValue field = fields.size() == 1 ? fields.get(KEY_FIELD) : null;
-    if (field == null || !field.startsWith('"')) {
+    if (field != null && primary && !rules.debezium() && !isKey(KEY_FIELD)) {
+      // Flattening has made the id a plain value.
+      idType = typeOfId(field);
+      return jsonOf("{" + quoted(ID) + ":" + field.asWritten() + "}");
+    } else if (field == null || !rules.debezium() || !field.startsWith('"')) {
       return null;
     }
     String name = renamesId ? KEY_FIELD : ID;
     SqlType type = typeOf(name);
-    JsonValue id = jsonOf(field.text());
+    JsonValue id = renamesId ? jsonOf(field.text()) : extendedJsonIn(field);
     boolean isMongos =
         renamesId
             ? (isInteger(type) && id.isNumber()) || unwrapped(id, type) != null
@@ -256,6 +268,20 @@ final class MongoDocuments {
           }
         });
     return isObject ? fields : Map.of();
+  }
+
+  private static JsonValue extendedJsonIn(JsonValue string) {
+    String text = string.text();
+    return jsonOf(
+        text.contains("NaN") || text.contains("Infinity")
+            ? NOT_FINITE
+                .matcher(text)
+                .replaceAll(found ->
+                    Matcher.quoteReplacement(
+                        found.group(1) == null
+                            ? found.group()
+                            : "{\"$numberDouble\":" + quoted(found.group()) + "}"))
+            : text);
   }
 
   private static JsonValue jsonOf(String text) {

@@ -97,12 +97,13 @@ abstract class RewritingDecoder<S> implements RecordDecoder {
       rewritten.keyStart = text.size();
       rewritten.keyLength = rewriteKey(record);
     } catch (UnreadableRecord badKey) {
-      try {
-        rewritten.valueStart = text.size();
-        rewritten.valueLength = rewriteValue(record);
-      } catch (UnreadableRecord badValue) {
-        return;
-      }
+      // The value may name the key too.
+    }
+    try {
+      rewritten.valueStart = text.size();
+      rewritten.valueLength = isReadyFor(record) ? rewriteValue(record) : -1;
+    } catch (UnreadableRecord badValue) {
+      // The change then has no position.
     }
     json.addUnread(partition, standIn(record));
   }

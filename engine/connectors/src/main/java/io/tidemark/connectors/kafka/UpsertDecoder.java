@@ -263,10 +263,10 @@ final class UpsertDecoder implements RecordDecoder {
         var _ =
             changes.open(record.bytes, record.valueStart, record.valueStart + record.valueLength);
       }
-      return changes.position();
     } catch (UnreadableEvent _) {
-      return null;
+      // Without its position, the key would forget which changes it has had.
     }
+    return changes.position();
   }
 
   private static @Nullable ChangePosition flattenedPositionOf(RecordCursor record) {
@@ -287,6 +287,9 @@ final class UpsertDecoder implements RecordDecoder {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength >= 0 && changes == null) {
       check(record.wasCounted ? null : doubtAboutRow(OnDoubt.REJECT, record));
+      if (!record.wasCounted && record.valueHas('"', '_')) {
+        check(FlattenedUpdates.whyPartial(record.bytes, record.valueStart, end, headersOf(record)));
+      }
       String problem = values.add(record.bytes, record.valueStart, end, headersOf(record));
       if (!JsonDecoder.NULL_EVENT.equals(problem)) {
         check(problem);
