@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for {@link UnsentArrays} in the rows that a field or a header shows to be Debezium's,
- * unless it also shows that they are no updates. Also tells MongoDB's updates that lack the document.
+ * unless it also shows that they are no updates. Also tells MongoDB's updates that lack the
+ * document.
  */
 public final class FlattenedUpdates {
   public static final String OPERATION_FIELD = "__op";

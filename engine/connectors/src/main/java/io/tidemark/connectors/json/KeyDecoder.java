@@ -202,7 +202,9 @@ public final class KeyDecoder {
     if (members != null) {
       JsonValue key = connect.unwrap(members);
       String ambiguity = connect.ambiguity();
-      return ambiguity != null ? ambiguity : addPlain(requireNonNullElse(mongo.keyOf(key, primary), key));
+      return ambiguity != null
+          ? ambiguity
+          : addPlain(requireNonNullElse(mongo.keyOf(key, primary), key));
     }
     JsonValue document = mongo.keyOf(object, primary);
     if (document != null) {
