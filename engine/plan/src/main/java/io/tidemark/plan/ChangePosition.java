@@ -103,7 +103,8 @@ public record ChangePosition(
       return micros < other.micros && !other.isOfSnapshot();
     }
     // MongoDB's changes are numbered by their time, so only the step orders those of one tick.
-    return transaction == UNKNOWN && !(change == micros && change == other.change)
+    boolean sharesTick = change == micros && change == other.change;
+    return (transaction == UNKNOWN && !sharesTick)
         ? micros <= other.micros && change < other.change
         : precedes(other);
   }
