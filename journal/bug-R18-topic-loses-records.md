@@ -49,6 +49,14 @@ A mender that dies between its two requests still leaves an abort. A living sink
 A script with a relay before the broker later showed that a broken connection between the two requests was enough: the consumer got row 4 of 4 rows, and the successor showed `running`.
 Both requests are now repeated for up to 10 s. `LostMarkersTest.aConnectionThatBreaks…` failed without that. `SinksAfterLostMarkersTest` has real nodes, with a running, a paused and a dropped sink. It failed when successors were kept from mending.
 
+**A fault of that fix.** A tester of the sinks gave a topic five living sinks. Each one's first slice mended at about the same time, and in 2 of 52 topics a second one's fence aborted the commit. No sink showed an error.
+Menders now take turns. Each writes a note to the owner's progress topic in a transaction that it leaves open, and waits until those that are open before its note have ended. It then looks again whether anything hangs.
+The log's order decides, so this also holds between clusters, and Kafka ends the turn of a mender that dies. One that has waited 10 s tries again later.
+
+One mender for each topic was not taken, since the chosen sink may be stopped, or lack the rights. The last stable offset would be a simpler sign of one's turn, but the same crash may have left a transaction hanging in the progress topic.
+At first the sinks of all topics stood in one queue, and half of the tester's 20 topics still waited after 28 s. Those whose names show another topic no longer count.
+`LostMarkersTest.sinksTakeTurns…` has that case, and failed without the turns.
+
 **A wrong guess.** We first looked for the position in one progress topic. A run under load then dropped a sink of 0.4.0, whose name does not lead to its progress topic, and gave the successor another. The default is now tried too.
 
 ## A login that may not read its topic

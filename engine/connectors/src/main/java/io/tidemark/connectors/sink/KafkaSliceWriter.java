@@ -131,7 +131,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
 
   /**
    * Ends another sink's transaction that has lost its marker, as that one's position says. Only a
-   * sink's first slice does, since the fence of a second would abort what the first is committing.
+   * sink's first slice does, and sinks take turns, since the fence of a second would abort what the
+   * first is committing.
    */
   private void endOrphan(Holdups.Holdup orphan) throws ExecutionException, InterruptedException {
     if (!slice.endsWith("-0")) {
@@ -144,22 +145,30 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       return;
     }
     // Any program may choose such a name, and a fence would end it. Only a sink has a position.
-    // Reading that takes a moment, in which the owner may have begun to write the marker itself.
-    if (marksOf(owner) == null
-        || SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).isEmpty()) {
+    ProgressTopic progress = progressTopicOf(owner);
+    if (progress == null) {
       return;
     }
-    SliceMarkers markers = new SliceMarkers(sink, asked, owner);
-    var end = markers.fence();
-    Map<Integer, SliceProgress.Mark> marks = marksOf(owner);
-    if (marks != null) {
-      markers.endHanging(
-          end, List.of(partition), each -> SliceProgress.endIn(marks, each.partition()));
+    try (KafkaTransaction turn = begin()) {
+      // Meanwhile another sink may have written the marker, or the owner may have begun to.
+      if (progress.awaitTurn(turn.write(progress.emptyNote()))
+          && SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).isPresent()) {
+        SliceMarkers markers = new SliceMarkers(sink, asked, owner);
+        var end = markers.fence();
+        var found = progress.read(List.of(owner), targetId(), turn.write(progress.emptyNote()));
+        SliceProgress last = found.progress().get(owner);
+        Map<Integer, SliceProgress.Mark> marks = last == null ? Map.of() : last.marks();
+        if (marks != null) {
+          markers.endHanging(
+              end, List.of(partition), each -> SliceProgress.endIn(marks, each.partition()));
+        }
+      }
+      var _ = turn.commit(progress.emptyNote());
     }
   }
 
-  /** Reads where the committed records of a slice end, or returns null if nothing tells. */
-  private @Nullable Map<Integer, SliceProgress.Mark> marksOf(String other)
+  /** Finds the topic that tells where the committed records of a slice end, if one does. */
+  private @Nullable ProgressTopic progressTopicOf(String other)
       throws ExecutionException, InterruptedException {
     SinkBrokers asked = requireNonNull(brokers);
     Set<String> visible = asked.admin.listTopics().names().get();
@@ -167,15 +176,18 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       if (visible.contains(name)) {
         ProgressTopic progress = new ProgressTopic(sink, asked, name);
         ProgressTopic.Contents found =
-            progress.read(
-                List.of(other), requireNonNull(target).id(), trueEndAt(progress.emptyNote()));
+            progress.read(List.of(other), targetId(), trueEndAt(progress.emptyNote()));
         if (found.slices().contains(other)) {
           SliceProgress last = found.progress().get(other);
-          return last == null ? Map.of() : last.marks();
+          return last == null || last.marks() != null ? progress : null;
         }
       }
     }
     return null;
+  }
+
+  private String targetId() {
+    return requireNonNull(target).id();
   }
 
   /** A key with other bytes is another key to Kafka, and goes to another partition. */
@@ -299,7 +311,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       throws ExecutionException, InterruptedException {
     SliceProgress progress =
         new SliceProgress(
-            requireNonNull(target).id(), requireNonNull(encoder).keySchemaId(), marks, position);
+            targetId(), requireNonNull(encoder).keySchemaId(), marks, position);
     var _ = transaction.commit(ProgressTopic.record(sink, slice, progress.text()));
     target.committed(marks);
     committedPosition = position;

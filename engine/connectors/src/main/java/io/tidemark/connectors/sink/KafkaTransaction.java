@@ -75,20 +75,25 @@ final class KafkaTransaction implements AutoCloseable {
     return endOffsets;
   }
 
-  /** Commits with a record for the progress topic, and returns that one's offset. */
-  long commit(ProducerRecord<byte[], byte[]> last) throws ExecutionException, InterruptedException {
+  /** Writes a record for a progress topic after all so far, and returns its offset. */
+  long write(ProducerRecord<byte[], byte[]> note) throws ExecutionException, InterruptedException {
     // An open transaction in the progress topic holds up all slices that are starting.
     var _ = flush();
-    Future<RecordMetadata> answer = producer.send(last);
+    Future<RecordMetadata> answer = producer.send(note);
     producer.flush();
     try {
-      long offset = answer.get().offset();
-      isCommitting = true;
-      producer.commitTransaction();
-      return offset;
+      return answer.get().offset();
     } catch (ExecutionException e) {
-      throw sink.failureOf(e, last.topic());
+      throw sink.failureOf(e, note.topic());
     }
+  }
+
+  /** Commits with a record for the progress topic, and returns that one's offset. */
+  long commit(ProducerRecord<byte[], byte[]> last) throws ExecutionException, InterruptedException {
+    long offset = write(last);
+    isCommitting = true;
+    producer.commitTransaction();
+    return offset;
   }
 
   /** A commit that has failed may yet succeed. The next writer settles that. */

@@ -9,10 +9,18 @@ final class Patience {
 
   /** Pauses before the next try, or fails with what is still wrong once the time is up. */
   void pause(String trouble) throws InterruptedException {
-    long waitedNanos = System.nanoTime() - startedNanos;
-    if (waitedNanos > KafkaSink.TIMEOUT.toNanos()) {
+    if (!tryPause()) {
       throw new SinkFailure(SinkFailure.Kind.PASSING, trouble);
     }
+  }
+
+  /** Pauses before the next try, or returns false once the time is up. */
+  boolean tryPause() throws InterruptedException {
+    long waitedNanos = System.nanoTime() - startedNanos;
+    if (waitedNanos > KafkaSink.TIMEOUT.toNanos()) {
+      return false;
+    }
     Thread.sleep(Duration.ofNanos(waitedNanos / 4));
+    return true;
   }
 }

@@ -85,6 +85,23 @@ final class ProgressTopic {
     return record(partition.topic(), "end", "");
   }
 
+  /**
+   * Waits until the transactions that the topic's sinks have open before a note have ended, and returns whether they
+   * did in time. While the note's own stays open, that of no later note gets its turn. One that has
+   * lost its marker does not count.
+   */
+  boolean awaitTurn(long noteOffset) throws ExecutionException, InterruptedException {
+    Patience patience = new Patience();
+    TopicNeighbours neighbours = new TopicNeighbours(sink, brokers);
+    while (SliceMarkers.ongoingBefore(brokers, partition, noteOffset).stream()
+        .anyMatch(neighbours::mayInclude)) {
+      if (!patience.tryPause()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean exists() throws ExecutionException, InterruptedException {
     return brokers.describe(partition.topic()).isPresent();
   }

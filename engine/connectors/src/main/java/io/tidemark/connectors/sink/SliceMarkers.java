@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.DescribeProducersResult.PartitionProducerState;
@@ -91,20 +92,34 @@ final class SliceMarkers {
    */
   static Optional<String> ownerOfHanging(SinkBrokers brokers, TopicPartition partition, long offset)
       throws ExecutionException, InterruptedException {
+    return ownersOf(brokers, partition, start -> start == offset, /* isHanging= */ true).stream()
+        .findFirst();
+  }
+
+  /** Returns the slices that have yet to end a transaction that begins before an offset. */
+  static List<String> ongoingBefore(SinkBrokers brokers, TopicPartition partition, long offset)
+      throws ExecutionException, InterruptedException {
+    return ownersOf(brokers, partition, start -> start < offset, /* isHanging= */ false);
+  }
+
+  private static List<String> ownersOf(
+      SinkBrokers brokers, TopicPartition partition, LongPredicate start, boolean isHanging)
+      throws ExecutionException, InterruptedException {
     List<Long> producers =
         producersOf(brokers, List.of(partition)).orElse(Map.of()).values().stream()
             .flatMap(state -> state.activeProducers().stream())
-            .filter(producer -> producer.currentTransactionStartOffset().orElse(-1) == offset)
+            .filter(producer -> producer.currentTransactionStartOffset().stream().anyMatch(start))
             .map(ProducerState::producerId)
             .toList();
-    for (String slice : producers.isEmpty() ? List.<String>of() : brokers.knownSlices(producers)) {
-      var transaction = brokers.admin.describeTransactions(List.of(slice)).description(slice).get();
-      if (producers.contains(transaction.producerId())
-          && !transaction.topicPartitions().contains(partition)) {
-        return Optional.of(slice);
-      }
+    if (producers.isEmpty()) {
+      return List.of();
     }
-    return Optional.empty();
+    var transactions = brokers.admin.describeTransactions(brokers.knownSlices(producers)).all();
+    return transactions.get().entrySet().stream()
+        .filter(each -> producers.contains(each.getValue().producerId()))
+        .filter(each -> each.getValue().topicPartitions().contains(partition) != isHanging)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Takes the slice from its writer, and returns the request that ends a transaction as it. */

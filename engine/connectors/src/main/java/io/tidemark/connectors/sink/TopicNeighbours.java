@@ -23,6 +23,12 @@ record TopicNeighbours(KafkaSink sink, SinkBrokers brokers) {
         .toList();
   }
 
+  /** Returns false if a slice's name shows that it writes another topic. */
+  boolean mayInclude(String slice) {
+    String name = Identity.sinkOf(slice);
+    return name.endsWith(sink.identitySuffix) || !name.matches(".*-p[0-9a-f]+-t[0-9a-f]+");
+  }
+
   /** Reads the positions of those slices that have other progress topics, as far as it may. */
   SequencedMap<String, String> positionsElsewhere(List<String> slices, String topicId)
       throws ExecutionException, InterruptedException {

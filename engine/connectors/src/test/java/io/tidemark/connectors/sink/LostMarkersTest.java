@@ -181,6 +181,35 @@ class LostMarkersTest extends SliceWriterFixture {
         .containsExactly(5, 5, 5);
   }
 
+  /** The open transaction stands for a sink in the midst of writing the marker again. */
+  @Test
+  void sinksTakeTurnsToEndTheTransactionOfOneThatIsGone() throws Exception {
+    kafka.createTopic("turns", 1);
+    KafkaSink sink = sink(kafka.address(), "turns", "turns-progress");
+    send(sink, "tidemark-turns-3", 3, "sent");
+    crashAndLoseLastMarker(sink, sink.topic, sink.progressTopic);
+    SliceWriter second = send(sink, "tidemark-second-0", 2, "sent");
+
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        var first = inTransaction(kafka, "tidemark-first-0")) {
+      ProgressTopic progress = new ProgressTopic(sink, brokers);
+      long turn = first.send(progress.emptyNote()).get().offset();
+      SliceMarkers gone = new SliceMarkers(sink, brokers, "tidemark-turns-3");
+      int epoch = gone.awaitEnd().orElseThrow().producerEpoch();
+      var checking = second.verify();
+      while (progress.claimedEnd() == turn + 1) {
+        checking = checking.isDone() ? second.verify() : checking;
+        Thread.sleep(100);
+      }
+      // It has looked for the position, and would have fenced its owner by now.
+      Thread.sleep(2000);
+      assertThat(gone.awaitEnd().orElseThrow().producerEpoch()).isEqualTo(epoch);
+      first.abortTransaction();
+    }
+
+    assertThat(readableRecords(sink)).isEqualTo(5);
+  }
+
   @Test
   void aConnectionThatBreaksDoesNotTurnACommitMarkerIntoAnAbort() throws Exception {
     KafkaSink sink = newSink("broken");
