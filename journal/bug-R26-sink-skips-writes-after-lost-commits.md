@@ -32,9 +32,9 @@ transactional ids leads to the positions of all sinks of a topic (`TopicNeighbou
 | --- | --- | --- |
 | Back the restored copy up, and restore that | Successors counted only from the latest restore's epoch. | They count from the end of the history in which the sink last wrote. |
 | `RESUME` as the sink's view is replaced | The trial of the statement got "is being replaced", so nothing was checked. The real one ran after the switch. | A `RESUME` is checked whatever its trial gives. |
-| Rename the sink to a name that its transaction has freed | The trial could not follow the `DROP`, and so lost the sink. | A `RESUME` that cannot be followed checks each sink whose rename could not. |
+| Rename the sink to a name that its transaction has freed | The trial could not follow the `DROP`, and so lost the sink. | A `RESUME` also checks each sink whose rename could not be followed. |
 
-For the second we first guessed that the sink's new id hid it. With only that mended, the test still failed. `SinkHistoriesTest` has a case for each.
+For the second we first guessed that the sink's new id hid it. With only that mended, the test still failed. The third was first mended only for a `RESUME` whose trial failed. Another tester then freed another sink's name, so that the trial resumed that one. `SinkHistoriesTest` has a case for each.
 
 **Left.** The brokers forget an id after a week, and those of 0.4.0 have no hash. The topic's own records would show a successor, but do not tell it from a sink that runs beside this one.
 Two pasts give the same input: this sink was dropped and a successor wrote, or another cluster's sink shared the topic all along. Both leave the same backup, the same position,

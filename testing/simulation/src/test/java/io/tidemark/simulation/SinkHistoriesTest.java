@@ -255,9 +255,13 @@ class SinkHistoriesTest {
     assertThat(resumes).isNotEmpty().allMatch(CompletableFuture::isCompletedExceptionally);
   }
 
-  @Test
-  void aResumeIsJudgedUnderANameThatItsTransactionHasFreed() {
-    run("CREATE TABLE old (id INT)");
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "other"})
+  void aResumeIsJudgedUnderANameThatItsTransactionHasFreed(String table) {
+    run("CREATE TABLE %s (id INT PRIMARY KEY)".formatted(table));
+    if (!table.equals("old")) {
+      run(CREATE.replace("stock", table).replace("out", "old"));
+    }
     RestorePoint backup = backup();
     run("INSERT INTO stock VALUES (2)");
     RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
@@ -265,7 +269,7 @@ class SinkHistoriesTest {
     List<String> ddl =
         List.of(
             "CREATE TABLE fresh (id INT)",
-            "DROP TABLE fresh, old",
+            "DROP TABLE fresh, %s CASCADE".formatted(table),
             "ALTER SINK out RENAME TO old",
             "ALTER SINK old RESUME");
 

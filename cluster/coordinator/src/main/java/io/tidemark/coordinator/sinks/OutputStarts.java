@@ -22,7 +22,7 @@ final class OutputStarts {
   private final List<Sink> newSinks = new ArrayList<>();
   private final Set<RelationId> resumedSinks = new HashSet<>();
 
-  /** Their new names could not be followed here, so a RESUME of any unknown name may mean them. */
+  /** Their new names could not be followed here, so any later RESUME may mean them. */
   private final Set<RelationId> unrenamed = new HashSet<>();
 
   private final Set<String> backups = new HashSet<>();
@@ -39,11 +39,11 @@ final class OutputStarts {
           when view.isSink() && catalog.find(view.name()).isEmpty() ->
           newSinks.add(Sink.of(view));
       case Statement.AlterSink alter -> {
-        boolean isApplied = apply(alter);
+        var _ = apply(alter);
         if (alter.action() == Statement.AlterSink.Action.RESUME) {
           // One that is refused here may pass when it runs, as once a replacement has ended.
           resumedSinks.addAll(idOf(alter.name()));
-          resumedSinks.addAll(isApplied ? Set.of() : unrenamed);
+          resumedSinks.addAll(unrenamed);
         }
       }
       case Statement.ChangeBackup change -> {
