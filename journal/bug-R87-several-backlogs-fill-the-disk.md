@@ -31,3 +31,6 @@ The growth is compared with the most space that the store has had in the last mi
 **Test.** `FastBacklogTest`. One case failed without the new rule, and the other when it went by the space that is free right now.
 
 **Cost.** A backlog is lost if its growth would have ended within the last 16% or 25% of the disk.
+
+**A fault of the wait.** A tester of the sinks cut one node of three off for 35 s. As it came back, a paused sink's backlog was deleted, with 67 GB free. The 30 s counted from the last report of a roomy disk, so silence passed for a shortage.
+Now only the time between two reports of a short disk counts, and at most 10 s of it. The worker's latest heartbeat must also show under 25% free. `SinksOnShortDisksTest.aWorkersSilenceIsNoShortage` tests it.

@@ -35,6 +35,25 @@ class SinksOnShortDisksTest {
     assertThat(nodes.cluster.topics.of("out")).hasSize(21);
   }
 
+  @Test
+  void aWorkersSilenceIsNoShortage() {
+    nodes.runAndWait("CREATE TABLE pages (id int PRIMARY KEY, body text)");
+    nodes.runAndWait(SINK.formatted("out", "pages"));
+    nodes.runAndWait("ALTER SINK out PAUSE");
+    nodes.runAndWait(
+        "INSERT INTO pages SELECT n, md5(n || 'a') || md5(n || 'b') FROM generate_series(1, 5000) n");
+    nodes.simulation.runFor(Duration.ofSeconds(5));
+
+    for (int away = 1; away <= 2; away++) {
+      nodes.simulation.network().isolate(List.of(nodes.node(away).id()));
+      nodes.simulation.runFor(Duration.ofSeconds(33));
+      nodes.simulation.network().heal();
+      assertThat(nodes.pay(0, 200)).isTrue();
+    }
+
+    assertThat(nodes.query("SELECT state FROM tidemark.sinks")).containsExactly("paused");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 6})
   void backlogsCountTogetherButASmallOneIsSpared(int largeOnes) {

@@ -24,7 +24,7 @@ import java.util.function.Predicate;
  */
 final class DiskHogs {
   /** Below this free share, a relation that would fill the rest within a minute waits a minute. */
-  private static final double WATCHED_SHARE = 0.25;
+  static final double WATCHED_SHARE = 0.25;
 
   /** All sources begin to slow down just above this share. Below it, a hog waits for good. */
   private static final double SHORT_SHARE = 0.08;
@@ -57,8 +57,11 @@ final class DiskHogs {
     /** At the same intervals, its files and what was free, or 0 if the disk was short. */
     final Deque<Long> spaces = new ArrayDeque<>();
 
+    /** For how long its reports have shown a short disk, or -1 if the last one did not. */
+    long shortNanos = -1;
+
+    long reportedNanos;
     long sampledNanos;
-    long roomyNanos;
     long fileBytes;
     long freeBytes;
   }
@@ -100,7 +103,7 @@ final class DiskHogs {
         theirs.put(backlog.getKey(), heldBytes);
         grownBytes += backlog.getValue().grownBytesOf(heldBytes);
       }
-      boolean staysShort = clock.nanos() - sizes.roomyNanos > SinkBacklog.GRACE.toNanos();
+      boolean staysShort = sizes.shortNanos > SinkBacklog.GRACE.toNanos();
       if ((staysShort || isAboutToFill(sizes, grownBytes))
           && workers.test(worker.getKey())
           && sum(theirs) > SHORT_SHARE * Math.max((double) sizes.fileBytes, sum(sizes.latest))) {
@@ -126,9 +129,15 @@ final class DiskHogs {
   void accept(NodeId worker, ToCoordinator.StorageStatus status, ToCoordinator.Strain strain) {
     double freeShare = strain.freeDiskShare();
     Sizes sizes = sizesByWorker.computeIfAbsent(worker, _ -> new Sizes());
-    if (freeShare >= SHORT_SHARE || sizes.earlier.isEmpty()) {
-      sizes.roomyNanos = clock.nanos();
+    if (freeShare >= SHORT_SHARE) {
+      sizes.shortNanos = -1;
+    } else if (sizes.shortNanos < 0) {
+      sizes.shortNanos = 0;
+    } else {
+      // A long silence says nothing of the disk.
+      sizes.shortNanos += Math.min(clock.nanos() - sizes.reportedNanos, SAMPLE_NANOS);
     }
+    sizes.reportedNanos = clock.nanos();
     sizes.fileBytes = status.bytes().stream().mapToLong(ToCoordinator.Bytes::diskBytes).sum();
     sizes.freeBytes = strain.freeDiskBytes();
     sizes.latest = new HashMap<>();

@@ -75,7 +75,10 @@ public final class WorkerHeartbeats {
 
   /** See {@link DiskHogs#largestInTheWay}. */
   public Optional<RelationId> largestOnAShortDisk(Map<RelationId, SinkBacklog> backlogs) {
-    return diskHogs.largestInTheWay(backlogs, this::isUp);
+    // A worker that comes back, perhaps with more space, is heard before it reports on its storage.
+    return diskHogs.largestInTheWay(
+        backlogs,
+        worker -> isUp(worker) && status(worker).strain().freeDiskShare() < DiskHogs.WATCHED_SHARE);
   }
 
   public void accept(NodeId worker, ToCoordinator.StorageStatus status) {
