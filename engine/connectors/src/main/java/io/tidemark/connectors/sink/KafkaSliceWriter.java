@@ -310,8 +310,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       KafkaTransaction transaction, Map<Integer, SliceProgress.Mark> marks, String position)
       throws ExecutionException, InterruptedException {
     SliceProgress progress =
-        new SliceProgress(
-            targetId(), requireNonNull(encoder).keySchemaId(), marks, position);
+        new SliceProgress(targetId(), requireNonNull(encoder).keySchemaId(), marks, position);
     var _ = transaction.commit(ProgressTopic.record(sink, slice, progress.text()));
     target.committed(marks);
     committedPosition = position;

@@ -86,9 +86,9 @@ final class ProgressTopic {
   }
 
   /**
-   * Waits until the transactions that the topic's sinks have open before a note have ended, and returns whether they
-   * did in time. While the note's own stays open, that of no later note gets its turn. One that has
-   * lost its marker does not count.
+   * Waits until the transactions that the topic's sinks have open before a note have ended, and
+   * returns whether they did in time. While the note's own stays open, that of no later note gets
+   * its turn. One that has lost its marker does not count.
    */
   boolean awaitTurn(long noteOffset) throws ExecutionException, InterruptedException {
     Patience patience = new Patience();
