@@ -36,6 +36,8 @@ transactional ids leads to the positions of all sinks of a topic (`TopicNeighbou
 
 For the second we first guessed that the sink's new id hid it. With only that mended, the test still failed. The third was first mended only for a `RESUME` whose trial failed. Another tester then freed another sink's name, so that the trial resumed that one. `SinkHistoriesTest` has a case for each.
 
+The first fix has a cost. A sink that was resumed in the first copy, but had nothing to send, counts as having stood still, so a dropped neighbour passes for its successor. No fix of that was tried.
+
 **Left.** The brokers forget an id after a week, and those of 0.4.0 have no hash. The topic's own records would show a successor, but do not tell it from a sink that runs beside this one.
 Two pasts give the same input: this sink was dropped and a successor wrote, or another cluster's sink shared the topic all along. Both leave the same backup, the same position,
 and later records from an unknown producer with an epoch in their header. A refusal would be right in the first, and would end a sound sink in the second.

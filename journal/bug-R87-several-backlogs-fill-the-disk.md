@@ -34,3 +34,6 @@ The growth is compared with the most space that the store has had in the last mi
 
 **A fault of the wait.** A tester of the sinks cut one node of three off for 35 s. As it came back, a paused sink's backlog was deleted, with 67 GB free. The 30 s counted from the last report of a roomy disk, so silence passed for a shortage.
 Now only the time between two reports of a short disk counts, and at most 10 s of it. The worker's latest heartbeat must also show under 25% free. `SinksOnShortDisksTest.aWorkersSilenceIsNoShortage` tests it.
+
+**What is left.** A tester had four backlogs gain 10 MB a second on a disk of 400 MB. The others refilled the space of a deleted one within the 20 s before the next may go, and writes were refused for over 38 s.
+A burst after a rest also got a refusal. `testing/known-bugs/sinks/backlogs-fill-the-disk.py` has both. No fix was tried. Large writes do not count as growth while they can be taken back, but a trial with writes of 20 MB proved nothing, since some were refused without a sink too.
