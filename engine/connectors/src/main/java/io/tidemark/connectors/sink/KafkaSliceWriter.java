@@ -312,7 +312,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     SliceProgress progress =
         new SliceProgress(targetId(), requireNonNull(encoder).keySchemaId(), marks, position);
     var _ = transaction.commit(ProgressTopic.record(sink, slice, progress.text()));
-    target.committed(marks);
+    requireNonNull(target).committed(marks);
     committedPosition = position;
   }
 
