@@ -36,4 +36,5 @@ The growth is compared with the most space that the store has had in the last mi
 Now only the time between two reports of a short disk counts, and at most 10 s of it. The worker's latest heartbeat must also show under 25% free. `SinksOnShortDisksTest.aWorkersSilenceIsNoShortage` tests it.
 
 **What is left.** A tester had four backlogs gain 10 MB a second on a disk of 400 MB. The others refilled the space of a deleted one within the 20 s before the next may go, and writes were refused for over 38 s.
-A burst after a rest also got a refusal. `testing/known-bugs/sinks/backlogs-fill-the-disk.py` has both. No fix was tried. Large writes do not count as growth while they can be taken back, but a trial with writes of 20 MB proved nothing, since some were refused without a sink too.
+A burst after a rest also got a refusal. Writes of 8 MB were refused for over a minute, with 13 MB free and the backlog still there. They do not count as growth while they can be taken back. Writes of 20 MB proved nothing, since some were refused without a sink too.
+`testing/known-bugs/sinks/backlogs-fill-the-disk.py` has the three forms. No fix was tried.

@@ -1,8 +1,9 @@
 """Backlogs fill the disk before they are deleted. It needs the right to mount a tmpfs.
 
-Steps: one node has 400 MB, and a table whose sinks are paused. Rewrite 1 MB of rows again and again.
+Steps: one node has 400 MB, and a table whose sink is paused. Rewrite the table's rows again and again.
+  large: each write changes 8 MB.
   several: four sinks are paused, and their backlogs gain 10 MB a second in all.
-  burst: one sink is paused. Writes fill the disk to 70%, rest for 35 s, and go on at full speed.
+  burst: small writes fill the disk to 70%, rest for 35 s, and go on at full speed.
 Right: the backlog is deleted in time, so that no write is refused (P114, P115). CONTROL=1 has no sink. ONLY=NAME runs one part.
 """
 import base64, os, shutil, subprocess, time
@@ -36,19 +37,21 @@ def part(rig, name):
         s.read(sink(rig, each, "t", key="id", topic="out"))
         s.read(f"ALTER SINK {each} PAUSE")
 
-    def upsert():
-        values = ",".join(f"({i}, '{base64.b64encode(os.urandom(1500)).decode()}')" for i in range(500))
+    def upsert(first):
+        values = ",".join(f"({first + i}, '{base64.b64encode(os.urandom(1500)).decode()}')" for i in range(500))
         return f"INSERT INTO t VALUES {values} ON CONFLICT (id) DO UPDATE SET v = excluded.v"
 
-    refused, written, rested = [], 0, name != "burst"
+    megabytes, refused, written, rested = 8 if name == "large" else 1, [], 0, name != "burst"
+    for i in range(megabytes):
+        s.read(upsert(500 * i))
     while written * len(sinks) < 700 and not (refused and time.time() - refused[0][0] > 60):
-        if error := s.refusal(upsert()):
+        if error := s.refusal("UPDATE t SET v = substr(v, 2) || substr(v, 1, 1)" if name == "large" else upsert(0)):
             refused.append((time.time(), error))
             time.sleep(0.5)
         elif refused and (CONTROL or status(s, "out").startswith("stopped")):
             break
         else:
-            written += 1
+            written += megabytes
             time.sleep(0.35 if name == "several" else 0)
         if not rested and shutil.disk_usage(disk).free < 120 << 20:
             rested = not time.sleep(35)
@@ -62,4 +65,4 @@ def alone(name):
         return part(rig, name)
 
 
-bar(lambda _: parts({name: lambda name=name: alone(name) for name in ("several", "burst") if os.environ.get("ONLY", name) == name}))
+bar(lambda _: parts({name: lambda name=name: alone(name) for name in ("large", "several", "burst") if os.environ.get("ONLY", name) == name}))
