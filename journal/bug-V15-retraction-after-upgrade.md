@@ -47,3 +47,4 @@ the two with `on_error = 'skip'` counted 2 for 1.
 
 **Numbers that a formula makes long.** A tester of the core found `power(i::numeric, 900) * 2`, `round(r, i) * 2` and a product of four `numeric(900)` still counted, unmarked. Only columns of unbounded `numeric` were suspected.
 `NumberLengths` now bounds the digits of each formula, so ordinary arithmetic on bounded columns stays unmarked (`NumberLengthsTest`).
+A tester of that change found that it added up all parts of a `CASE`, so some 85 branches marked a right view. Only the longest result counts now.

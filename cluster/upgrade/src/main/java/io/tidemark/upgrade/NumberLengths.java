@@ -39,6 +39,11 @@ final class NumberLengths {
     if (expr instanceof Expr.ColumnRef) {
       return UNBOUNDED;
     }
+    if (expr instanceof Expr.Case choice) {
+      return choice.results().stream()
+          .mapToDouble(NumberLengths::maxDigits)
+          .reduce(maxDigits(choice.otherwise()), Math::max);
+    }
     double operands = expr.children().stream().mapToDouble(NumberLengths::maxDigits).sum();
     if (!(expr instanceof Expr.Call call)) {
       return operands;

@@ -16,6 +16,9 @@ class NumberLengthsTest {
         "b * b * b * b | true",
         "power(r, 2) * i / 3 | false",
         "round(r * r - 1.5, 2) | false",
+        "CASE i WHEN 1 THEN b WHEN 2 THEN b * 2 WHEN 3 THEN -b ELSE b END * 2 | false",
+        "CASE i WHEN 1 THEN b ELSE 1 END * CASE i WHEN 1 THEN 1 ELSE b END * b * b | true",
+        "CASE WHEN b * b * b * b > 0 THEN r END * 2 | true",
         "b + i | false"
       })
   void aViewThatSkipsIsMarkedIfItsFormulaCanMakeLongNumbers(String formula, boolean isMarked) {
