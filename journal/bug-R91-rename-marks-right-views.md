@@ -20,4 +20,7 @@ So `avro-renames.case` and `protobuf-renames.case` now teach the reader the old 
 
 Earlier releases noted nothing, so their views are also marked for schemas that they never read, and for deleted or unknown ones. To spare those would leave wrong views unmarked. That stays a known issue.
 
+A tester of [R34's fix](bug-R34-stored-plans-differ-from-their-text.md) found another needless stop. The upgrade corrects a plain view's overload, whose result may have another type, and a view above it then no longer binds.
+No fix was tried. Leaving such a view uncorrected would keep a wrong answer in place of an error. `corrected-overload-breaks-the-view-above.py` is the expected failure.
+
 **Test.** `late-rename-marks-just-the-views-that-missed-it.case`.

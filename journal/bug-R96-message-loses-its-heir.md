@@ -19,4 +19,23 @@ The same NULL came if the heir did not resemble it at all, as when a number got 
 
 **Cost.** A source stops once if two similar messages change their names and fields in one version, and a record lacks a column that either of them has for its field.
 
+`CREATE VIEW` also takes longer where many similar messages are renamed in each version. A tester of this fix measured each once:
+
+| Messages | Versions | Before | After |
+| --- | --- | --- | --- |
+| 40 | 4 | 1.0 s | 3.1 s |
+| 80, beside other cases | 4 | 5.9 s | 54 s |
+| 30, beside other cases | 30 | 5 s | Over 60 s |
+
+**Left.** That tester found four more shapes that give the NULL, as they did before the fix. In each, `amount` becomes `cents` in the last version. There was no time to try a fix.
+
+| Versions | Why no heir is found |
+| --- | --- |
+| `Order`, then `Sale` and `Order`, then `Sale` | Only a message that begins exactly where another ends is paired with it. |
+| `Order`, then `Sale`, then `Order` | The name returns. |
+| `Order`, then `Sale` and an unrelated `Order` | The namesake rules the heir out. |
+| `Order`, then a `Sale` with one field less and a `Return` with all of them | The twin rules the heir out. |
+
+`message-renamed-beside-its-old-name.case` is the expected failure.
+
 **Test.** `MessageVersionsTest` and `protobuf-message-with-several-heirs.case`, which were seen to fail first.
