@@ -6,6 +6,8 @@ import com.google.common.base.Splitter;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Definition;
+import io.tidemark.plan.Relation;
+import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,31 @@ class OutdatedPlansTest {
             .run("CREATE OR REPLACE VIEW base AS SELECT 2::bigint AS n");
 
     assertThat(OutdatedPlans.withOtherCalls(cluster.backup().catalog())).isEmpty();
+  }
+
+  @Test
+  void aKeyForEachCopyOfASubqueryMeansWhatOneKeyDoes() {
+    String view =
+        """
+        CREATE MATERIALIZED VIEW %s AS SELECT count(*) FROM t
+        GROUP BY GROUPING SETS ((SELECT max(n) FROM t), ((%s), n))""";
+    Catalog catalog =
+        new OldCluster()
+            .run("CREATE TABLE t (n int)")
+            .run(view.formatted("one", "SELECT max(n) FROM t"))
+            // Its idle condition keeps this copy apart, as 0.4.0 kept all.
+            .run(view.formatted("copies", "SELECT max(n) FROM t WHERE 1 = 1"))
+            .run(view.formatted("other", "SELECT min(n) FROM t"))
+            .backup()
+            .catalog();
+
+    assertThat(meaningOf("one", catalog))
+        .isEqualTo(meaningOf("copies", catalog))
+        .isNotEqualTo(meaningOf("other", catalog));
+  }
+
+  private static PlanMeaning meaningOf(String view, Catalog catalog) {
+    return PlanMeaning.of(((Relation.View) catalog.find(view).orElseThrow()).plan(), catalog);
   }
 
   private static OldCluster widened(String views) {

@@ -3,6 +3,7 @@ package io.tidemark.sql.optimize;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -14,6 +15,7 @@ import io.tidemark.types.SqlType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -41,6 +43,9 @@ final class Formulas {
 
   /** The formulas that take an interval from a time, as the start of a window of HOP does. */
   private final Set<HashCode> shiftedTimes = new HashSet<>();
+
+  /** For each formula that gives one value or else NULL, that value. */
+  private final Map<HashCode, HashCode> masked = new HashMap<>();
 
   /** Takes what some formulas are to count as. */
   Formulas(Map<HashCode, HashCode> synonyms) {
@@ -86,6 +91,19 @@ final class Formulas {
     return true;
   }
 
+  /**
+   * Takes a grouping's keys. Release 0.4.0 had one for each copy of a subquery in grouping sets,
+   * which was NULL in the other sets. Those count as the subquery itself.
+   */
+  List<HashCode> withCopiesMerged(List<HashCode> keys) {
+    List<HashCode> values = keys.stream().map(key -> masked.getOrDefault(key, key)).toList();
+    return Streams.zip(
+            keys.stream(),
+            values.stream(),
+            (key, value) -> Collections.frequency(values, value) > 1 ? value : key)
+        .toList();
+  }
+
   /** Returns the intervals that lie between two times in which rows agree. */
   List<HashCode> shiftsWithin(Set<HashCode> agreed) {
     return Sets.intersection(shiftedTimes, agreed).stream()
@@ -124,7 +142,15 @@ final class Formulas {
         yield formula;
       }
       case Expr.Cast cast -> computed("::" + cast.type(), parts);
-      case Expr.Case _ -> computed("case", parts);
+      case Expr.Case choice -> {
+        HashCode formula = computed("case", parts);
+        if (choice.results().size() == 1
+            && choice.otherwise() instanceof Expr.Literal(String text, _)
+            && text == null) {
+          masked.put(formula, parts.get(1));
+        }
+        yield formula;
+      }
       case Expr.Parameter _ -> of("parameter", parts);
     };
   }

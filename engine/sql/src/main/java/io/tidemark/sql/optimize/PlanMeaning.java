@@ -171,7 +171,7 @@ public record PlanMeaning(List<HashCode> outputs, Set<HashCode> choices) {
 
     private FormulaRows aggregate(Rel.Aggregate aggregate, FormulaRows rows) {
       List<HashCode> groups = rows.at(aggregate.keys());
-      choices.add(formulas.ofSet("groups", groups));
+      choices.add(formulas.ofSet("groups", formulas.withCopiesMerged(groups)));
       List<HashCode> results = new ArrayList<>();
       for (AggregateCall call : aggregate.calls()) {
         List<Integer> read =

@@ -1,5 +1,6 @@
 package io.tidemark.sql.subquery;
 
+import com.google.common.collect.Streams;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.sql.grammar.SqlParser;
@@ -15,6 +16,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.antlr.v4.runtime.tree.ParseTree;
 import org.antlr.v4.runtime.tree.Trees;
 
@@ -33,6 +35,7 @@ public final class Subqueries {
   private final Map<String, String> firstAlike = new HashMap<>();
 
   private final Map<List<Object>, String> firstByText = new HashMap<>();
+  private final Map<String, List<Object>> shapes = new HashMap<>();
 
   /** A subquery, and what its expression asks of it. */
   sealed interface Subquery {
@@ -79,21 +82,35 @@ public final class Subqueries {
   }
 
   /**
-   * Tells whether two expressions of one SELECT differ only in having their own copies of
-   * subqueries.
+   * Returns the first of some expressions of one SELECT that differs from another only in having
+   * its own copies of subqueries.
    */
-  public boolean areWrittenAlike(Expr one, Expr other) {
-    return withFirstCopies(one).equals(withFirstCopies(other));
+  public Optional<Expr> copyOf(Expr expr, List<Expr> candidates) {
+    return candidates.stream().filter(each -> areWrittenAlike(expr, each)).findFirst();
   }
 
-  private Expr withFirstCopies(Expr expr) {
-    Expr mapped = expr.mapChildren(this::withFirstCopies);
-    return mapped instanceof Expr.Call call
-        ? new Expr.Call(
-            firstAlike.getOrDefault(call.function(), call.function()),
-            call.arguments(),
-            call.type())
-        : mapped;
+  private boolean areWrittenAlike(Expr one, Expr other) {
+    boolean beginAlike =
+        (isPlaceholder(one) && isPlaceholder(other))
+            ? areCopies(((Expr.Call) one).function(), ((Expr.Call) other).function())
+            : one.mapChildren(_ -> Exprs.TRUE).equals(other.mapChildren(_ -> Exprs.TRUE));
+    return beginAlike
+        && one.children().size() == other.children().size()
+        && Streams.zip(one.children().stream(), other.children().stream(), this::areWrittenAlike)
+            .allMatch(alike -> alike);
+  }
+
+  private boolean areCopies(String one, String other) {
+    return firstAlike.getOrDefault(one, one).equals(firstAlike.getOrDefault(other, other))
+        || shapeOf(one).equals(shapeOf(other));
+  }
+
+  private List<Object> shapeOf(String name) {
+    return shapes.computeIfAbsent(name, _ -> SubqueryShapes.of(named(name)));
+  }
+
+  private Subquery named(String name) {
+    return all.get(Integer.parseInt(name.substring(PLACEHOLDER.length())));
   }
 
   /** Starts to compute subqueries for the rows of a plan. */
@@ -117,9 +134,7 @@ public final class Subqueries {
 
   /** Returns a subquery over the placeholder's arguments, which a grouping may have replaced. */
   Subquery get(Expr placeholder) {
-    Subquery bound =
-        all.get(
-            Integer.parseInt(((Expr.Call) placeholder).function().substring(PLACEHOLDER.length())));
+    Subquery bound = named(((Expr.Call) placeholder).function());
     List<ColumnRef> outer = List.copyOf(LogicalNodes.correlations(bound.rows()));
     List<Expr> given = placeholder.children().stream().skip(bound instanceof Any ? 1 : 0).toList();
     Map<ColumnRef, Expr> moved = Exprs.zip(outer, given);

@@ -26,7 +26,8 @@ final class Grouping {
   private final Namespace input;
   private final Map<Expr, ColumnRef> keys = new LinkedHashMap<>();
   private final Subqueries subqueries;
-  private final boolean hasSubqueryKey;
+  private final List<Expr> subqueryKeys;
+  private final List<Expr> common;
   private final LogicalNode ungrouped;
   private final LogicalNode node;
   private final GroupingSets sets;
@@ -43,10 +44,10 @@ final class Grouping {
       List<Expr> readers) {
     this.input = from.names();
     this.sets = sets;
-    hasSubqueryKey = sets.keys().stream().anyMatch(Subqueries::occurIn);
+    subqueryKeys = sets.keys().stream().filter(Subqueries::occurIn).toList();
     subqueries = binding.subqueries();
     ungrouped = from.node();
-    List<Expr> common = sets.commonKeys();
+    common = sets.commonKeys();
     List<Expr> values =
         Exprs.concat(sets.keys(), dependentColumns(common, readers)).stream().distinct().toList();
     AggregatedRows rows = new AggregatedRows(binding, from.node(), values, aggregates);
@@ -79,16 +80,10 @@ final class Grouping {
     if (key != null) {
       return key;
     }
-    // Computed again from other keys, it would be NULL in other sets than its own key is.
-    if (hasSubqueryKey && (sets.sets().size() > 1 || !isGrouped(expr))) {
-      List<Expr> alike =
-          sets.keys().stream().filter(each -> subqueries.areWrittenAlike(expr, each)).toList();
-      if (alike.size() > 1 && sets.sets().size() > 1) {
-        throw SqlException.unsupported("a subquery that is repeated in grouping sets");
-      }
-      if (!alike.isEmpty()) {
-        return rewrite(alike.getFirst());
-      }
+    // Computed again from other keys, it could be NULL in other sets than its own key is.
+    Optional<Expr> own = subqueries.copyOf(expr, subqueryKeys);
+    if (own.isPresent() && (!isGrouped(expr) || Exprs.anyMatch(expr, this::isMissingFromASet))) {
+      return rewrite(own.get());
     }
     if (HiddenParts.isMark(expr)) {
       Expr part = expr.children().getFirst();
@@ -97,7 +92,7 @@ final class Grouping {
           : rewrite(expr.children().getLast());
     }
     if (Aggregates.isGrouping(expr)) {
-      return missing(expr.children());
+      return missing(Expr.map(expr.children(), this::asKey));
     }
     if (expr instanceof ColumnRef column && input.contains(column)) {
       return mergedValueOf(column)
@@ -110,6 +105,15 @@ final class Grouping {
                   input.nameOf(column).orElseThrow()));
     }
     return expr.mapChildren(this::rewrite);
+  }
+
+  private Expr asKey(Expr expr) {
+    return subqueries.copyOf(expr, subqueryKeys).orElse(expr);
+  }
+
+  private boolean isMissingFromASet(Expr expr) {
+    Expr key = asKey(expr);
+    return sets.keys().contains(key) && !common.contains(key);
   }
 
   /** Returns what a column of USING is made of. No table has such a column. */

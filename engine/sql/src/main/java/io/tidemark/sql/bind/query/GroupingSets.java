@@ -7,13 +7,16 @@ import io.tidemark.sql.grammar.SqlParser.GroupByContext;
 import io.tidemark.sql.grammar.SqlParser.GroupItemContext;
 import io.tidemark.sql.grammar.SqlParser.GroupKeysContext;
 import io.tidemark.sql.logical.Exprs;
+import io.tidemark.sql.subquery.Subqueries;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +31,31 @@ record GroupingSets(List<List<Expr>> sets) {
     return clause != null && clause.groupItem().stream().anyMatch(item -> item.kind != null);
   }
 
-  static GroupingSets of(@Nullable GroupByContext clause, Function<ExpressionContext, Expr> bind) {
+  static GroupingSets of(@Nullable GroupByContext clause, Function<ExpressionContext, Expr> bind, Subqueries subqueries) {
     List<List<Expr>> sets = ONE_EMPTY_SET;
     if (clause == null) {
       return new GroupingSets(sets);
     }
+    Function<ExpressionContext, Expr> keyOf =
+        occurIn(clause) ? bind.andThen(firstCopies(subqueries)) : bind;
     for (GroupItemContext item : clause.groupItem()) {
-      sets = product(sets, setsOf(item, bind));
+      sets = product(sets, setsOf(item, keyOf));
     }
     Set<Set<Expr>> seen = new HashSet<>();
     return new GroupingSets(
         sets.stream().filter(set -> clause.distinct == null || seen.add(Set.copyOf(set))).toList());
+  }
+
+  /** Each mention of a subquery is bound anew, but all are one key. */
+  private static UnaryOperator<Expr> firstCopies(Subqueries subqueries) {
+    List<Expr> firsts = new ArrayList<>();
+    return key -> {
+      Optional<Expr> first = subqueries.copyOf(key, firsts);
+      if (first.isEmpty() && Subqueries.occurIn(key)) {
+        firsts.add(key);
+      }
+      return first.orElse(key);
+    };
   }
 
   private static List<List<Expr>> setsOf(
