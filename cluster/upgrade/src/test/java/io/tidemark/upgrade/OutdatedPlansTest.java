@@ -34,7 +34,8 @@ class OutdatedPlansTest {
     String view =
         """
         CREATE MATERIALIZED VIEW %s AS SELECT count(*) FROM t
-        GROUP BY GROUPING SETS ((SELECT max(n) FROM t), ((%s), n))""";
+        GROUP BY GROUPING SETS ((SELECT max(n) FROM t), ((%s), n))\
+        """;
     Catalog catalog =
         new OldCluster()
             .run("CREATE TABLE t (n int)")

@@ -31,7 +31,10 @@ record GroupingSets(List<List<Expr>> sets) {
     return clause != null && clause.groupItem().stream().anyMatch(item -> item.kind != null);
   }
 
-  static GroupingSets of(@Nullable GroupByContext clause, Function<ExpressionContext, Expr> bind, Subqueries subqueries) {
+  static GroupingSets of(
+      @Nullable GroupByContext clause,
+      Function<ExpressionContext, Expr> bind,
+      Subqueries subqueries) {
     List<List<Expr>> sets = ONE_EMPTY_SET;
     if (clause == null) {
       return new GroupingSets(sets);

@@ -93,7 +93,8 @@ final class SelectBinder {
     TargetList targets = new TargetList(written, expressions, binding.typing());
     List<SortItem> writtenOrder = ordering.items(key -> targets.sortValue(key, "ORDER BY"));
     GroupingSets sets =
-        GroupingSets.of(select.groupBy(), key -> targets.groupValue(key, from.names()), binding.subqueries());
+        GroupingSets.of(
+            select.groupBy(), key -> targets.groupValue(key, from.names()), binding.subqueries());
     HiddenParts hidden = HiddenParts.of(sets, binding);
     List<OutputColumn> outputs =
         OutputColumn.withValues(written, Expr.map(OutputColumn.values(written), hidden::marked));
