@@ -80,3 +80,19 @@ The same command with `--seconds 600` and the seed 7833859017171415647 ran once,
 | Restore | It lost 2.4 s, and answered after 40 s. |
 
 One target was missed: outside the spike and the faults, point queries had a p99 of 19 ms, against 10. Beside the hopeless view, freshness had a p99 of 2.2 s (B36).
+
+## At 800,000 events a second
+
+The short day above ran with `--rate 800000 --keys 6400000 --connections 2560 --patience 200`, for 0.4.0 and 3e4c1e3a in turn. The host was busy, and I had limited each run to 540 s, which cut three short during their checks.
+
+| | 0.4.0, run 1 | Run 2 | Run 3 | 3e4c1e3a, run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Wait for the host's CPUs, s | 4,236 | 598 | 359 | 918 | 920 | 583 |
+| Events/s | 501,649 | 799,082 | 800,442 | 795,970 | 799,717 | 796,589 |
+| CPU seconds per million events | 24.66 | 17.86 | 17.03 | 18.40 | 17.85 | 17.43 |
+| Freshness p90 / p99, s | 80.4 / 88.0 | 2.2 / 9.6 | 2.2 / 9.9 | 6.7 / 10.2 | 5.1 / 10.8 | 4.5 / 9.8 |
+| Queries' p99, ms | 1,356 | 81 | 23 | 76 | 67 | 89 |
+| Checks | Cut short | Whole | Whole | Cut short | Whole | Cut short |
+
+No answer was wrong. The whole run of 3e4c1e3a checked 70,566,724 rows, both topics and the restore. Neither build kept its freshness, so **500,000 is the highest rate tried that holds.**
+Apart from the disturbed first run, the fixes' p90 of freshness is at least twice the release's. Their runs also waited longer for the host, and the cause was not traced.

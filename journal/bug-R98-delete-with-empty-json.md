@@ -1,4 +1,4 @@
-# A delete was rejected for the empty string in its `jsonb` column
+# R98: a delete was rejected for the empty string in its `jsonb` column
 
 **Found by** a tester with a real Debezium.
 

@@ -1,4 +1,4 @@
-# A sink fenced another program's producer
+# R109: a sink fenced another program's producer
 
 **Found by** a model that read the fix of [R18](bug-R18-topic-loses-records.md).
 

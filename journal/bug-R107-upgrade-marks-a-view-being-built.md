@@ -1,4 +1,4 @@
-# The upgrade marked a right view that was being built with its function
+# R107: the upgrade marked a right view that was being built with its function
 
 **Found** among the untraced leads of [the tested parts](tested-parts.md).
 

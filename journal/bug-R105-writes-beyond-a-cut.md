@@ -1,4 +1,4 @@
-# A gateway in a zone that was left out confirmed no write
+# R105: a gateway in a zone that was left out confirmed no write
 
 **Found by** a tester of cuts between zones, as a lead.
 

@@ -1,4 +1,4 @@
-# A step of the clocks made live partitions idle
+# R99: a step of the clocks made live partitions idle
 
 **Found by** a tester of the core, with libfaketime.
 

@@ -1,4 +1,4 @@
-# A key that moved to another partition within a millisecond kept its older row
+# R97: a key that moved to another partition within a millisecond kept its older row
 
 **Found by** a tester with a real Debezium.
 
@@ -8,6 +8,6 @@
 
 **Fix.** `PartialUpdates` breaks such a tie by the two changes' positions, if they have an order.
 
-**What is left.** A record without a position, such as a bare tombstone, still goes by its partition's number. Rows that were stored earlier stay until their next change or a snapshot.
+**What is left.** A record without a position, such as a bare tombstone, still goes by its partition's number (`sources/tombstone-loses-a-tie-of-times.py`). A delete and a new insert in one millisecond give the same two records, so no order is right for both. To call the key unknown in every tie was not built. Rows that were stored earlier stay until their next change or a snapshot.
 
 **Test.** `RepeatedChangesTest`, which was seen to fail first.

@@ -1,4 +1,4 @@
-# A node that was stopped in order halted with status 70
+# R106: a node that was stopped in order halted with status 70
 
 **Found by** an author of other fixes, in one log of a `cluster down`.
 
