@@ -5,10 +5,16 @@ final class Intake {
   private static final long LEAST_EVENTS = 4096;
 
   private long events;
+  private long total;
   private long fewEpochs = LEAST_EVENTS;
 
   synchronized void add(int read) {
     events += read;
+    total += read;
+  }
+
+  synchronized long total() {
+    return total;
   }
 
   /** Begins an epoch. The measure falls slowly, since some epochs only wait for other sources. */

@@ -29,6 +29,7 @@ final class SourcePosition implements AutoCloseable {
   final PollPace pace = new PollPace();
   final Intake intake = new Intake();
 
+  private final Reach reach = new Reach();
   private final Connectors connectors;
   private final Runnable onArrival;
   private Relation.Source source;
@@ -228,10 +229,13 @@ final class SourcePosition implements AutoCloseable {
   }
 
   synchronized Unread unread() {
-    return new Unread(
-        oldestUnreadMillis(),
-        reader == null ? SourceReader.UNLIMITED : reader.millisAfter(intake.fewEpochs()),
-        reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * intake.fewEpochs()));
+    long events = intake.fewEpochs();
+    Unread guess =
+        new Unread(
+            oldestUnreadMillis(),
+            reader == null ? SourceReader.UNLIMITED : reader.millisAfter(events),
+            reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * events));
+    return reach.correct(guess, events, intake.total());
   }
 
   synchronized long oldestUnreadMillis() {
