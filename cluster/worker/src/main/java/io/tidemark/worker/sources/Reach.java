@@ -6,7 +6,7 @@ import io.tidemark.protocol.Unread;
 /**
  * Corrects a reader's guess of the time up to which it has a few epochs' input. Other sources wait
  * at that time. Late records and unfetched partitions make it too early, and all would then crawl.
- * So each guess that is passed after far fewer events widens a least span for the next ones.
+ * So each guess that is passed after fewer events widens a least span for the next ones.
  */
 final class Reach {
   private static final long FIRST_SPAN_MILLIS = 1000;
@@ -41,21 +41,23 @@ final class Reach {
       spanMillis = spanAfter(total - claim.totalBefore);
       claim = NONE;
     }
-    // A span that grew over sparse records must not pass the dense ones that have been fetched.
+    // A span that grew over sparse records must end halfway to twice as many that are fetched.
     long leastMillis =
-        Math.min(
-            Math.min(oldestMillis, SourceReader.UNLIMITED - spanMillis) + spanMillis,
-            guess.fullMillis());
+        (long) Math.min((double) oldestMillis + spanMillis, halfway(guess));
     long nearMillis = Math.max(guess.nearMillis(), leastMillis);
     if (nearMillis < claim.millis) {
-      claim = new Claim(nearMillis, events / 2, total);
+      claim = new Claim(nearMillis, events, total);
     }
     return new Unread(oldestMillis, nearMillis, guess.fullMillis());
   }
 
+  private static double halfway(Unread guess) {
+    return ((double) guess.oldestMillis() + guess.fullMillis()) / 2;
+  }
+
   private long spanAfter(long read) {
     if (read >= claim.events) {
-      return spanMillis / 2;
+      return read > 2 * claim.events ? spanMillis / 2 : spanMillis;
     }
     long growth = Math.clamp(claim.events / Math.max(1, read), 2, MOST_GROWTH);
     return Math.clamp(growth * spanMillis, FIRST_SPAN_MILLIS, Long.MAX_VALUE / (2 * MOST_GROWTH));

@@ -21,7 +21,7 @@ class ReachTest {
       epoch(oldest -> oldest);
     }
     for (int epoch = 0; epoch < 100; epoch++) {
-      assertThat(epoch(oldest -> oldest)).isBetween(EVENTS / 4, EVENTS);
+      assertThat(epoch(oldest -> oldest)).isBetween(EVENTS, 2 * EVENTS);
     }
   }
 
@@ -33,13 +33,13 @@ class ReachTest {
   }
 
   @Test
-  void aSpanEndsWhereEnoughIsKnownToWait() {
+  void aSpanEndsHalfwayToWhereTwiceAsMuchIsKnownToWait() {
     for (int epoch = 0; epoch < 8; epoch++) {
       epoch(oldest -> oldest);
     }
     long oldest = read * GAP;
 
-    Unread report = reach.correct(new Unread(oldest, oldest, oldest + 5), EVENTS, read);
+    Unread report = reach.correct(new Unread(oldest, oldest, oldest + 10), EVENTS, read);
 
     assertThat(report.nearMillis()).isEqualTo(oldest + 5);
   }
