@@ -331,6 +331,9 @@ final class SourceAlignment {
       if (unread.fullMillis() >= oldestMillis && unread.fullMillis() < horizon) {
         cut = cut.narrowedTo(unread);
         horizon = cut.horizonMillis;
+      } else if (group.size() > 1 && unread.nearMillis() != SourceReader.UNLIMITED) {
+        // Permits keep the window small, and readers with too few buffers crawl in a small one.
+        horizon = Math.max(horizon, unread.nearMillis());
       }
       long lagMillis = Math.max(cut.windowMillis, behindMillis);
       if (group.size() == 1
