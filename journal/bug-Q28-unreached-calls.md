@@ -28,15 +28,14 @@ For that reason a subquery that reads a source at first got no filter, unless th
 | Load the events that the subquery's join has stored | None, but [joins cannot be loaded from](keeping-state.md#what-went-wrong-or-nearly). |
 | **Filter, except by aggregates that the subquery does not read** (built) | Changing such a condition needs history, as it does if the user filters in a subquery. A threshold on a total, which was the tester's find, stays free. |
 
-**Queries** now also test their copy by `now()`, `IN` and `[NOT] EXISTS` (`QueryDomains`), and so compute such a subquery twice. It must not be able to fail or to choose among ties, or the copy might lose a row that is needed.
-The test is `sql-lateral-spares-rows-that-subqueries-exclude.case`, whose first query was the expected failure.
-Views go without. There each test would be a further operator with state: every stored view of this kind would differ from its text and be marked, and could not be replaced without history.
-
 **What is left.** Such a subquery can still fail for a group that only that threshold excludes. Any `LATERAL` subquery can for a row
-that is excluded by a condition which the copy of the outer rows cannot take: one with any other subquery, in a view also those and `now()`, one on the far side of an outer join,
+that is excluded by a condition which the copy of the outer rows cannot take: one with a subquery or `now()`, one on the far side of an outer join,
 or one on a column in which a ranking's tied rows may differ.
 
 We took a further condition to be free. That holds for `size + size < 9`, but the plain `size < 3` needs history, as it did in 0.3.0.
 
 **Cost.** The conditions are computed twice. One is not used if it reads the time, another subquery, or a column of rows that a `LIMIT` or a ranking
 has chosen among ties. To change a `CASE` that guards such a subquery needs history.
+
+**Tried and undone.** Queries also tested their copy by `now()`, `IN` and `[NOT] EXISTS`. A tester found that the copy then scanned the whole table of an `IN`, so that a query of 0.01 s took 1 s.
+Rows that arithmetic or a second `LATERAL` excluded still failed. That was worse than the error. In a view each such test would be a further operator with state, so every stored view of this kind would be marked.

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 
 /**
  * Keeps a correlated subquery from failing for outer rows that do not need it. It is computed for
@@ -28,35 +27,22 @@ public final class Domains {
     if (conditions.isEmpty() || join.kind() == Rel.JoinKind.FULL) {
       return join;
     }
-    boolean countsEvents =
-        anyOwn(join.right(), LogicalNodes.columns(join.left()), Domains::isEvents);
-    return mapKeys(
-        join,
-        keys ->
-            filtered(
-                keys.input(),
-                join.left(),
-                conditions,
-                countsEvents ? unusedTotals(keys) : Set.of(),
-                Domains::readsTime));
-  }
-
-  /** Does the same for a plan in which the time stands still. */
-  static LogicalNode.Join narrowedAtOneTime(LogicalNode.Join join, List<Expr> conditions) {
-    return mapCopies(join, copy -> filtered(copy, join.left(), conditions, Set.of(), _ -> false));
-  }
-
-  /** Replaces the copies of a join's left rows, if its right side can fail for them. */
-  static LogicalNode.Join mapCopies(LogicalNode.Join join, UnaryOperator<LogicalNode> newCopy) {
-    return mapKeys(join, keys -> newCopy.apply(keys.input()));
-  }
-
-  private static LogicalNode.Join mapKeys(
-      LogicalNode.Join join, Function<LogicalNode.Extend, LogicalNode> newCopy) {
     Set<ColumnRef> outer = LogicalNodes.columns(join.left());
+    boolean countsEvents = anyOwn(join.right(), outer, Domains::isEvents);
     return anyOwn(join.right(), outer, Domains::mayFail)
         ? new LogicalNode.Join(
-            join.kind(), join.left(), mapDomains(join.right(), outer, newCopy), join.conditions())
+            join.kind(),
+            join.left(),
+            mapDomains(
+                join.right(),
+                outer,
+                keys ->
+                    filtered(
+                        keys.input(),
+                        join.left(),
+                        conditions,
+                        countsEvents ? unusedTotals(keys) : Set.of())),
+            join.conditions())
         : join;
   }
 
@@ -74,7 +60,7 @@ public final class Domains {
             || LogicalNodes.inputs(node).stream().anyMatch(input -> anyOwn(input, outer, test)));
   }
 
-  static boolean mayFail(LogicalNode node) {
+  private static boolean mayFail(LogicalNode node) {
     return LogicalNodes.expressions(node).anyMatch(Failures::arePossible);
   }
 
@@ -116,30 +102,21 @@ public final class Domains {
   }
 
   private static LogicalNode filtered(
-      LogicalNode copy,
-      LogicalNode left,
-      List<Expr> conditions,
-      Set<ColumnRef> ignoredTotals,
-      Predicate<Expr> varies) {
+      LogicalNode copy, LogicalNode left, List<Expr> conditions, Set<ColumnRef> ignoredTotals) {
     Set<ColumnRef> columns = LogicalNodes.columns(copy);
     List<Expr> tests = new ArrayList<>();
     for (Expr written : conditions) {
       Expr condition = overCopy(written, left, columns);
+      // Among rows that tie, the copy is only known to agree with the left on the outer values.
       if (Exprs.readsOnly(condition, columns)
-          && !varies.test(condition)
-          && !Exprs.anyMatch(condition, Domains::hasEffect)
+          && !Exprs.anyMatch(condition, Domains::varies)
           && Collections.disjoint(
               ignoredTotals, totalsBehind(copy, Exprs.columns(List.of(condition))))
-          && agreesOn(copy, Exprs.columns(List.of(condition)))) {
+          && Sorts.withoutTies(copy, Exprs.columns(List.of(condition))).equals(copy)) {
         tests.add(needed(condition));
       }
     }
     return LogicalNodes.filter(copy, tests);
-  }
-
-  /** Among rows that tie, the copy is only known to agree with the left on the outer values. */
-  static boolean agreesOn(LogicalNode copy, Set<ColumnRef> columns) {
-    return Sorts.withoutTies(copy, columns).equals(copy);
   }
 
   /** Writes out the computed columns that the copy goes without. */
@@ -157,14 +134,9 @@ public final class Domains {
     };
   }
 
-  /** Returns whether a condition calls {@code now()}. */
-  public static boolean readsTime(Expr condition) {
-    return Exprs.anyMatch(
-        condition, expr -> expr instanceof Expr.Call call && call.function().equals("now"));
-  }
-
-  private static boolean hasEffect(Expr expr) {
-    return expr instanceof Expr.Call call && SessionFunctions.hasEffect(call.function());
+  private static boolean varies(Expr expr) {
+    return expr instanceof Expr.Call call
+        && (call.function().equals("now") || SessionFunctions.hasEffect(call.function()));
   }
 
   /** A row whose condition fails stays in, and raises that error on the left. */

@@ -9,7 +9,6 @@ import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.InputOrder;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
-import io.tidemark.sql.logical.QueryDomains;
 import io.tidemark.sql.logical.WindowTies;
 import java.util.List;
 
@@ -22,7 +21,7 @@ public final class Optimizer {
     return FilterGuards.apply(
         WrittenFormTies.apply(
             Lowering.lower(
-                SealedViews.apply(pushed(QueryDomains.narrowed(folded(node)), outputs)),
+                SealedViews.apply(pushed(node, outputs)),
                 Expr.map(outputs, ConstantFolding::fold))),
         Failures::arePossible);
   }
@@ -32,7 +31,7 @@ public final class Optimizer {
    * it is compiled, since they depend on the release that made the view.
    */
   public static Rel optimizeView(LogicalNode node, List<Expr> outputs, ColumnIds ids) {
-    LogicalNode pushed = pushed(folded(node), outputs);
+    LogicalNode pushed = pushed(node, outputs);
     LogicalNode bounded = SharedRankings.bound(pushed, ids);
     return UnboundedRankings.asWindows(
         Lowering.lower(
@@ -40,11 +39,9 @@ public final class Optimizer {
             Expr.map(outputs, ConstantFolding::fold)));
   }
 
-  private static LogicalNode folded(LogicalNode node) {
-    return LogicalNodes.mapExpressions(InputOrder.withoutNotes(node), ConstantFolding::fold);
-  }
-
-  private static LogicalNode pushed(LogicalNode folded, List<Expr> outputs) {
+  private static LogicalNode pushed(LogicalNode node, List<Expr> outputs) {
+    LogicalNode folded =
+        LogicalNodes.mapExpressions(InputOrder.withoutNotes(node), ConstantFolding::fold);
     return PredicatePushdown.push(WindowTies.ofCopies(folded, Exprs.columns(outputs)), List.of());
   }
 }

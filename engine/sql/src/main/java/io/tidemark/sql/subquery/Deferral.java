@@ -9,7 +9,6 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.sql.logical.ColumnIds;
-import io.tidemark.sql.logical.Domains;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.Failures;
 import io.tidemark.sql.logical.LogicalNode;
@@ -132,7 +131,7 @@ final class Deferral {
     conditions.addAll(
         Exprs.take(risky, c -> isKey(c) && (Exprs.readsOnly(c, inner) ? joins : !keyed)));
     // A view keeps its conditions on the time only in their own form.
-    conditions.addAll(Exprs.take(risky, Domains::readsTime));
+    conditions.addAll(Exprs.take(risky, Deferral::readsTime));
     rows = LogicalNodes.filter(rows, conditions);
     if (!risky.isEmpty()) {
       Expr all = Exprs.and(Expr.map(risky, Deferral::isTrue));
@@ -140,6 +139,11 @@ final class Deferral {
           LogicalNodes.filter(rows, List.of(Exprs.coalesce(Failures.valueOrNull(all), Exprs.TRUE)));
       addRowError(Failures.errorOf(all));
     }
+  }
+
+  private static boolean readsTime(Expr condition) {
+    return Exprs.anyMatch(
+        condition, e -> e instanceof Expr.Call call && call.function().equals("now"));
   }
 
   private static Expr isTrue(Expr condition) {
@@ -157,7 +161,7 @@ final class Deferral {
     if (!(condition instanceof Expr.Call call)
         || !Exprs.isEquality(call)
         || isOuter.test(call)
-        || Domains.readsTime(call)) {
+        || readsTime(call)) {
       return condition;
     }
     return call.mapChildren(side -> {
