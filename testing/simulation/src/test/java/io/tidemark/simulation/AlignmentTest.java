@@ -83,6 +83,25 @@ class AlignmentTest {
   }
 
   @Test
+  void aSparseHistoryIsReadInFewEpochs() {
+    define("ALTER SOURCE wires PAUSE");
+    define("ALTER SOURCE cheques PAUSE");
+    simulation.runFor(Duration.ofSeconds(2));
+    long firstMillis = nowMillis() - 20_000 * HOUR_MILLIS;
+    for (int hours = 0; hours < 20_000; hours++) {
+      wires.append(0, firstMillis + hours * HOUR_MILLIS, 1, 2, 3L);
+      cheques.append(0, firstMillis + hours * HOUR_MILLIS, 1, 2, 3L);
+    }
+    define("ALTER SOURCE wires RESUME");
+    define("ALTER SOURCE cheques RESUME");
+    simulation.runFor(Duration.ofSeconds(1));
+
+    // A window that starts at a second takes over twenty cuts to span a hundred hours.
+    assertThat(bank.oldestUnread(offsets(), "cheques"))
+        .isGreaterThan(firstMillis + 100 * HOUR_MILLIS);
+  }
+
+  @Test
   void norMayALightPartitionOfTheWiresRunAheadOfTheCheques() {
     simulation.nodes().forEach(SimulatedNode::kill);
     simulation.runFor(Duration.ofSeconds(BUSY_SECONDS));

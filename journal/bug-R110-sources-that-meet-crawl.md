@@ -1,0 +1,16 @@
+# R110: sources that meet in a view crawled through a backlog
+
+**Found by** a tester of R94's fixes, which had caused it. Release 0.4.0 does not have it.
+
+**How it showed.** Two sources read about one batch an epoch if 10 to 30% of their records were late. So they did with true times, in a backlog of 48 partitions that did not fit the fetch buffers.
+Minutes passed where 0.4.0 took seconds. No count was wrong.
+
+**Causes.** Each source waits at the time up to which the other guesses that it has a few epochs' input. One late batch, or one partition without a buffer, made that guess far too early.
+Those waits also kept the cut's window small, and in a small window the partitions kept taking each other's buffers.
+
+**Fix.** `Reach` checks each guess against the events that were then read. After one that stood for too few, the next ones cover a least span, which grows until they stand for enough.
+The cut of sources that meet reaches at least to the earliest of their guesses.
+
+**Not enough at first.** Doubling the span took dozens of epochs. Aiming at half of the guessed events kept the intake at its floor. With both mended, the large backlog still crawled, and only a trace of each cut showed the window.
+
+**Test.** `ReachTest`, and `AlignmentTest.aSparseHistoryIsReadInFewEpochs`.
