@@ -42,8 +42,7 @@ final class Reach {
       claim = NONE;
     }
     // A span that grew over sparse records must end halfway to twice as many that are fetched.
-    long leastMillis =
-        (long) Math.min((double) oldestMillis + spanMillis, halfway(guess));
+    long leastMillis = (long) Math.min((double) oldestMillis + spanMillis, halfway(guess));
     long nearMillis = Math.max(guess.nearMillis(), leastMillis);
     if (nearMillis < claim.millis) {
       claim = new Claim(nearMillis, events, total);
