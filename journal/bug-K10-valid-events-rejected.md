@@ -23,3 +23,4 @@ unambiguous string made the verdict depend on the order in which lanes decode, a
 **Not chosen.** The column's precision could rule the bytes out, since eight digits are at least 13 as base64. But the origin may have a larger scale than the column, and the value would then be wrong.
 
 **What is left.** A lone `"1200"` is 1200 from a connector that writes strings, and -26590.20 from one that writes bytes. It is rejected, and the reason names the option.
+A tester of the narrowing saw one consequence, once: an insert with a second decimal is accepted, its delete with only the key `"1400"` is rejected, and the row stays.
