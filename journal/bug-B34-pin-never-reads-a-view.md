@@ -23,4 +23,4 @@ The leader does not check again: it would judge the same commit record and catal
 **What the fix broke.** A tester of it found two regressions.
 
 - `tidemark backup` renewed its pin every 500 pages with a bare `pin_epoch()`, and so failed beside a view that is behind. It now uses its first statement again, and does so on the first page too, so that `BackupTest` takes that path.
-- A pin counted any large write as its obstacle, so refused pins held up loads of unrelated tables. Now only a write to a table with views counts, and none while another table's view is behind. That has no test of its own yet.
+- A pin counted any large write as its obstacle, so refused pins held up loads of unrelated tables. Now only a write to a table with views counts, and none while another table's view is behind. `PinsBesideLargeWritesTest` shows both, and failed in both with the old rule.

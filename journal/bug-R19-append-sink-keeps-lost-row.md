@@ -9,7 +9,7 @@
 **Fix.** `SwitchGuard` runs the check on each of those epochs before it commits. One that fails it runs again with the new version, so the row is never sent.
 A negative row that release 0.4.0 has left in an outbox now stops the sink.
 
-**Test.** `AppendingSinkSwitchTest`. The stop has none.
-With the guard taken out later, the test failed because that stop took effect.
+**Test.** `AppendingSinkSwitchTest`. `SinkTransactionTest` gives the stop an outbox with a negative row, and failed without it.
+With the guard taken out later, the first test failed because that stop took effect.
 
 **Cost.** A rollback, when such an event comes in those epochs.

@@ -26,4 +26,4 @@ If they miss each other, their two lists are the sides. The smaller is left out,
 All 44 cases then passed, and `ZoneCutTest` keeps seven. The tester's script fails only in some runs, so its own cause is not proven. The survey costs its connections for as long as a cut lasts.
 
 **A tester of that change** found two more forms. With two workers cut from three, a shard kept its two far replicas in sync for want of others, so none was rebuilt. They are now dropped (`aShardWithTwoReplicasBeyondTheCutGetsAnother`).
-And a cut that moved to another link stalled for 11 s, since the first one's worker was still left out. A new cut now pardons it, which has no test in the project.
+And a cut that moved to another link stalled for 11 s, since the first one's worker was still left out. A new cut now pardons it. `ReliableWorkersTest` checks that rule, though not the stall, and failed without it.

@@ -11,3 +11,5 @@
 The first cause comes from reading and a unit test. The run on 1,000 workers was not repeated.
 
 **Left.** Staleness is an upper bound. In a long backlog of 1,000 partitions it can still be an eighth too high.
+That is not listed as a bug. The manual gives the display no precision, and promises only that `max_staleness` lets no staler answer pass, which an upper bound keeps.
+Samples are thinned only once 16 wait at that size, which takes a backlog of 3 s. In such a backlog, a `max_staleness` just above the true figure can refuse a query.

@@ -8,4 +8,4 @@
 
 **Fix.** Debezium's own fields keep their names and values, whatever column they fill. In Avro such an alias had hidden the flag, so the same holds there.
 
-**Test.** `protobuf-renames.case`. The change to Avro has none.
+**Test.** `protobuf-renames.case`, and `avro-aliases.case`, in which the deleted row stayed without the change to Avro.

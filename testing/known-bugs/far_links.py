@@ -1,10 +1,10 @@
 """Three nodes whose links pass through proxies. `delays` holds each node's distance from the others, in seconds.
-`rates` holds how many bytes a second each connection to a node carries.
+`rates` holds how many bytes a second each connection to a node carries. `cuts` holds the pairs of nodes, as sets, between which nothing passes.
 """
 import contextlib, queue, re, socket, threading, time
 from rig import HOST, Session, SqlError, exactly, until
 
-delays, rates = {}, {}
+delays, rates, cuts = {}, {}, []
 
 
 def aside(work, *arguments):
@@ -21,6 +21,8 @@ def carry(source, target, ends, first=b""):
     def deliver():
         while (item := pending.get())[1]:
             time.sleep(max(0, item[0] - time.monotonic()))
+            while set(ends) in cuts:
+                time.sleep(0.05)
             target.sendall(item[1])
         target.shutdown(socket.SHUT_RDWR)
 

@@ -1,0 +1,66 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.PriorVersion;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A waiting pin holds new large writes back only if one of them is what it waits for. */
+class PinsBesideLargeWritesTest extends GatewayFixture {
+  /** A pin tells the shard at every tenth look. */
+  private static final int LOOKS = 15;
+
+  private static final Relation OTHER_VIEW = view(1002, FakeCluster.NUMBERS);
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, NONE, true",
+    "true, BURST, true",
+    "true, BEHIND, false",
+    "false, BURST, false"
+  })
+  void writesGiveWayOnlyIfThatHelps(boolean tableHasView, Trouble ofOtherView, boolean giveWay)
+      throws Exception {
+    List<Relation> relations = new ArrayList<>(List.of(FakeCluster.NUMBERS, FakeCluster.NOTES, OTHER_VIEW));
+    if (tableHasView) {
+      relations.add(view(1003, FakeCluster.NOTES));
+    }
+    cluster.catalog = new Catalog(2, 1004, relations);
+    ViewError lock =
+        ViewError.largeWrites(FakeCluster.NOTES.id(), 1).withPrior(new PriorVersion(0, List.of()));
+    cluster.errors =
+        switch (ofOtherView) {
+          case NONE -> List.of(lock);
+          case BURST -> List.of(lock, ViewError.bursts(OTHER_VIEW.id(), 1));
+          case BEHIND -> List.of(lock, ViewError.storedInput(OTHER_VIEW.id(), 1));
+        };
+
+    long before = cluster.epoch.get();
+    client.message('Q', "SELECT pin_epoch()").send();
+    until(() -> cluster.epoch.get() > before + LOOKS);
+    cluster.errors = List.of();
+
+    assertThat(client.untilReady()).contains("SELECT 1");
+    assertThat(!cluster.writes.isEmpty()).isEqualTo(giveWay);
+  }
+
+  enum Trouble {
+    NONE,
+    BURST,
+    BEHIND
+  }
+
+  private static Relation view(int id, Relation input) {
+    Rel scan = new Rel.Scan(input.id(), List.of());
+    return new Relation.View(new RelationId(id), "v" + id, List.of(), "", scan, Map.of(), false);
+  }
+}
