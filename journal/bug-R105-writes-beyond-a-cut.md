@@ -18,5 +18,5 @@ Before the fix, the four that write failed on the one that was left out. Afterwa
 If it cannot reach the leading coordinator, its DDL and pins fail too. Every statement ended within 22 s.
 
 A tester of the fix showed that it covers only one of three zones' three pairs. With the leading coordinator on one side, the far gateway confirmed no write in 45 s, although the third node was in sync and reached both.
-The leader takes the far side for failed, so no commit stays overdue, no survey runs, and the lead stays where it is. No fix was tried, for lack of time.
+The leader takes the far side for failed, so no commit stays overdue, no survey runs, and the lead stays where it is. It was found too late for a fix to be tried.
 `gateway-cut-from-the-leader-confirms-no-write.py` is expected to fail. The guarantees had briefly listed this among the cluster's waits, which was a weaker promise and no fix.
