@@ -30,7 +30,8 @@ class PinsBesideLargeWritesTest extends GatewayFixture {
   })
   void writesGiveWayOnlyIfThatHelps(boolean tableHasView, Trouble ofOtherView, boolean giveWay)
       throws Exception {
-    List<Relation> relations = new ArrayList<>(List.of(FakeCluster.NUMBERS, FakeCluster.NOTES, OTHER_VIEW));
+    List<Relation> relations =
+        new ArrayList<>(List.of(FakeCluster.NUMBERS, FakeCluster.NOTES, OTHER_VIEW));
     if (tableHasView) {
       relations.add(view(1003, FakeCluster.NOTES));
     }
