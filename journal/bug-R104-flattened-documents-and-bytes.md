@@ -6,19 +6,12 @@
 
 **Cause.** Only `envelope = 'debezium'` let the columns' types stand in for a schema. A flattened row was read as any producer's JSON.
 
-**Fix.** `FlattenedValues` spells both out in a row that has one of Debezium's added fields, or in an upsert that has its headers. A string that is no JSON
-or no base64 stays as it is, as do the strings in MongoDB's documents. Bytes that may be hexadecimal are rejected, as in a change event.
+**Tried and undone.** We decoded both in any row that had one of Debezium's added fields or headers. A tester of that found three faults:
 
-**Test.** `debezium-flattened-without-schema.case` and `EnvelopeTest`. The first attempt left the document `true` a string, since the scanner for fields needs a byte after a literal.
+- Other producers write `__deleted` too, as the manual suggests. Their string `"12345"` silently became a number, and their bytes `test` were taken for base64.
+- Debezium's outbox router sends an application's own JSON under Debezium's headers, with the same result.
+- After an upgrade, an old view and a new one disagreed about the same events.
 
-**Not chosen.** All of a change event's rules, since a number for a date counts days in PostgreSQL's rows and milliseconds in MongoDB's. Such numbers are still rejected.
+**Why no rule is left.** `{"id":1,"doc":"{\"a\": 1}"}` is Debezium's document, and byte for byte another producer's string, which the manual promises to keep. The fields and headers do not tell them apart.
 
-**Cost.** In a source with such a column, events with Debezium's fields are read one at a time. A producer that copies those fields or headers, and means
-a string such as `"12"` for a `jsonb`, now gets the number.
-
-**What is left.**
-
-- Without a field or a header, `{"id":1,"doc":"{\"a\": 1}"}` is Debezium's document, and byte for byte another producer's string. The manual promises that
-  producer its string, so no reading is right for both. The same holds for `"YWJj"`. `testing/known-bugs/sources/flattened-document-without-a-sign-is-a-string.case` shows it.
-- A source without a primary key decodes runs of values without their headers, so only fields count there. That could be fixed, and was not tried.
-- A key is read as before, because rows are stored under it and a bare tombstone must find them.
+**Test.** The expected failure `sources/flattened-document-is-a-string.case`.

@@ -94,11 +94,6 @@ public enum BinaryText {
     return PREFIXED_HEX.matcher(text).matches();
   }
 
-  /** Returns whether a string is base64 with all of its padding. */
-  public static boolean isWholeBase64(String text) {
-    return text.length() % 4 == 0 && isBase64(text);
-  }
-
   private static boolean isBase64(String text) {
     int rest = text.length() % 4;
     boolean mayLackPadding = rest > 1 && text.length() >= TELLING_BASE64_CHARS;

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
  * @param schemasTellRows whether a record's schema, and not its JSON, shows if it is an envelope
  * @param opensNamesakes false for a source from before {@code key_version = '5'}, whose only column
  *     may take Kafka Connect's {@code payload} whole although the row has a field of that name
- * @param isJson whether the records are JSON themselves, and not rewritten as that by a schema
  */
 public record DecodingRules(
     TimestampUnits timestampUnits,
@@ -42,8 +41,7 @@ public record DecodingRules(
     Set<String> apartFromKeys,
     Set<String> readAnew,
     boolean schemasTellRows,
-    boolean opensNamesakes,
-    boolean isJson) {
+    boolean opensNamesakes) {
   public static final DecodingRules DEFAULT = new DecodingRules(TimestampUnits.NONE);
 
   /** Makes the rules of a new source that has no other option. */
@@ -60,7 +58,6 @@ public record DecodingRules(
         Set.of(),
         Set.of(),
         false,
-        true,
         true);
   }
 
@@ -92,8 +89,7 @@ public record DecodingRules(
             .map(Column::name)
             .collect(Collectors.toSet()),
         options.text("format").equals("protobuf"),
-        keyVersion >= 5,
-        options.text("format").equals("json"));
+        keyVersion >= 5);
   }
 
   /**

@@ -4,12 +4,10 @@ import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import io.tidemark.types.Column;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 
 /** Finds the column that a JSON field belongs to, and what its name says about the event. */
 final class ColumnNames {
@@ -28,7 +26,6 @@ final class ColumnNames {
   private final Match unknown;
   private final int firstAdded;
   private final boolean rejectsAmbiguous;
-  private final boolean hasEncodedColumns;
   private final FieldMatcher matcher;
   private final Map<FieldMatcher.Found, Match> matches = new HashMap<>();
 
@@ -50,7 +47,6 @@ final class ColumnNames {
   ColumnNames(List<Column> columns, DecodingRules rules, List<Integer> primaryKey, int firstAdded) {
     matcher = new FieldMatcher(columns, rules);
     rejectsAmbiguous = rules.rejectsAmbiguous();
-    hasEncodedColumns = FlattenedValues.mayOccur(columns, rules);
     this.firstAdded = firstAdded;
     unknown = new Match(-1, columns.isEmpty() ? Wrappers.ROW : Wrappers.ANY | Wrappers.FOREIGN);
     for (int i = 0; i < columns.size(); i++) {
@@ -88,12 +84,6 @@ final class ColumnNames {
   /** Returns whether the source got a column by ADD COLUMN. */
   boolean isAdded(int column) {
     return column >= firstAdded;
-  }
-
-  /** Returns whether an event with some of these fields may have to be rewritten first. */
-  boolean mayNeedOpening(Set<String> fields) {
-    return fields.containsAll(WrappedRows.PARTS)
-        || (hasEncodedColumns && !Collections.disjoint(fields, FlattenedUpdates.ADDED_FIELDS));
   }
 
   Match find(String fieldName) {

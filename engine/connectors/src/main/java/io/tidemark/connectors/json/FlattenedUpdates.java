@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks for {@link UnsentArrays} in the rows that a field or a header shows to be Debezium's,
- * unless it also shows that they are no updates. Also tells MongoDB's updates that lack the
- * document.
+ * unless it also shows that they are no updates.
  */
 public final class FlattenedUpdates {
   public static final String OPERATION_FIELD = "__op";
@@ -42,9 +41,7 @@ public final class FlattenedUpdates {
           SNAPSHOT_FIELD);
 
   /** The values of a record's {@link #OPERATION_FIELD} and {@link #CONNECTOR_HEADER}. */
-  public record ChangeHeaders(@Nullable ByteBuffer operation, @Nullable ByteBuffer connector) {
-    static final ChangeHeaders NONE = new ChangeHeaders(null, null);
-  }
+  public record ChangeHeaders(@Nullable ByteBuffer operation, @Nullable ByteBuffer connector) {}
 
   private final OnDoubt onNullArray;
   private final UnsentArrays arrays;
@@ -106,45 +103,6 @@ public final class FlattenedUpdates {
         : UnsentValues.NONE;
   }
 
-  /**
-   * Returns why an event has only the changed fields of a document, or else null. Flattening puts
-   * the id after those, whereas MongoDB has it first in a whole document.
-   */
-  public static @Nullable String whyPartial(
-      byte[] bytes, int from, int end, ChangeHeaders headers) {
-    if (headers.connector != null && !valueOf(headers.connector).text().equals(MONGO)) {
-      return null;
-    }
-    JsonValue event = JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
-    Envelope members = event.envelope();
-    Envelope row = members == null ? null : members.unwrapped();
-    if (members == null || row == null || !isOfMongo(row, headers)) {
-      return null;
-    }
-    boolean isUpdate = saysUpdate(row, headers);
-    boolean mayUpdate =
-        isUpdate
-            || !(hasOperation(members, headers)
-                || row.field(Wrappers.DELETED_FIELD).text().equals("true"));
-    return mayUpdate && endsInId(members.isConnects() ? members.field("payload") : event, isUpdate)
-        ? "the update has only the changed fields: " + MongoDocuments.WHY_MISSING
-        : null;
-  }
-
-  /** An id alone counts only in an update, which has no changed field if it shortens an array. */
-  private static boolean endsInId(JsonValue row, boolean isUpdate) {
-    boolean[] counts = {isUpdate};
-    boolean[] endsInId = {false};
-    var _ =
-        row.forEachField((name, _) -> {
-          if (!name.startsWith("__")) {
-            endsInId[0] = counts[0] && name.equals(MongoDocuments.ID);
-          }
-          counts[0] = true;
-        });
-    return endsInId[0];
-  }
-
   private static boolean saysUpdate(Envelope row, ChangeHeaders headers) {
     return valueOf(headers.operation).text().equals("u")
         || row.field(OPERATION_FIELD).text().equals("u");
@@ -181,18 +139,6 @@ public final class FlattenedUpdates {
     Envelope row = event.unwrapped();
     return !valueOf(headers.operation).isNull()
         || (row != null && !row.field(OPERATION_FIELD).isNull());
-  }
-
-  /** Returns whether a field or a header shows that a row is Debezium's. */
-  static boolean showsOrigin(Envelope row, ChangeHeaders headers) {
-    return !headers.equals(ChangeHeaders.NONE)
-        || ADDED_FIELDS.stream().anyMatch(name -> !row.field(name).isNull());
-  }
-
-  /** Returns whether one of Debezium's rows may come from MongoDB. */
-  static boolean mayBeDocument(Envelope row, ChangeHeaders headers) {
-    return isOfMongo(row, headers)
-        || (connectorOf(row, headers).isNull() && !row.field(MongoDocuments.ID).isNull());
   }
 
   private static JsonValue valueOf(@Nullable ByteBuffer header) {

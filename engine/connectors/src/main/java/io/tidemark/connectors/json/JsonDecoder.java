@@ -1,7 +1,6 @@
 package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
-import io.tidemark.connectors.json.FlattenedUpdates.ChangeHeaders;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.OtherFields;
 import io.tidemark.plan.WantedColumns;
@@ -68,7 +67,6 @@ public final class JsonDecoder {
   private boolean wasCounted;
 
   private final WrappedRows wrapped;
-  private final FlattenedValues flattened;
   private int rows;
 
   /** Whether {@link #texts} are known to be UTF-8 with no NUL. */
@@ -110,7 +108,6 @@ public final class JsonDecoder {
     names = new ColumnNames(columns, values.rules(), primaryKey, firstAdded);
     wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
     wrapped = new WrappedRows(columns, values.rules(), names);
-    flattened = new FlattenedValues(columns, names, values.rules());
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
@@ -130,23 +127,18 @@ public final class JsonDecoder {
 
   /** Adds the event as a row and returns null, or returns why it cannot be read. */
   public @Nullable String add(byte[] bytes, int from, int end) {
-    return add(bytes, from, end, ChangeHeaders.NONE);
-  }
-
-  /** Also takes the record's headers, which may show that the event is Debezium's. */
-  public @Nullable String add(byte[] bytes, int from, int end, ChangeHeaders headers) {
     int start = RegistryHeader.skip(bytes, from, end);
     String problem = scan(bytes, start, end);
     if (problem != null) {
       return start == from || problem.equals(NULL_EVENT) ? problem : NOT_JSON_AFTER_HEADER;
     }
     Envelope members = wrapperIn(bytes, start, end);
+    if (members == null) {
+      return addIfRow(bytes, start, end);
+    }
     try {
-      JsonValue row =
-          members == null
-              ? flattened.spelled(bytes, start, end, headers, wasCounted)
-              : wrapped.rowOf(members, wasCounted);
-      return row == null ? addIfRow(bytes, start, end) : addUnwrapped(row.bytes, row.from, row.end);
+      JsonValue payload = wrapped.rowOf(members, wasCounted);
+      return addUnwrapped(payload.bytes, payload.from, payload.end);
     } catch (UnreadableEvent e) {
       return e.reason();
     }

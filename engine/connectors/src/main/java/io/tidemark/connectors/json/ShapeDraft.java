@@ -88,7 +88,7 @@ final class ShapeDraft {
     }
     filled.or(target.skipped);
     Vector[] vectors = target.vectors;
-    return Wrappers.inDoubt(signs) || target.names.mayNeedOpening(fieldNames)
+    return Wrappers.inDoubt(signs) || fieldNames.containsAll(WrappedRows.PARTS)
         ? null
         : new EventShape(
             fields,

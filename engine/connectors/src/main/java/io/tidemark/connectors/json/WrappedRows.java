@@ -53,10 +53,13 @@ final class WrappedRows {
         : null;
   }
 
-  /** A source may also have been made for the wrapper's own fields. It then has no other column. */
+  /** A source may have been made for the wrapper's own fields, so the row must have them too. */
   private boolean holdsRow(Envelope wrapper) {
     BitSet inside = new BitSet();
     wrapper.field("payload").forEachField((name, _) -> noteColumn(name, inside));
+    if (!namesakes.stream().allMatch(inside::get)) {
+      return false;
+    }
     JsonValue schema = wrapper.field("schema");
     if (schema.isNull()) {
       return inside.intersects(others);
@@ -64,8 +67,7 @@ final class WrappedRows {
     boolean[] isStruct = {false};
     schema.forEachField(
         (name, value) -> isStruct[0] |= name.equals("type") && value.text().equals("struct"));
-    return isStruct[0]
-        && (!others.isEmpty() || (rules.opensNamesakes() && inside.equals(namesakes)));
+    return isStruct[0] && (inside.intersects(others) || rules.opensNamesakes());
   }
 
   /** Returns a wrapper's row. One that the source has counted before is not doubted. */

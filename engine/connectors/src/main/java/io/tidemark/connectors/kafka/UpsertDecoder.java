@@ -287,10 +287,7 @@ final class UpsertDecoder implements RecordDecoder {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength >= 0 && changes == null) {
       check(record.wasCounted ? null : doubtAboutRow(OnDoubt.REJECT, record));
-      if (!record.wasCounted && record.valueHas('"', '_')) {
-        check(FlattenedUpdates.whyPartial(record.bytes, record.valueStart, end, headersOf(record)));
-      }
-      String problem = values.add(record.bytes, record.valueStart, end, headersOf(record));
+      String problem = values.add(record.bytes, record.valueStart, end);
       if (!JsonDecoder.NULL_EVENT.equals(problem)) {
         check(problem);
         return false;
