@@ -56,7 +56,8 @@ class EnvelopeTest {
     wanted.set(0, 2);
     JsonDecoder decoder =
         new JsonDecoder(
-            List.of(new Column("n", SqlType.INTEGER), new Column("payload", SqlType.JSONB)), wanted);
+            List.of(new Column("n", SqlType.INTEGER), new Column("payload", SqlType.JSONB)),
+            wanted);
     byte[] bytes = (event.replace('\'', '"') + " ".repeat(64)).getBytes(UTF_8);
     for (int round = 0; round < 4; round++) {
       Events events = new Events().in(bytes);
@@ -67,6 +68,7 @@ class EnvelopeTest {
     }
     Vector payloads = decoder.column(1);
     assertThat(payloads.size).isEqualTo(400);
-    assertThat(RowOrder.compareValues(payloads, 399, TextFormat.parse(SqlType.JSONB, "7"), 0)).isZero();
+    assertThat(RowOrder.compareValues(payloads, 399, TextFormat.parse(SqlType.JSONB, "7"), 0))
+        .isZero();
   }
 }
