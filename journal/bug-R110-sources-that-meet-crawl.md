@@ -13,4 +13,14 @@ The cut of sources that meet reaches at least to the earliest of their guesses.
 
 **Not enough at first.** Doubling the span took dozens of epochs. Aiming at half of the guessed events kept the intake at its floor. With both mended, the large backlog still crawled, and only a trace of each cut showed the window.
 
-**Test.** `ReachTest`, and `AlignmentTest.aSparseHistoryIsReadInFewEpochs`.
+**Test.** `AlignmentTest.aSparseHistoryIsReadInFewEpochs` fails without the longer cut. `ReachTest` tests the new class alone. These are single runs of the tester's backlogs, on a machine whose load varied widely:
+
+| Backlog | Before | After | 0.4.0 |
+| --- | --- | --- | --- |
+| 40,000 events whose batches begin late | 2,682 in 25 s | All in 3.8 s | |
+| 80,000, with 30% of the batches late | 2,825 in 7 s | All in 3.3 s | All in 2.0 s |
+| 480,000 large ones in 48 partitions | 21,875 in 15 s | All in 12 to 13 s | All in 6.9 s |
+
+R94's first script still had no wrong epoch, after a pause or a quiet hour.
+
+**Cost.** Such backlogs still take up to twice as long as under 0.4.0. By reading, R94's open form no longer needs a quiet stretch, since a guess that is too late now also lengthens the cut.

@@ -453,3 +453,20 @@ Further work on older bugs is on their pages above.
 - [The comparison of keys missed deletes and held other sources back](bug-key-comparison-regressions.md)
 - [Two Protobuf messages that were renamed at once hid a later rename of a field](bug-messages-renamed-at-once.md)
 - [Just after a start, a source's error hid its cause](bug-unwatched-source-hides-its-error.md)
+- [O5: a blocking snapshot turns rows back](bug-O5-blocking-snapshot.md)
+- [R100: a rejected change lost its position, and a replay revived a deleted document](bug-R100-rejected-change-lost-its-position.md)
+- [R101: a flattened update without its document was stored as a whole row](bug-R101-flattened-update-without-its-document.md)
+- [R102: ordinary documents of MongoDB's were refused](bug-R102-ordinary-documents-were-refused.md)
+- [R103: a column named `payload` took Kafka Connect's wrapper](bug-R103-payload-column-took-the-wrapper.md)
+- [R104: flattened documents became strings, and short bytes their base64](bug-R104-flattened-documents-and-bytes.md)
+- [R105: a gateway in a zone that was left out confirmed no write](bug-R105-writes-beyond-a-cut.md)
+- [R106: a node that was stopped in order halted with status 70](bug-R106-orderly-stop-halts.md)
+- [R107: the upgrade marked a right view that was being built with its function](bug-R107-upgrade-marks-a-view-being-built.md)
+- [R108: an upsert key that names a time zone survives its delete after an upgrade](bug-R108-upsert-key-names-a-zone.md)
+- [R109: a sink fenced another program's producer](bug-R109-sinks-fence-another-programs-producer.md)
+- [R110: sources that meet in a view crawled through a backlog](bug-R110-sources-that-meet-crawl.md)
+- [R94: stray times and light partitions still ran ahead in a backlog](bug-R94-stray-times-and-light-partitions.md)
+- [R96: a renamed Protobuf message lost its heir](bug-R96-message-loses-its-heir.md)
+- [R97: a key that moved to another partition within a millisecond kept its older row](bug-R97-tie-of-times-ignores-positions.md)
+- [R98: a delete was rejected for the empty string in its `jsonb` column](bug-R98-delete-with-empty-json.md)
+- [R99: a step of the clocks made live partitions idle](bug-R99-clock-step-makes-partitions-idle.md)

@@ -30,31 +30,34 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of sinks, backups and subscriptions, but no lost marker and no restored sink | eca9d00d | Two faults. One fix was undone (R42), and R87's can fill a disk for a while. |
 | The fixes of renames and of Debezium's repeats | eca9d00d | Five faults. Two were mended. R96, R91 and a form of F3 are open. |
 | The fixes of H33 and R94, and clients' records under 17 faults | e85c3d8a | An open form of R94. Nothing was lost or doubled. |
+| A real Debezium on PostgreSQL, MySQL and MongoDB, through kills of Kafka Connect | e8ca41a0 | R97, R98, R100 to R104, and a form of O5. R97, R101, R104 and O5 are open. |
+| Upgrades and restores from all releases, and the fixes of R18, R26, R56, R88, R90, K1 and K53 | e8ca41a0 | R108, and three faults in R18's and R26's fixes, which were mended |
+| Clients' records under 20 faults, resets of the time, and the fixes of R92, R95 and V15 | e8ca41a0 | R99, and four further forms, all mended. Nothing was lost or doubled. The processors were too busy to judge times. |
+| The fixes of R94, R96, F3 and K10 | b6201f9d | R110, mended, and open forms of R96 |
+| The fixes of R95, Q28, R92, R33, R34, K52 and V15 | 1f85e7a5 | Two faults were mended, Q28's fix was undone, and R91 has more forms. |
+| The fixes of R99, R105 and R106 | 1f85e7a5 | An open form of R105 |
+| The fixes of R18, R26 and R87 | 1f85e7a5 | A worker's silence got a backlog deleted, and `RESUME` had a fourth way past its check. Both were mended. Forms of R26 and R87 are open. |
+| The fixes of R97, R98 and R100 to R104 | 1b96d38f | The fixes of R101 and R104 were undone, and that of R103 was narrowed. |
 
-**No tester yet:** the mending of the last five rows' faults, and the fixes of R18, R26, R40, R43, R56, R88, R90, R95, K45, K53, V15 and L7's guard. Also a real Debezium, Redpanda or schema registry.
+**No tester yet:** R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
 
 **Leads that nobody has traced**
 
-- One node exited with status 70 as it started, at a load of 200. Another stopped itself on its `client` thread around a restart. Nine restarts under load did not repeat that.
+- One node exited with status 70 as it started, at a load of 200. Seventeen starts did not repeat that.
 - Beside a costly replacement on busy processors, a write got `40003` without a fault.
 - One `PIN EVERY` stream was silent for 40 s after a kill. A rolling upgrade ended two subscriptions on other nodes (R41).
-- Partitions of one critical source were 12 s apart after restarts, and two answers had their sources up to 7 s apart just before their view refused reads.
-- A gateway in a zone that is left out reads, but confirms no write.
-- `RESUME` of a view with two joins of six tables kept overflowing after the rows at fault were deleted.
+- Three answers had their sources up to 7 s apart, after a restart or just before their view refused reads.
+- `RESUME` of a view with two joins of six tables kept overflowing after the rows at fault were deleted. Some 200 cases did not repeat that.
 - A node ran out of heap as it replaced a view with a list of 90,000, just after other large views were dropped.
-- A restart of all nodes took 0.6 to 3.2 s longer than under 0.4.0, in three pairs of runs.
-- A sink might fence another program's producer whose id starts with `tidemark-`.
-- A starved coordinator might wait 4 s for a leader whose port is closed.
-- The upgrade marked a right view that was being built in one transaction with its function.
-- `USING (…) AS name` and `NOT SIMILAR TO` give `42601`, and not `0A000`.
+- A correlated subquery that is repeated in `GROUP BY` and `HAVING` got `42803`.
+- On [the peak day](peak-day.md#at-800000-events-a-second), freshness had a p90 twice that of 0.4.0, before R110's fix.
 - A prepared statement reads its time literals again after `SET TimeZone`, unlike in PostgreSQL.
 
 **Tests that are weaker than they once were,** as readers who had not changed them found:
 
 - Seven tests of old disks and stalls name their absent workers as lost, where the cluster recovered unaided. That is the cost of L5's fix.
 - Some cases of Debezium, upserts and renames expect `55000` where they had a value (R80, K12).
-- The fixed forms of R18 and K1 are tested only in parts, where scripts had run real nodes and brokers.
-- R43's script no longer has 16 nodes, and R14's first schemas are in no case.
-- `SeenDeletesTest` and `GapRuleTest` run without the clearance that the leader now sends.
+- `FastBacklogTest` checks how full the disk gets, where R87's first script checked that no write is refused.
+- The fixed forms of K52, R33, R34 and R94 have unit tests, where scripts had run real nodes. No test has V52's zones through a `FULL JOIN`.
 
 `CopiesOfListsTest` is new. It was cut from 20 pins to 12 after it hung once (L7), and in that form has not been seen to fail without its fix.
