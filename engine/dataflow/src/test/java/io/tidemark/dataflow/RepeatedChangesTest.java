@@ -120,6 +120,15 @@ class RepeatedChangesTest {
         .containsExactly("0,2,large", "1,2,large", "2,2,large", "3,2,large");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theyAlsoOrderAWholeRowAfterAStoredOne(int later) {
+    send(inPartition(1 - later, event(Kind.WHOLE, "1,1,old", at(3))));
+
+    assertThat(send(inPartition(later, event(Kind.WHOLE, "1,2,new", at(4)))).read("copy"))
+        .containsExactly("1,2,new");
+  }
+
   private static String inPartition(int partition, String event) {
     String[] fields = event.split(",", -1);
     fields[3 + Upserts.PARTITION] = Integer.toString(partition);

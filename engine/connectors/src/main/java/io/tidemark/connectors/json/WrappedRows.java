@@ -53,13 +53,10 @@ final class WrappedRows {
         : null;
   }
 
-  /** A source may have been made for the wrapper's own fields, so the row must have them too. */
+  /** A source may have been made for the wrapper's own fields, so the row must show otherwise. */
   private boolean holdsRow(Envelope wrapper) {
     BitSet inside = new BitSet();
     wrapper.field("payload").forEachField((name, _) -> noteColumn(name, inside));
-    if (!namesakes.stream().allMatch(inside::get)) {
-      return false;
-    }
     JsonValue schema = wrapper.field("schema");
     if (schema.isNull()) {
       return inside.intersects(others);
@@ -67,7 +64,11 @@ final class WrappedRows {
     boolean[] isStruct = {false};
     schema.forEachField(
         (name, value) -> isStruct[0] |= name.equals("type") && value.text().equals("struct"));
-    return isStruct[0] && (inside.intersects(others) || rules.opensNamesakes());
+    Envelope row = wrapper.unwrapped();
+    boolean deletes = row != null && row.field(Wrappers.DELETED_FIELD).text().equals("true");
+    boolean hasNamesakes = namesakes.stream().allMatch(inside::get);
+    return isStruct[0]
+        && (inside.intersects(others) || (rules.opensNamesakes() && (hasNamesakes || deletes)));
   }
 
   /** Returns a wrapper's row. One that the source has counted before is not doubted. */

@@ -105,7 +105,7 @@ final class UpsertRunner implements NodeRunner {
     Map<Integer, RepeatedChanges> changes = new HashMap<>();
     IdType[] idTypes =
         MixedIds.typesOf(notes, (BytesVector) batch.column(width + Upserts.NOTE), numbers);
-    BitSet unordered = followChanges(batch, known, notes, changes);
+    BitSet unordered = followChanges(batch, stored, known, notes, changes);
     unordered.or(falseTimes.contestedKeys(stored, known, numbers));
     Map<Integer, List<Integer>> partial = keysWithPartialUpdates(batch, known, idTypes, unordered);
     changes.keySet().removeAll(partial.keySet());
@@ -210,6 +210,7 @@ final class UpsertRunner implements NodeRunner {
    */
   private BitSet followChanges(
       Batch batch,
+      Vector[] stored,
       BytesVector known,
       BytesVector storedNotes,
       Map<Integer, RepeatedChanges> changes) {
@@ -228,8 +229,9 @@ final class UpsertRunner implements NodeRunner {
       }
       boolean follows =
           last == STORED
-              || (field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
-                  && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last));
+              ? known.isNull(key) || !isTie(columns, row, stored, key)
+              : field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
+                  && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last);
       if (follows && positioned.get(key) && !unordered.get(key)) {
         follows =
             changes
@@ -246,6 +248,11 @@ final class UpsertRunner implements NodeRunner {
     }
     unordered.and(positioned);
     return unordered;
+  }
+
+  private boolean isTie(Vector[] records, int row, Vector[] stored, int key) {
+    return field(records, Upserts.TIME_MILLIS, row) == field(stored, Upserts.TIME_MILLIS, key)
+        && field(records, Upserts.PARTITION, row) != field(stored, Upserts.PARTITION, key);
   }
 
   /** Returns each key's last record, new or stored. */
