@@ -8,6 +8,8 @@
 
 **Fix.** `PartialUpdates` breaks such a tie by the two changes' positions, if they have an order.
 
-**What is left.** A record without a position, such as a bare tombstone, still goes by its partition's number (`sources/tombstone-loses-a-tie-of-times.py`). A delete and a new insert in one millisecond give the same two records, so no order is right for both. To call the key unknown in every tie was not built. Rows that were stored earlier stay until their next change or a snapshot.
+A tester then showed that a whole row after a stored one never reached that rule. `UpsertRunner` now sends each such tie there.
+
+**What is left.** An update that leaves out a large value may get that value from the older partition (`PartialUpdates.lend`), which we had no time for. A record without a position, such as a bare tombstone, still goes by its partition's number (`sources/tombstone-loses-a-tie-of-times.py`). A delete and a new insert in one millisecond give the same two records, so no order is right for both. To call the key unknown in every tie was not built. Rows that were stored earlier stay until their next change or a snapshot.
 
 **Test.** `RepeatedChangesTest`, which was seen to fail first.

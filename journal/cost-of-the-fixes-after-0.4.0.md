@@ -1,6 +1,6 @@
 # What the fixes after release 0.4.0 cost
 
-**Today**, at 8eac1062, no cost to the main job stands out from the machine's noise, but a few percent of CPU time and about a millisecond of query p99 are not ruled out. Each bug's page has its costs in availability and formats.
+**Today**, [at 9f520995](#on-the-final-code), no cost to the main job stands out from the machine's noise. Each bug's page has its costs in availability and formats.
 
 The release and f7d45224 ran in turn on a virtual machine with 32 AMD EPYC cores and no other work:
 
@@ -51,3 +51,26 @@ Three pairs of runs had put it 0.6 to 3.2 s behind the release. The release and 
 
 The medians are 0.3 s worse and 0.3 s better. We suspected [the roll call](bug-L5-mixed-histories.md), but in the four logs that were read, the leader was at work before the last worker had loaded its replicas.
 It began its generation within 0.15 s of that, and within 0.7 s in the run of 16.3 s, where loading and the first epoch were slow too. No added wait was found. These runs had no steady load.
+
+## On the final code
+
+The release and 9f520995 ran in turn, with the same command on the same kind of machine. Only two small mendings of upserts came later (R97, R103).
+
+| Run | Build | CPU s for a million events | Freshness p99, ms | Query p99, ms | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 2.44 | 315 | 8.21 | 2.2 |
+| 2 | 9f520995 | 2.30 | 275 | 6.78 | 1.5 |
+| 3 | 0.4.0 | 2.38 | 802 | 66.05 | 32.1 |
+| 4 | 9f520995 | 2.37 | 356 | 7.91 | 3.4 |
+| 5 | 0.4.0 | 2.16 | 278 | 6.36 | 1.5 |
+| 6 | 9f520995 | 2.14 | 222 | 5.84 | 1.0 |
+
+Every run held the load and refused no query. About 7,000 answers and 31 million rows were checked in each, and all were right. The host disturbed run 3, which missed its target for queries.
+
+These costs do show:
+
+| In | Cost |
+| --- | --- |
+| Speed | [The peak day](peak-day.md#what-the-bug-fixes-after-040-cost) took about 4% more CPU time. Some backlogs of sources that meet take [up to twice as long](bug-R110-sources-that-meet-crawl.md). |
+| Availability | The upgrade takes a full stop. No pin is granted while a view is behind. Restarted coordinators wait for every worker. On starved processors, a pause or a cut stops commits for about 5 s. |
+| Formats | 0.4.0 cannot read a folder, a continuous backup or a sink's position that this release has written to. |
