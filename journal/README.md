@@ -211,6 +211,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [Model checking](model-checking.md) | Spin searches several small models, each also with its guards turned off. |
 | [SQL oracles](sql-oracles.md) | Random views and sqllogictest run on real nodes beside PostgreSQL. |
 | [Where the manual promised less](weaker-promises.md) | Each of eleven caveats of release 0.2.0 is gone, cannot go, or is a known issue, but for one missed goal of speed. |
+| [The promises of the next release](promises-of-the-next-release.md) | The last check under faults found no wrong answer, but missed limits of time. The page says which promises held, broke or were not checked. |
 | [The promises of 0.4.0](promises-of-0.4.0.md) | Fifteen promises are new. The page says what checked each under faults, and where the manual promises less. |
 | [Restoring the tests](restoring-the-tests.md) | Four weakened tests have their sizes and loads back, except for one hop and one share of a fast path. |
 | [Time zone rules that ship](shipped-zone-rules.md) | Named zones have the rules of ICU, so an update of the JDK changes no view. |

@@ -37,20 +37,23 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of R95, Q28, R92, R33, R34, K52 and V15 | 1f85e7a5 | Two faults were mended, Q28's fix was undone, and R91 has more forms. |
 | The fixes of R99, R105 and R106 | 1f85e7a5 | An open form of R105 |
 | The fixes of R18, R26 and R87 | 1f85e7a5 | A worker's silence got a backlog deleted, and `RESUME` had a fourth way past its check. Both were mended. Forms of R26 and R87 are open. |
-| The fixes of R97, R98 and R100 to R104 | 1b96d38f | The fixes of R101 and R104 were undone, and that of R103 was narrowed. |
+| The fixes of R97, R98 and R100 to R104 | 1b96d38f | The fixes of R101 and R104 were undone. Those of R97 and R103 were mended, the first in part. |
+| The fixes of R110, R95 and R103, and the last ones of sinks | 9f520995 | Forms of R94 and K52 are open. One of R103 was mended. |
+| [The last check of all promises](promises-of-the-next-release.md), under 41 faults | 9f520995 | Nothing was lost or doubled. Limits of time were missed (B4, B34). |
 
-**No tester yet:** R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
+**No tester yet:** the last mendings of R97 and R103. R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
 
 **Leads that nobody has traced**
 
 - One node exited with status 70 as it started, at a load of 200. Seventeen starts did not repeat that.
 - Beside a costly replacement on busy processors, a write got `40003` without a fault.
 - One `PIN EVERY` stream was silent for 40 s after a kill. A rolling upgrade ended two subscriptions on other nodes (R41).
-- Three answers had their sources up to 7 s apart, after a restart or just before their view refused reads.
+- After a kill of all nodes, two partitions of one source were 5 s apart. Three answers had their sources up to 7 s apart, after a restart or just before their view refused reads.
 - `RESUME` of a view with two joins of six tables kept overflowing after the rows at fault were deleted. Some 200 cases did not repeat that.
 - A node ran out of heap as it replaced a view with a list of 90,000, just after other large views were dropped.
 - A correlated subquery that is repeated in `GROUP BY` and `HAVING` got `42803`.
 - On [the peak day](peak-day.md#at-800000-events-a-second), freshness had a p90 twice that of 0.4.0, before R110's fix.
+- A flattened document of MongoDB's that lacks a source's only column besides its key is rejected.
 - A prepared statement reads its time literals again after `SET TimeZone`, unlike in PostgreSQL.
 
 **Tests that are weaker than they once were,** as readers who had not changed them found:
