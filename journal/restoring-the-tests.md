@@ -75,3 +75,8 @@ restart, and one that takes over 30 s rightly cuts them off. The test is unchang
 `aSlowSubscriberIsCutOffAndTheOthersGoOn` once counted two held epochs in CI, where it expects one. A feed sent a commit, and only then let go of the
 epoch before it. With a pause of 20 ms between the two, the test failed at once. The feed now lets go first, and the unchanged test passes with that
 pause too. I had also suspected a leak from an abandoned reading, but a reading holds no epoch.
+
+## `ManySmallPartsTest` on full processors
+
+`aWriteUnderManyViews` once passed its limit of 600 s in CI, at a load of 125 on 32 cores. Alone it took 184 s, and some 560 s of CPU time. It now has the tag `timed`, so that other tests do not share its CPUs.
+Its limit and its work are unchanged. **That avoids the failure, and is no fix:** why 1,500 small views take so much CPU time was not traced.
