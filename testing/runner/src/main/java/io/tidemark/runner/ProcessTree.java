@@ -22,6 +22,8 @@ final class ProcessTree {
   private final Set<ProcessHandle> alive = new HashSet<>();
   private final Map<ProcessHandle, Duration> cpuTimes = new HashMap<>();
   private long peakMib;
+  private long lookedNanos = System.nanoTime();
+  private double load;
 
   ProcessTree(ProcessHandle root) {
     alive.add(root);
@@ -56,6 +58,7 @@ final class ProcessTree {
   synchronized void look(Map<ProcessHandle, List<ProcessHandle>> children) {
     alive.removeIf(process -> !process.isAlive());
     long residentKib = 0;
+    double cpuSecondsBefore = cpuSeconds();
     for (Deque<ProcessHandle> open = new ArrayDeque<>(alive); !open.isEmpty(); ) {
       ProcessHandle process = open.remove();
       children.getOrDefault(process, List.of()).stream().filter(alive::add).forEach(open::add);
@@ -63,11 +66,22 @@ final class ProcessTree {
       residentKib += status(process, "VmRSS").map(Long::parseLong).orElse(0L);
     }
     peakMib = Math.max(peakMib, residentKib >> 10);
+    long nanos = System.nanoTime();
+    load = (load + (cpuSeconds() - cpuSecondsBefore) * 1e9 / Math.max(1, nanos - lookedNanos)) / 2;
+    lookedNanos = nanos;
+  }
+
+  /** Returns how many CPUs were busy between the last few looks. */
+  synchronized double load() {
+    return load;
+  }
+
+  private double cpuSeconds() {
+    return cpuTimes.values().stream().mapToLong(Duration::toMillis).sum() / 1e3;
   }
 
   synchronized Cost cost(double wallSeconds) {
-    return new Cost(
-        wallSeconds, cpuTimes.values().stream().mapToLong(Duration::toMillis).sum() / 1e3, peakMib);
+    return new Cost(wallSeconds, cpuSeconds(), peakMib);
   }
 
   synchronized void kill() {

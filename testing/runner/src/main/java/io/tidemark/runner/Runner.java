@@ -118,7 +118,12 @@ public final class Runner implements Callable<Integer> {
         .addShutdownHook(new Thread(() -> running.forEach(job -> job.processes().kill())));
     while (!schedule.isDone()) {
       // One start for each look, since a job is at its busiest in the beginning.
-      Schedule.Slot slot = schedule.next().orElse(null);
+      double sharedLoad =
+          running.stream()
+              .filter(each -> each.job().ownCpus() == 0)
+              .mapToDouble(each -> each.processes().load())
+              .sum();
+      Schedule.Slot slot = schedule.next(sharedLoad).orElse(null);
       if (slot != null) {
         running.add(new RunningJob(slot.job(), checkout, results, machine.prefixFor(slot.cpus())));
       }

@@ -8,7 +8,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides which jobs run when, and on which CPUs. Those with CPUs of their own come first, and then
- * the longest. A job starts once its expected load and memory fit beside those that run.
+ * the longest. A job starts once its expected load and memory fit beside those that run, and those
+ * do leave some CPU time over.
  */
 final class Schedule {
   /**
@@ -19,6 +20,9 @@ final class Schedule {
 
   /** The rest is for the page cache, and for jobs that take more than expected. */
   private static final double MEMORY_SHARE = 0.7;
+
+  /** Jobs that use more of their CPUs than this wait for them, whatever was expected. */
+  private static final double FULL_SHARE = 0.88;
 
   private final Machine machine;
   private final int width;
@@ -41,8 +45,12 @@ final class Schedule {
     return waiting.isEmpty() && running.isEmpty();
   }
 
-  /** Returns a job to start now. None overtakes another of its kind, or large ones would starve. */
-  Optional<Slot> next() {
+  /**
+   * Returns a job to start now. None overtakes another of its kind, or large ones would starve.
+   *
+   * @param sharedLoad how many CPUs the running jobs without CPUs of their own keep busy just now
+   */
+  Optional<Slot> next(double sharedLoad) {
     Optional<Job> timed = waiting.stream().filter(job -> job.ownCpus() > 0).findFirst();
     Optional<Job> sharing = waiting.stream().filter(job -> job.ownCpus() == 0).findFirst();
     List<Integer> reserved = timed.isPresent() ? cpusForTimedJobs() : List.of();
@@ -50,7 +58,10 @@ final class Schedule {
         timed
             .filter(this::fitsMemory)
             .flatMap(this::placeAlone)
-            .or(() -> sharing.filter(this::fitsMemory).flatMap(job -> placeShared(job, reserved)));
+            .or(() ->
+                sharing
+                    .filter(this::fitsMemory)
+                    .flatMap(job -> placeShared(job, reserved, sharedLoad)));
     slot.ifPresent(chosen -> {
       waiting.remove(chosen.job());
       running.add(chosen);
@@ -84,7 +95,7 @@ final class Schedule {
     return idle.size() == count ? Optional.of(new Slot(job, idle)) : Optional.empty();
   }
 
-  private Optional<Slot> placeShared(Job job, List<Integer> reserved) {
+  private Optional<Slot> placeShared(Job job, List<Integer> reserved, double sharedLoad) {
     List<Integer> open =
         machine.cpus().stream()
             .filter(cpu ->
@@ -92,6 +103,7 @@ final class Schedule {
             .sorted(Comparator.comparingDouble(this::loadOn))
             .toList();
     if (open.size() < width
+        || sharedLoad > FULL_SHARE * open.size()
         || open.stream().mapToDouble(this::loadOn).sum() >= open.size() - loadOf(job) / 2) {
       return Optional.empty();
     }

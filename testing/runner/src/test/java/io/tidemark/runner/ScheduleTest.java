@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -43,7 +44,7 @@ class ScheduleTest {
     List<Schedule.Slot> running = new ArrayList<>();
     List<TestMethod> started = new ArrayList<>();
     while (!schedule.isDone()) {
-      for (var next = schedule.next(); next.isPresent(); next = schedule.next()) {
+      for (var next = schedule.next(0); next.isPresent(); next = schedule.next(0)) {
         Schedule.Slot slot = next.get();
         assertThat(running)
             .filteredOn(other -> other.job().ownCpus() + slot.job().ownCpus() > 0)
@@ -62,5 +63,16 @@ class ScheduleTest {
     assertThat(started)
         .containsExactlyInAnyOrderElementsOf(
             tests.stream().flatMap(test -> test.methods().stream()).toList());
+  }
+
+  @Test
+  void noJobStartsWhileThoseThatRunFillTheCpus() {
+    Job first = new Job("first", List.of(), new Cost(20, 20, 100), 0);
+    Job second = new Job("second", List.of(), new Cost(10, 10, 100), 0);
+    Schedule schedule =
+        new Schedule(new Machine(List.of(0, 1, 2, 3), 8000, true), List.of(first, second));
+    assertThat(schedule.next(0)).map(Schedule.Slot::job).contains(first);
+    assertThat(schedule.next(3.9)).isEmpty();
+    assertThat(schedule.next(2)).map(Schedule.Slot::job).contains(second);
   }
 }
