@@ -20,7 +20,7 @@ The first session that waits for a text's plan pays for the text, as [a waiting 
 **Cost.** A burst that the gateway would have worked off in 20 s is now partly refused. A new text can be refused inside a transaction too.
 
 **Feeds that become costly later** starved each other, and ended with `57P03`. A feed that has waited for 20 s while scans kept working now gets `53000`.
-`feedsThatBecomeTooCostlyAreRefusedSoThatOthersGoOn` got `57P03` without that. Refusing any feed after 5 s would have ended streams in a failover or after a large write.
+`CostlyFeedsTest.feedsThatBecomeTooCostlyAreRefusedSoThatOthersGoOn` got `57P03` without that. Refusing any feed after 5 s would have ended streams in a failover or after a large write.
 
 **Tried and undone.** To refuse sooner, we priced the queue at the pace of the last 5 s, and ended those that had waited 5 s if it came to over 20 s. A tester of that fix had 200 cheap streams behind 16 that
 needed 7 s together, and 193 cheap ones ended. Each feed's own last cost would spare those. But it is out of date just when feeds become costly, so it would refuse nobody sooner. A late refusal does less harm than a needless one,

@@ -76,6 +76,16 @@ restart, and one that takes over 30 s rightly cuts them off. The test is unchang
 epoch before it. With a pause of 20 ms between the two, the test failed at once. The feed now lets go first, and the unchanged test passes with that
 pause too. I had also suspected a leak from an abandoned reading, but a reading holds no epoch.
 
+## A wrong test of costly feeds
+
+`feedsThatBecomeTooCostlyAreRefusedSoThatOthersGoOn` timed out in CI. It took for granted that the 151st of 200 feeds is refused. But the feeds' patience began as each subscribed, so after a slow start
+they ran out of it one by one, and that feed could get its turn and go on. With 35 ms more for each subscriber, the test failed in the same way. With 70 ms, its neighbour lost four cheap feeds too.
+The gateway was right in both cases. I had first suspected a joiner that misses its round.
+
+Both tests are now in `CostlyFeedsTest`, with the same feeds and scans, on a clock that only the scans move. The first now demands that all of the last 50 are refused and over 100 go on, where it asked for one and five.
+
+The runner planned by average loads alone, and reached 125 on 32 cores. It now also waits while the running jobs fill their CPUs. That mends no test.
+
 ## `ManySmallPartsTest` on full processors
 
 `aWriteUnderManyViews` once passed its limit of 600 s in CI, at a load of 125 on 32 cores. Alone it took 184 s, and some 560 s of CPU time. It now has the tag `timed`, so that other tests do not share its CPUs.

@@ -51,6 +51,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves a cluster's SQL over the PostgreSQL protocol. */
@@ -81,7 +82,8 @@ public final class Gateway implements AutoCloseable {
       InetSocketAddress address,
       GatewayLimits limits,
       @Nullable Security security,
-      SourceChecks sourceChecks) {
+      SourceChecks sourceChecks,
+      LongSupplier feedClock) {
     int threads = limits.threads();
     boolean epoll = Epoll.isAvailable();
     ThreadFactory named = new DefaultThreadFactory("gateway");
@@ -106,7 +108,8 @@ public final class Gateway implements AutoCloseable {
             cluster,
             capacity,
             limits.memory().sessions().limitBytes() / 2,
-            helpers(Thread.ofPlatform().name("subscriptions")));
+            helpers(Thread.ofPlatform().name("subscriptions")),
+            feedClock);
     for (EventExecutor executor : loops) {
       EventLoop loop = (EventLoop) executor;
       List<Integer> cpus = Affinity.part(limits.cpus(), states.size(), threads);
@@ -167,7 +170,17 @@ public final class Gateway implements AutoCloseable {
       GatewayLimits limits,
       @Nullable Security security,
       SourceChecks sourceChecks) {
-    Gateway gateway = new Gateway(cluster, address, limits, security, sourceChecks);
+    return start(cluster, address, limits, security, sourceChecks, System::nanoTime);
+  }
+
+  static Gateway start(
+      Cluster cluster,
+      InetSocketAddress address,
+      GatewayLimits limits,
+      @Nullable Security security,
+      SourceChecks sourceChecks,
+      LongSupplier feedClock) {
+    Gateway gateway = new Gateway(cluster, address, limits, security, sourceChecks, feedClock);
     if (!gateway.listening.isSuccess()) {
       gateway.close();
       throw new UncheckedIOException(

@@ -33,7 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -85,10 +84,9 @@ final class FakeCluster implements Cluster {
   /** Gets the answer to the next confirmation, to deliver when it likes. */
   final AtomicReference<CompletableFuture<Runnable>> interceptor = new AtomicReference<>();
 
-  /** Whether reads get an answer after {@link #scanTime}, unless they ask for changed rows. */
-  volatile boolean answersScans;
+  /** If set, it runs the answers to reads, unless they ask for changed rows. */
+  volatile @Nullable Executor scanner;
 
-  volatile Duration scanTime = Duration.ZERO;
   volatile boolean shardsSilent;
   volatile boolean replicasTrail;
   volatile Runnable atEachLocalRead = () -> {};
@@ -301,10 +299,12 @@ final class FakeCluster implements Cluster {
 
     @Override
     public CompletableFuture<byte[]> read(int shard, byte[] request, boolean bulk) {
-      if (answersScans && RequestKind.read(new WireReader(request)) != RequestKind.READ_CHANGED) {
+      Executor answering = scanner;
+      if (answering != null
+          && RequestKind.read(new WireReader(request)) != RequestKind.READ_CHANGED) {
         return CompletableFuture.supplyAsync(
             () -> Requests.create(QueryMemory.DETACHED).read(request, shard(), _ -> null),
-            CompletableFuture.delayedExecutor(scanTime.toMillis(), TimeUnit.MILLISECONDS));
+            answering);
       }
       CompletableFuture<byte[]> answer = new CompletableFuture<>();
       reads.add(answer);

@@ -34,7 +34,8 @@ abstract class GatewayFixture {
             new SourceChecks(
                 source -> validate((Relation.Source) source),
                 (source, _) -> source,
-                Thread::startVirtualThread));
+                Thread::startVirtualThread),
+            this::feedNanos);
     client = connect();
   }
 
@@ -47,6 +48,10 @@ abstract class GatewayFixture {
 
   GatewayLimits limits() {
     return GatewayLimits.of(1, false, NodeMemory.ofProcess(false));
+  }
+
+  long feedNanos() {
+    return System.nanoTime();
   }
 
   WireClient connect() throws IOException {

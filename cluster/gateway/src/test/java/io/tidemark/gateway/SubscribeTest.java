@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -104,7 +105,7 @@ class SubscribeTest extends GatewayFixture {
 
   @Test
   void aKeptResultIsReadAgainIfTheShardsAreSlowToFindTheChanges() throws Exception {
-    cluster.answersScans = true;
+    cluster.scanner = ForkJoinPool.commonPool();
     cluster.stored = new HeapShard();
     client.message('Q', "SUBSCRIBE (SELECT label FROM notes WHERE label <> '')").send();
     nextEpoch(client);

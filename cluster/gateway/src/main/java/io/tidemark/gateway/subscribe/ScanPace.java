@@ -2,6 +2,7 @@ package io.tidemark.gateway.subscribe;
 
 import io.tidemark.gateway.admission.Admission;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Tells feeds that wait behind too many scans from those that wait for a fault to pass: in the
@@ -11,12 +12,19 @@ final class ScanPace {
   private static final long LONGEST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long WINDOW_NANOS = Admission.MAX_WAIT_NANOS;
 
-  private long workedNanos = System.nanoTime();
-  private long steadySinceNanos = workedNanos;
+  private final LongSupplier clock;
+  private long workedNanos;
+  private long steadySinceNanos;
+
+  ScanPace(LongSupplier clock) {
+    this.clock = clock;
+    workedNanos = clock.getAsLong();
+    steadySinceNanos = workedNanos;
+  }
 
   /** Notes that a scan has had a turn. */
   void worked() {
-    long nanos = System.nanoTime();
+    long nanos = clock.getAsLong();
     if (nanos - workedNanos > LONGEST_PAUSE_NANOS) {
       steadySinceNanos = nanos;
     }
@@ -25,7 +33,7 @@ final class ScanPace {
 
   /** Returns whether scans have worked without a pause for some seconds. */
   boolean isSteady() {
-    return System.nanoTime() - workedNanos <= LONGEST_PAUSE_NANOS
+    return clock.getAsLong() - workedNanos <= LONGEST_PAUSE_NANOS
         && workedNanos - steadySinceNanos >= WINDOW_NANOS;
   }
 }

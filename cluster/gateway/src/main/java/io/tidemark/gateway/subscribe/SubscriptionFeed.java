@@ -50,8 +50,8 @@ final class SubscriptionFeed {
   private Snapshot.@Nullable Hold hold;
   private long round;
   private long keptBytes;
-  private long advancedNanos = System.nanoTime();
-  private long workedNanos = advancedNanos;
+  private long advancedNanos;
+  private long workedNanos;
   private long publishedNanos;
   private boolean failedLast;
   private boolean closed;
@@ -65,6 +65,8 @@ final class SubscriptionFeed {
   SubscriptionFeed(Subscriptions all, SubscriptionRequest request) {
     this.all = all;
     this.request = request;
+    advancedNanos = all.nanos();
+    workedNanos = advancedNanos;
   }
 
   void add(Joiner joiner, long lastRound) {
@@ -108,7 +110,7 @@ final class SubscriptionFeed {
           SqlException error = ClientFutures.forClient(failure);
           if (!PASSING.contains(error.state())) {
             close(error);
-          } else if (System.nanoTime() - advancedNanos > PATIENCE.toNanos()) {
+          } else if (all.nanos() - advancedNanos > PATIENCE.toNanos()) {
             close(noEpoch());
           }
           return null;
@@ -117,7 +119,7 @@ final class SubscriptionFeed {
 
   /** Drops the subscribers that are gone or stalled, and returns whether any are left. */
   boolean tidy() {
-    if (System.nanoTime() - workedNanos > PATIENCE.toNanos()) {
+    if (all.nanos() - workedNanos > PATIENCE.toNanos()) {
       close(all.isCrowdedOut(this) ? Admission.REFUSAL : noEpoch());
     }
     for (Mailbox subscriber : subscribers) {
@@ -140,7 +142,7 @@ final class SubscriptionFeed {
     if (closed) {
       throw Subscription.ended();
     }
-    workedNanos = System.nanoTime();
+    workedNanos = all.nanos();
     if (scans()) {
       all.pace.worked();
     }
@@ -212,7 +214,7 @@ final class SubscriptionFeed {
       return;
     }
     Rows result = position == null ? rows : position.result();
-    advancedNanos = System.nanoTime();
+    advancedNanos = all.nanos();
     failedLast = false;
     Update update = null;
     if (position != null

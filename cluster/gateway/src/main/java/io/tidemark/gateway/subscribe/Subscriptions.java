@@ -27,6 +27,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class Subscriptions implements AutoCloseable {
 
   final Capacity capacity;
   final Differences differences;
-  final ScanPace pace = new ScanPace();
+  final ScanPace pace;
 
   /** What the updates take that some subscriber has yet to send. */
   final AtomicLong usedBytes = new AtomicLong();
@@ -56,6 +57,7 @@ public final class Subscriptions implements AutoCloseable {
   long keptBytes;
 
   private final Cluster cluster;
+  private final LongSupplier clock;
   private final long memoryBytes;
   private final ScheduledExecutorService thread;
   private final Map<SubscriptionRequest, SubscriptionFeed> feeds = new LinkedHashMap<>();
@@ -74,9 +76,16 @@ public final class Subscriptions implements AutoCloseable {
 
   /**
    * {@code memoryBytes} limits kept results, changes being compared and unsent updates together.
+   * {@code clock} gives the nanoseconds by which feeds wait and give up.
    */
   public Subscriptions(
-      Cluster cluster, Capacity capacity, long memoryBytes, ThreadFactory threads) {
+      Cluster cluster,
+      Capacity capacity,
+      long memoryBytes,
+      ThreadFactory threads,
+      LongSupplier clock) {
+    this.clock = clock;
+    pace = new ScanPace(clock);
     this.cluster = cluster;
     this.capacity = capacity;
     this.memoryBytes = memoryBytes;
@@ -128,6 +137,10 @@ public final class Subscriptions implements AutoCloseable {
       plans.put(key, planned, Plan.bytesOf(planned.bound().plan()));
     }
     return planned;
+  }
+
+  long nanos() {
+    return clock.getAsLong();
   }
 
   boolean hasRoomToKeep(long moreBytes) {
@@ -197,7 +210,7 @@ public final class Subscriptions implements AutoCloseable {
    * nothing of what the rest of the queue costs.
    */
   private void refuseExcess() {
-    long nanos = System.nanoTime();
+    long nanos = nanos();
     waitingToScan.stream()
         .skip(SCANS_AT_ONCE)
         .filter(SubscriptionFeed::isNew)
@@ -257,7 +270,7 @@ public final class Subscriptions implements AutoCloseable {
           continue;
         }
         feed.busy = true;
-        feed.queuedNanos = System.nanoTime();
+        feed.queuedNanos = nanos();
         (feed.scans() ? waitingToScan : waitingToLookUp).add(feed);
       }
       scheduleLookUps();
