@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 
 /** Running feeds whose scans become slow. Only scans move their clock, so pauses change nothing. */
 class CostlyFeedsTest extends GatewayFixture {
-  private static final String SCAN = "SUBSCRIBE (SELECT count(*) FROM notes WHERE n <> %d)";
   private static final int SCANS_AT_ONCE = 4;
   private static final Duration SLOW_SCAN = Duration.ofMillis(700);
   private static final Duration QUICK_SCAN = Duration.ofMillis(10);
@@ -39,7 +38,7 @@ class CostlyFeedsTest extends GatewayFixture {
     cluster.epochRises = false;
     while (all.size() < 200) {
       all.add(connect());
-      all.getLast().message('Q', SCAN.formatted(all.size())).send();
+      all.getLast().message('Q', "SUBSCRIBE (SELECT count(*) FROM notes WHERE n <> %d)".formatted(all.size())).send();
       assertThat(nextCommitOrError(all.getLast())).contains("commit");
     }
     cluster.scanner = slowScans::add;

@@ -53,7 +53,11 @@ final class WireTarget {
   /** Its thread never runs, so a subscription just waits. */
   private static final Subscriptions SUBSCRIPTIONS =
       new Subscriptions(
-          CLUSTER, new Capacity(new MemoryPool(MEMORY_BYTES), 1), MEMORY_BYTES, _ -> null, System::nanoTime);
+          CLUSTER,
+          new Capacity(new MemoryPool(MEMORY_BYTES), 1),
+          MEMORY_BYTES,
+          _ -> null,
+          System::nanoTime);
 
   private WireTarget() {}
 
