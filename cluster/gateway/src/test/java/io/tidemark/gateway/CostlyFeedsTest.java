@@ -38,7 +38,10 @@ class CostlyFeedsTest extends GatewayFixture {
     cluster.epochRises = false;
     while (all.size() < 200) {
       all.add(connect());
-      all.getLast().message('Q', "SUBSCRIBE (SELECT count(*) FROM notes WHERE n <> %d)".formatted(all.size())).send();
+      all.getLast()
+          .message(
+              'Q', "SUBSCRIBE (SELECT count(*) FROM notes WHERE n <> %d)".formatted(all.size()))
+          .send();
       assertThat(nextCommitOrError(all.getLast())).contains("commit");
     }
     cluster.scanner = slowScans::add;
