@@ -10,4 +10,4 @@
 
 **Test.** `PinArchiveTest.deletionsThatWereHeldBackAreCollectedOverSeveralEpochs`.
 
-**Left.** One run after the fix still had 2.6 s, on processors that were 99% busy. `GarbageCollector.repack` copies a half-empty table in one step, which took 1.6 s. This stays a case of the known issue B4.
+**Left.** One run after the fix still had 2.6 s, on processors that were 99% busy. `GarbageCollector.repack` copies a half-empty table in one step, which took 1.6 s. A later run had 4.1 s at 88%, and the next on four CPUs 0.9 s. This stays a case of the known issue B4.
