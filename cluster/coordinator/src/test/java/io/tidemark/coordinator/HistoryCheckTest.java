@@ -10,9 +10,6 @@ import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Lineage;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
-import io.tidemark.protocol.ToCoordinator.Strain;
-import io.tidemark.protocol.ToCoordinator.Work;
-import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
 import java.util.List;
@@ -40,27 +37,7 @@ class HistoryCheckTest {
             platform -> workers = new WorkerHeartbeats(platform.clock(), platform.network()))
         .start();
     KnownHistory known = KnownHistory.NONE.sealing(List.of(new Stamp(generationOfCommit, 47)));
-    workers.accept(
-        WORKER,
-        new WorkerStatus(
-            1,
-            1,
-            "w:1",
-            "m",
-            "z",
-            null,
-            new Strain(0, 0, 0, 1, 0, false),
-            false,
-            false,
-            0,
-            known,
-            true,
-            List.of(),
-            List.of(),
-            List.of(),
-            Work.idle(0, List.of()),
-            0),
-        true);
+    workers.accept(WORKER, Statuses.knowing(known, true), true);
 
     NodeId self = new NodeId("c");
     HistoryCheck check = new HistoryCheck(self, "c", workers, new RollCall(self), 1, () -> false);

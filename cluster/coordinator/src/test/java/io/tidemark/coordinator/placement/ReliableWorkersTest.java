@@ -2,10 +2,9 @@ package io.tidemark.coordinator.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.coordinator.Statuses;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.KnownHistory;
-import io.tidemark.protocol.ToCoordinator.Strain;
-import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.types.NodeId;
 import java.util.List;
@@ -16,25 +15,7 @@ class ReliableWorkersTest {
   private static final List<NodeId> NODES =
       Stream.of("a", "b", "c", "d", "slow").map(NodeId::new).toList();
 
-  private static final WorkerStatus UP =
-      new WorkerStatus(
-          1,
-          1,
-          "w:1",
-          "m",
-          "z",
-          null,
-          new Strain(0, 0, 0, 1, 0, false),
-          false,
-          false,
-          0,
-          KnownHistory.NONE,
-          false,
-          List.of(),
-          List.of(),
-          List.of(),
-          Work.idle(0, List.of()),
-          0);
+  private static final WorkerStatus UP = Statuses.knowing(KnownHistory.NONE, false);
 
   private ReliableWorkers reliable;
 

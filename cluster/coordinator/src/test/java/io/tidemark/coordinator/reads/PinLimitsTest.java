@@ -2,15 +2,13 @@ package io.tidemark.coordinator.reads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.coordinator.Statuses;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.fakes.Simulation;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.ToCoordinator.Strain;
-import io.tidemark.protocol.ToCoordinator.Work;
-import io.tidemark.protocol.ToCoordinator.WorkerStatus;
 import io.tidemark.types.NodeId;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** New pins need room on every worker that will have to keep them. */
@@ -49,25 +47,6 @@ class PinLimitsTest {
   private void report(String fault, double freeShare) {
     Strain strain = new Strain(0, 0, 0, freeShare, 0, false);
     workers.accept(
-        WORKER,
-        new WorkerStatus(
-            1,
-            ++sequence,
-            "w:1",
-            "m",
-            "z",
-            fault,
-            strain,
-            false,
-            false,
-            1,
-            KnownHistory.NONE,
-            false,
-            List.of(),
-            List.of(),
-            List.of(),
-            Work.idle(0, List.of()),
-            0),
-        true);
+        WORKER, Statuses.of(++sequence, fault, strain, 1, KnownHistory.NONE, false), true);
   }
 }
