@@ -61,6 +61,10 @@ public final class SegmentWriter {
       writeIfFull(table, records);
     }
     endTable(table, records, liveBytes);
+    // Tables of one page each would otherwise gather until the heap held the whole segment.
+    if (isFull()) {
+      drain();
+    }
   }
 
   RecordWriter beginTable() {
@@ -76,10 +80,9 @@ public final class SegmentWriter {
       directory = Directory.empty(directory.shard(), directory.after(), directory.stamps(), true);
       written = 0;
       beginPart();
-    } else if (out.size() >= WRITE_BYTES) {
+    } else if (isFull()) {
       endBlock();
-      written += out.size();
-      out.drainTo(file);
+      drain();
       beginBlock();
     }
   }
@@ -91,6 +94,15 @@ public final class SegmentWriter {
 
   public void finish() {
     directory.writeTo(out, position());
+    out.drainTo(file);
+  }
+
+  private boolean isFull() {
+    return out.size() >= WRITE_BYTES;
+  }
+
+  private void drain() {
+    written += out.size();
     out.drainTo(file);
   }
 
