@@ -28,7 +28,10 @@ class SegmentWriterTest {
     Disk.File file = machine.platform().disk().create("segment");
     SegmentWriter writer =
         new SegmentWriter(
-            new OneFile(file, Long.MAX_VALUE), 0, Directory.NOTHING_OLDER, List.of(new Stamp(1, 1)));
+            new OneFile(file, Long.MAX_VALUE),
+            0,
+            Directory.NOTHING_OLDER,
+            List.of(new Stamp(1, 1)));
 
     for (int table = 1; table <= TABLES; table++) {
       writer.write(
