@@ -107,7 +107,7 @@ public final class JsonDecoder {
         (int) columns.stream().filter(column -> !values.added().contains(column.name())).count();
     names = new ColumnNames(columns, values.rules(), primaryKey, firstAdded);
     wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
-    wrapped = new WrappedRows(columns, values.rules(), names);
+    wrapped = new WrappedRows(columns, values.rules(), names, !primaryKey.isEmpty());
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);

@@ -16,6 +16,9 @@ final class WrappedRows {
   private final DecodingRules rules;
   private final ColumnNames names;
 
+  /** Only a source with a key has deletes. */
+  private final boolean hasKey;
+
   /** The row's columns that a wrapper's own fields would fill, and its other columns. */
   private final BitSet namesakes = new BitSet();
 
@@ -24,10 +27,11 @@ final class WrappedRows {
   /** Made on first use, since most sources see no wrapper. */
   private @Nullable ConnectJson connect;
 
-  WrappedRows(List<Column> columns, DecodingRules rules, ColumnNames names) {
+  WrappedRows(List<Column> columns, DecodingRules rules, ColumnNames names, boolean hasKey) {
     this.columns = columns;
     this.rules = rules;
     this.names = names;
+    this.hasKey = hasKey;
     PARTS.forEach(name -> noteColumn(name, namesakes));
     columns.forEach(column -> noteColumn(column.name(), others));
     others.andNot(namesakes);
@@ -55,20 +59,32 @@ final class WrappedRows {
 
   /** A source may have been made for the wrapper's own fields, so the row must show otherwise. */
   private boolean holdsRow(Envelope wrapper) {
-    BitSet inside = new BitSet();
-    wrapper.field("payload").forEachField((name, _) -> noteColumn(name, inside));
     JsonValue schema = wrapper.field("schema");
-    if (schema.isNull()) {
-      return inside.intersects(others);
+    if (!schema.isNull() && !isStruct(schema)) {
+      return false;
     }
+    JsonValue payload = wrapper.field("payload");
+    BitSet inside = new BitSet();
+    boolean mayBeRowOfNulls = schema.isNull() && namesakes.cardinality() == PARTS.size();
+    boolean[] deletes = {hasKey && payload.isNull() && !mayBeRowOfNulls};
+    payload.forEachField((name, value) -> {
+      noteColumn(name, inside);
+      if ((names.find(name).signs() & Wrappers.MAY_DELETE) != 0) {
+        deletes[0] = value.text().equals("true");
+      }
+    });
+    boolean opensNamesakes = rules.opensNamesakes() && !schema.isNull();
+    // A delete has no fields to show, so it is opened wherever a row could be.
+    return deletes[0]
+        ? opensNamesakes || !others.isEmpty()
+        : inside.intersects(others) || (opensNamesakes && namesakes.stream().allMatch(inside::get));
+  }
+
+  private static boolean isStruct(JsonValue schema) {
     boolean[] isStruct = {false};
     schema.forEachField(
         (name, value) -> isStruct[0] |= name.equals("type") && value.text().equals("struct"));
-    Envelope row = wrapper.unwrapped();
-    boolean deletes = row != null && row.field(Wrappers.DELETED_FIELD).text().equals("true");
-    boolean hasNamesakes = namesakes.stream().allMatch(inside::get);
-    return isStruct[0]
-        && (inside.intersects(others) || (rules.opensNamesakes() && (hasNamesakes || deletes)));
+    return isStruct[0];
   }
 
   /** Returns a wrapper's row. One that the source has counted before is not doubted. */
