@@ -24,3 +24,4 @@ unambiguous string made the verdict depend on the order in which lanes decode, a
 
 **What is left.** A lone `"1200"` is 1200 from a connector that writes strings, and -26590.20 from one that writes bytes. It is rejected, and the reason names the option.
 A tester of the narrowing saw one consequence, once: an insert with a second decimal is accepted, its delete with only the key `"1400"` is rejected, and the row stays.
+`debezium-delete-by-a-decimal-of-four-digits.case` is the expected failure for that.

@@ -36,6 +36,6 @@ The schema does not show a value's size, and a sum does not show its terms. So e
 | A float above 2²⁴ went into a `float8` or `numeric`. | All were smaller. |
 | A padded `varchar` was widened. | It always had that type. |
 
-`testing/known-bugs/upgrade/large-float-stays-rounded.py` shows the second.
+`testing/known-bugs/upgrade/large-float-stays-rounded.py` shows the second. `payload-column-keeps-the-whole-row.py` beside it shows a view that [R103](bug-R103-payload-column-took-the-wrapper.md) spoiled, which is not marked either.
 
 Pins from before the mark are not covered.

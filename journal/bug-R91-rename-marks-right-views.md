@@ -23,4 +23,6 @@ Earlier releases noted nothing, so their views are also marked for schemas that 
 A tester of [R34's fix](bug-R34-stored-plans-differ-from-their-text.md) found another needless stop. The upgrade corrects a plain view's overload, whose result may have another type, and a view above it then no longer binds.
 No fix was tried. Leaving such a view uncorrected would keep a wrong answer in place of an error. `corrected-overload-breaks-the-view-above.py` is the expected failure.
 
+[The fix of R95](bug-R95-using-column-is-not-grouped.md) marks a right view that repeats a subquery in only some grouping sets. `subquery-in-some-grouping-sets-is-marked.py` shows that.
+
 **Test.** `late-rename-marks-just-the-views-that-missed-it.case`.
