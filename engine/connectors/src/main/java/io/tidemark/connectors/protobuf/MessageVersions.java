@@ -67,8 +67,8 @@ final class MessageVersions {
       }
     }
     files.forEach(file ->
-        file.forEach((name, numbers) ->
-            byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(numbers)));
+        file.forEach(
+            (name, numbers) -> byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(numbers)));
     for (int next = 1; next < files.size(); next++) {
       pair(endingIn(next - 1, 1), endingIn(next, -1));
     }
