@@ -42,6 +42,8 @@ final class PartialUpdates {
   private static final String LAST_REJECTED = "the key's last record was rejected";
   private static final String MAY_REPEAT =
       "a change looks older than the key's latest, and may be a repeat, set a value back or come from a restored database: wait until Debezium has caught up, or have it take a snapshot";
+  private static final String TIED =
+      "the key has a change and a tombstone of one millisecond in two partitions, so their order is not known: send its row or its tombstone again";
 
   private final Relation.Source source;
   private final Consumer<Batch> rejections;
@@ -64,12 +66,10 @@ final class PartialUpdates {
       boolean isDeleted,
       UnknownColumns doubts) {}
 
-  /** A row of the batch, with the key's greatest time in its partition up to there. */
-  private record Step(int row, long millis, long partition) {
-    boolean supersedes(long otherPartition, long otherMillis) {
-      return partition == otherPartition
-          || millis > otherMillis
-          || (millis == otherMillis && partition > otherPartition);
+  /** A row of the batch, with the parts of its {@link KeyClaim}. */
+  private record Step(int row, long millis, long partition, @Nullable ChangePosition position) {
+    KeyClaim claim() {
+      return new KeyClaim(partition, millis, position);
     }
   }
 
@@ -131,11 +131,23 @@ final class PartialUpdates {
       long partition = field(columns, Upserts.PARTITION, row);
       long millis = field(columns, Upserts.TIME_MILLIS, row);
       boolean follows = !steps.isEmpty() && steps.getLast().partition == partition;
-      steps.add(
-          new Step(row, follows ? Math.max(millis, steps.getLast().millis) : millis, partition));
+      RecordNote note = RecordNote.of((BytesVector) columns[width + Upserts.NOTE], row);
+      ChangePosition position = note == null ? null : note.position();
+      if (follows) {
+        millis = Math.max(millis, steps.getLast().millis);
+        if (position == null && deletes(columns, row) && deletes(columns, steps.getLast().row)) {
+          // Debezium's tombstone belongs to the delete before it.
+          position = steps.getLast().position;
+        }
+      }
+      steps.add(new Step(row, millis, partition, position));
     }
     steps.sort(Comparator.comparingLong(Step::millis));
     return steps;
+  }
+
+  private boolean deletes(Vector[] columns, int row) {
+    return field(columns, Upserts.TOMBSTONE, row) != 0;
   }
 
   private long field(Vector[] columns, int position, int row) {
@@ -159,6 +171,9 @@ final class PartialUpdates {
     /** Whether the last record was rejected, or is in doubt. */
     private boolean mayBeDeleted;
 
+    /** Whether the record at hand leaves the key in a tie that nothing breaks. */
+    private boolean isTied;
+
     /** Why the row was last found to lack something. */
     private @Nullable SqlException error;
 
@@ -179,24 +194,38 @@ final class PartialUpdates {
       Arrays.fill(givers, STORED);
     }
 
-    /** Takes a record, and withholds the row if a false time may have decided on it. */
+    /** Takes a record, and withholds the row if a false time or a tie may have decided on it. */
     void take(Step step, FalseTimes falseTimes) {
       boolean staysInDoubt =
-          mayBeDeleted
-              && error != null
-              && error.toText().contains(FalseTimes.REASON)
+          isWithheldFor(FalseTimes.REASON)
               && !falseTimes.endsDoubt(step.row, millis);
       boolean isInDoubt =
           step.partition != owner
-              && (hasRow || field(columns, Upserts.TOMBSTONE, step.row) == 0)
+              && (hasRow || !deletes(columns, step.row))
               && falseTimes.mayMislead(step.row, step.millis, lastRow, millis, !changed);
+      isTied = isWithheldFor(TIED) && step.millis <= millis;
       take(step);
-      if (staysInDoubt || isInDoubt) {
+      if (staysInDoubt || isInDoubt || isTied) {
         assumeUnknownRow();
         doubts.borrowed.clear();
         mayBeDeleted = true;
-        blame(step.row, FalseTimes.REASON);
+        blame(step.row, staysInDoubt || isInDoubt ? FalseTimes.REASON : TIED);
       }
+    }
+
+    private boolean isWithheldFor(String reason) {
+      return mayBeDeleted && error != null && error.toText().contains(reason);
+    }
+
+    /** Returns whether a delete loses to a row of Debezium's only since it has no position. */
+    private boolean isTieWithTombstone(KeyClaim next, boolean deletes, KeyClaim held) {
+      KeyClaim delete = deletes ? next : held;
+      KeyClaim row = deletes ? held : next;
+      return deletes == hasRow
+          && delete.position() == null
+          && row.position() != null
+          && row.tiesWith(delete)
+          && row.supersedes(delete);
     }
 
     private void take(Step step) {
@@ -206,7 +235,7 @@ final class PartialUpdates {
       given.set(0, width);
       given.andNot(leftOut);
       RecordNote note = RecordNote.of(notes(), step.row);
-      boolean deletes = field(columns, Upserts.TOMBSTONE, step.row) != 0;
+      boolean deletes = deletes(columns, step.row);
       boolean isRejected = field(columns, Upserts.UNREAD, step.row) != 0;
       MixedIds.Document document =
           ids.identify(
@@ -215,7 +244,9 @@ final class PartialUpdates {
                   note == null ? 0 : note.keyHash(),
                   (int) step.partition,
                   !deletes));
-      boolean supersedes = supersedes(step, note);
+      KeyClaim held = new KeyClaim(owner, millis, repeats.position());
+      isTied |= !ids.isOfAnother(document) && isTieWithTombstone(step.claim(), deletes, held);
+      boolean supersedes = step.claim().supersedes(held);
       if (ids.isOfAnother(document)) {
         boolean isWhole = !deletes && !isRejected && leftOut.isEmpty();
         if (!supersedes || !isWhole || judge(step, note, false) != Verdict.APPLY) {
@@ -251,8 +282,7 @@ final class PartialUpdates {
         doubts.borrowed.clear();
       } else {
         // A key that stays in its partition may have been in another one in between.
-        UnknownColumns.Lender lender = new UnknownColumns.Lender(owner, millis);
-        leftOut.stream().forEach(column -> doubts.borrowed.putIfAbsent(column, lender));
+        leftOut.stream().forEach(column -> doubts.borrowed.putIfAbsent(column, held));
       }
       doubts.borrowed.keySet().removeIf(given::get);
       give(step.row, given);
@@ -269,17 +299,6 @@ final class PartialUpdates {
       if (!doubts.outdated.isEmpty()) {
         reportIncomplete(step.row);
       }
-    }
-
-    /** Debezium sends many changes in a millisecond, so their positions break a tie of times. */
-    private boolean supersedes(Step step, @Nullable RecordNote note) {
-      RecordNote last = repeats.latest();
-      ChangePosition held = last == null ? null : last.position();
-      ChangePosition next = note == null ? null : note.position();
-      boolean isTie = step.partition != owner && step.millis == millis;
-      return (isTie && held != null && next != null && held.precedes(next) != next.precedes(held))
-          ? held.precedes(next)
-          : step.supersedes(owner, millis);
     }
 
     private BytesVector notes() {
@@ -321,7 +340,7 @@ final class PartialUpdates {
     private void lend(Step step, BitSet leftOut) {
       boolean hasValues =
           field(columns, Upserts.UNREAD, step.row) == 0
-              && field(columns, Upserts.TOMBSTONE, step.row) == 0;
+              && !deletes(columns, step.row);
       if (mayBeDeleted && !hasRow && hasValues) {
         // The rejected record was of a key that has a row after all.
         assumeUnknownRow();
@@ -330,11 +349,16 @@ final class PartialUpdates {
       BitSet lost = new BitSet();
       doubts.borrowed.replaceAll((column, lender) -> {
         boolean keeps = leftOut.get(column) && !followsGap(step);
-        if (keeps || !step.supersedes(lender.partition(), lender.millis())) {
+        boolean gives = hasValues && !leftOut.get(column);
+        if (keeps || !step.claim().supersedes(lender)) {
+          return lender;
+        } else if (step.position != null && step.claim().isGuessAgainst(lender)) {
+          // The lender's position, which is not stored, may have been the later one.
+          lost.set(column, !gives || !hasValue(column, columns[column], step.row));
           return lender;
         }
-        (hasValues && !leftOut.get(column) ? given : lost).set(column);
-        return new UnknownColumns.Lender(step.partition, Math.max(lender.millis(), step.millis));
+        (gives ? given : lost).set(column);
+        return new KeyClaim(step.partition, Math.max(lender.millis(), step.millis), step.position);
       });
       if (!given.isEmpty()) {
         give(step.row, given);

@@ -44,6 +44,11 @@ final class RepeatedChanges {
     return latest;
   }
 
+  /** Returns the position of the key's latest change. A tombstone that came alone has none. */
+  @Nullable ChangePosition position() {
+    return known == null || (!known.isOfSnapshot() && isLatest(known.ofNeighbour())) ? null : known;
+  }
+
   @Nullable RecordNote noteToStore() {
     return latest == null || known == null
         ? latest

@@ -13,11 +13,11 @@ final class UnknownColumns {
   /** The columns whose values are not known. */
   final BitSet outdated;
 
-  /** The columns that the last record left out. A record in between may lie unread elsewhere. */
-  final SortedMap<Integer, Lender> borrowed = new TreeMap<>();
-
-  /** The partition of a value, or -1 if none has had the key yet, and the key's time there. */
-  record Lender(long partition, long millis) {}
+  /**
+   * The columns that the last record left out, each with the claim of the record that lent its
+   * value. A record in between may lie unread elsewhere. The claims' positions are not stored.
+   */
+  final SortedMap<Integer, KeyClaim> borrowed = new TreeMap<>();
 
   UnknownColumns() {
     outdated = new BitSet();
@@ -25,16 +25,16 @@ final class UnknownColumns {
 
   UnknownColumns(byte[] stored) {
     ByteBuffer in = ByteBuffer.wrap(stored);
-    Lender shared = new Lender(in.getLong(), in.getLong());
+    KeyClaim shared = new KeyClaim(in.getLong(), in.getLong(), null);
     byte[] first = new byte[in.getInt()];
     in.get(first);
     outdated = BitSet.valueOf(first);
-    if (shared.partition != BY_COLUMN) {
+    if (shared.partition() != BY_COLUMN) {
       BitSet.valueOf(in).stream().forEach(column -> borrowed.put(column, shared));
       return;
     }
     while (in.hasRemaining()) {
-      borrowed.put(in.getInt(), new Lender(in.getInt(), in.getLong()));
+      borrowed.put(in.getInt(), new KeyClaim(in.getInt(), in.getLong(), null));
     }
   }
 
@@ -52,7 +52,7 @@ final class UnknownColumns {
             .putInt(first.length)
             .put(first);
     borrowed.forEach((column, lender) ->
-        out.putInt(column).putInt((int) lender.partition).putLong(lender.millis));
+        out.putInt(column).putInt((int) lender.partition()).putLong(lender.millis()));
     return out.array();
   }
 }

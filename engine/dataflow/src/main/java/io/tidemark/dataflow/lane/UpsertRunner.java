@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the last record of each key of an upsert source. A key belongs to the partition that holds
- * its greatest record time, or among equals to the highest, and there the last offset wins. The
+ * the greatest {@link KeyClaim}, and there the last offset wins. The
  * result does not depend on how the partitions' records interleave, provided that the partition and
  * that time are remembered: they are stored behind each row, and for a deleted key in a table of
  * tombstones. The record's {@link RecordNote} follows. For a key with a row, that table holds its
@@ -228,10 +228,10 @@ final class UpsertRunner implements NodeRunner {
         positioned.set(key);
       }
       boolean follows =
-          last == STORED
-              ? known.isNull(key) || !isTie(columns, row, stored, key)
-              : field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
-                  && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last);
+          (known.isNull(key) || !claimOf(columns, row).tiesWith(claimOf(stored, key)))
+              && (last == STORED
+                  || (field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
+                      && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last)));
       if (follows && positioned.get(key) && !unordered.get(key)) {
         follows =
             changes
@@ -250,9 +250,10 @@ final class UpsertRunner implements NodeRunner {
     return unordered;
   }
 
-  private boolean isTie(Vector[] records, int row, Vector[] stored, int key) {
-    return field(records, Upserts.TIME_MILLIS, row) == field(stored, Upserts.TIME_MILLIS, key)
-        && field(records, Upserts.PARTITION, row) != field(stored, Upserts.PARTITION, key);
+  /** Leaves the position out, since a tie that one may break goes to {@link PartialUpdates}. */
+  private KeyClaim claimOf(Vector[] records, int row) {
+    return new KeyClaim(
+        field(records, Upserts.PARTITION, row), field(records, Upserts.TIME_MILLIS, row), null);
   }
 
   /** Returns each key's last record, new or stored. */
@@ -314,11 +315,10 @@ final class UpsertRunner implements NodeRunner {
   }
 
   private void claim(int key, Vector[] records, int row) {
-    long time = field(records, Upserts.TIME_MILLIS, row);
-    long partition = field(records, Upserts.PARTITION, row);
-    if (time > times[key] || (time == times[key] && partition > owners[key])) {
-      times[key] = time;
-      owners[key] = partition;
+    KeyClaim claim = claimOf(records, row);
+    if (claim.supersedes(new KeyClaim(owners[key], times[key], null))) {
+      times[key] = Math.max(times[key], claim.millis());
+      owners[key] = claim.partition();
     }
   }
 
