@@ -30,6 +30,10 @@ To mark at each `ALTER SOURCE` would be simpler. But that would hit the views th
 | 404 for the subject | The producers name their subjects in another way, and nothing was renamed. | A proxy hides it. |
 | An event with `amount`, and a column `cents` that no version has | `cents` is going to be added, so NULL is right. | `amount` is going to be renamed. |
 
-An upsert source stops once a record shows the rename, and its rows are not marked. It notes no fields, so a changed alias leaves its rows unmarked too. No fix of that has been attempted.
+**Upsert sources.** They noted no fields, and only stopped at a record that showed a rename. A changed alias left their rows unmarked. They now take the same notes for all columns, with the source itself as the owner, and the column is marked in the source.
+Rows in Debezium's envelope had gone by the envelope's name, and so would have had no notes.
 
-**Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case`, `changed-alias-marks-the-views-that-used-it.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.
+A row from before `ADD COLUMN` has no note for that column. So a later alias marks it only once another record of its type has been read (`sources/alias-of-an-added-column-marks-no-older-upserts.case`).
+We weighed a mark at each new alias of an added column, and did not build it: it would also hit a column for a field that no stored row had. An exact mark needs a note of every type that a source has read, which we had no time for.
+
+**Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case`, `changed-alias-marks-the-views-that-used-it.case`, `changed-alias-marks-upserts.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.

@@ -14,7 +14,6 @@ import io.tidemark.plan.SchemaReview;
 import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.UnfilledReads;
 import io.tidemark.plan.UnfilledReads.Ledger;
-import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
@@ -69,7 +68,7 @@ final class SchemaReviews {
         .collect(Collectors.toSet());
   }
 
-  /** Any view that an earlier release has fed may have counted events of any version. */
+  /** Any state that an earlier release has fed may have counted events of any version. */
   private void reviewOldReleases(Relation.Source source, Findings found) {
     Catalog catalog = proposer.history().newestCatalog();
     SourceProgress read = proposer.history().latest().sources().get(source.id());
@@ -78,7 +77,7 @@ final class SchemaReviews {
       return;
     }
     List<RelationId> views =
-        Upserts.feed(source) ? List.of() : catalog.views().map(Relation::id).toList();
+        catalog.views().map(Relation::id).toList();
     SchemaReview review =
         new SchemaReview(
             UnfilledReads.NONE,

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 /**
  * Says whose state has counted a source's events without a field for a column. A rename that shows
  * later makes just that state wrong. State goes by its {@linkplain KeptState.Tables#owner owner},
- * so a note follows it into the later versions of a view that keep it.
+ * so a note follows it into the later versions of a view that keep it. An upsert source is the only
+ * owner for its events, since its views read its stored rows.
  */
 public record UnfilledReads(List<Note> notes) {
   public static final UnfilledReads NONE = new UnfilledReads(List.of());
@@ -64,6 +65,7 @@ public record UnfilledReads(List<Note> notes) {
   /** Adds and subtracts such reads. It forgets the owners whose state a catalog no longer has. */
   public static final class Ledger {
     private final Catalog catalog;
+    private final RelationId source;
     private final List<RelationId> owners;
 
     /** The bits are positions among the owners. */
@@ -71,14 +73,19 @@ public record UnfilledReads(List<Note> notes) {
 
     public Ledger(Catalog catalog, RelationId source) {
       this.catalog = catalog;
+      this.source = source;
       owners =
-          catalog
-              .views()
-              .filter(view -> catalog.inputs().rootsOf(view.id()).contains(source))
-              .flatMap(Ledger::ownersFedThrough)
+          ownersFedThrough(
+                  catalog.views().filter(view -> catalog.inputs().rootsOf(view.id()).contains(source)))
               .distinct()
               .sorted()
               .toList();
+    }
+
+    private Stream<RelationId> ownersFedThrough(Stream<Relation.View> views) {
+      return Upserts.feed(catalog.get(source))
+          ? Stream.of(source)
+          : views.flatMap(Ledger::ownersFedThrough);
     }
 
     /** Until a view is published, its predecessor feeds the state that it keeps. */
@@ -94,8 +101,7 @@ public record UnfilledReads(List<Note> notes) {
     /** Notes that some views have just been given such events. */
     public Ledger add(Collection<UnfilledColumn> columns, Collection<RelationId> views) {
       Set<RelationId> fed =
-          views.stream()
-              .flatMap(view -> ownersFedThrough((Relation.View) catalog.get(view)))
+          ownersFedThrough(views.stream().map(view -> (Relation.View) catalog.get(view)))
               .collect(Collectors.toSet());
       change(columns.stream(), fed::contains, BitSet::or);
       return this;

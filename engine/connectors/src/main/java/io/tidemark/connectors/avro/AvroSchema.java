@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record AvroSchema(
     Schema root, @Nullable String reasonToStop, Map<String, List<FieldHistory>> rows) {
-  /** Returns the full name of the type of a value that fits the schema. */
+  /** Returns the full name of the type of a value's row, which may lie in Debezium's envelope. */
   public String typeOf(byte[] bytes, Framed value) {
+    if (rows.size() == 1) {
+      return rows.keySet().iterator().next();
+    }
     return root.isUnion()
         ? AvroBytes.pick(
                 root.getTypes(), ByteBuffer.wrap(bytes, value.from, value.end - value.from))

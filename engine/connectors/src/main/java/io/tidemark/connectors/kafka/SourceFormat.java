@@ -234,9 +234,14 @@ final class SourceFormat {
   }
 
   /** An upsert source stores all columns, whichever are wanted. */
-  KafkaReader.Widths widths(WantedColumns wanted, UnfilledNotes unfilled) {
+  private BitSet filledFor(WantedColumns wanted) {
     BitSet filled = (BitSet) wanted.columns().clone();
     filled.set(0, primaryKey.isEmpty() ? 0 : columns.size());
+    return filled;
+  }
+
+  KafkaReader.Widths widths(WantedColumns wanted, UnfilledNotes unfilled) {
+    BitSet filled = filledFor(wanted);
     return new KafkaReader.Widths(
         events -> lengths.cut(events, filled),
         parser.droppedLargeValue()::get,
@@ -244,13 +249,12 @@ final class SourceFormat {
         unfilled::take);
   }
 
-  /** An upsert source notes none, and stops at a rename instead. */
   UnfilledNotes unfilledNotes(WantedColumns wanted) {
     return new UnfilledNotes(
         IntStream.concat(
-                wanted.columns().stream(),
+                filledFor(wanted).stream(),
                 wanted.paths().stream().mapToInt(WantedColumns.Path::column))
-            .filter(column -> primaryKey.isEmpty() && column < columns.size())
+            .filter(column -> column < columns.size())
             .mapToObj(column -> columns.get(column).name())
             .collect(Collectors.toSet()));
   }
