@@ -76,8 +76,7 @@ final class SchemaReviews {
       proposer.define(catalog.updating(source.reviewed(SchemaReview.NONE)));
       return;
     }
-    List<RelationId> views =
-        catalog.views().map(Relation::id).toList();
+    List<RelationId> views = catalog.views().map(Relation::id).toList();
     SchemaReview review =
         new SchemaReview(
             UnfilledReads.NONE,

@@ -49,13 +49,13 @@ class TiedTimesTest {
   private static Set<String> results(String before, int from, String after, int to) {
     Set<String> results = new TreeSet<>();
     int count = before.length() + after.length();
-    for (int turns = 0; turns < 1 << count; turns++) {
+    for (int turns = 0; turns < (1 << count); turns++) {
       if (Integer.bitCount(turns) == before.length()) {
         List<String> earlier = records(before, from, 1);
         List<String> later = records(after, to, 1 + before.length());
         List<String> order = new ArrayList<>();
         for (int turn = 0; turn < count; turn++) {
-          order.add(((turns >> turn & 1) == 1 ? earlier : later).removeFirst());
+          order.add((((turns >> turn) & 1) == 1 ? earlier : later).removeFirst());
         }
         results.add(read(from, List.of(order)));
         results.add(read(from, order.stream().map(List::of).toList()));
@@ -66,9 +66,10 @@ class TiedTimesTest {
 
   private static List<String> records(String kinds, int partition, int first) {
     List<String> records = new ArrayList<>();
-    for (char letter : kinds.toCharArray()) {
+    for (int i = 0; i < kinds.length(); i++) {
+      char letter = kinds.charAt(i);
       int millis = Character.isLowerCase(letter) ? 2 : 1;
-      records.add(event(Character.toUpperCase(letter), first + records.size(), partition, millis));
+      records.add(event(Character.toUpperCase(letter), first + i, partition, millis));
     }
     return records;
   }

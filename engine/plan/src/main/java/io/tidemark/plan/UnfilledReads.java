@@ -76,7 +76,9 @@ public record UnfilledReads(List<Note> notes) {
       this.source = source;
       owners =
           ownersFedThrough(
-                  catalog.views().filter(view -> catalog.inputs().rootsOf(view.id()).contains(source)))
+                  catalog
+                      .views()
+                      .filter(view -> catalog.inputs().rootsOf(view.id()).contains(source)))
               .distinct()
               .sorted()
               .toList();

@@ -197,8 +197,7 @@ final class PartialUpdates {
     /** Takes a record, and withholds the row if a false time or a tie may have decided on it. */
     void take(Step step, FalseTimes falseTimes) {
       boolean staysInDoubt =
-          isWithheldFor(FalseTimes.REASON)
-              && !falseTimes.endsDoubt(step.row, millis);
+          isWithheldFor(FalseTimes.REASON) && !falseTimes.endsDoubt(step.row, millis);
       boolean isInDoubt =
           step.partition != owner
               && (hasRow || !deletes(columns, step.row))
@@ -339,8 +338,7 @@ final class PartialUpdates {
     /** Takes a record that comes after its successor, which may have left its values out. */
     private void lend(Step step, BitSet leftOut) {
       boolean hasValues =
-          field(columns, Upserts.UNREAD, step.row) == 0
-              && !deletes(columns, step.row);
+          field(columns, Upserts.UNREAD, step.row) == 0 && !deletes(columns, step.row);
       if (mayBeDeleted && !hasRow && hasValues) {
         // The rejected record was of a key that has a row after all.
         assumeUnknownRow();

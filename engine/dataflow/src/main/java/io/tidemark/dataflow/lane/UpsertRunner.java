@@ -32,11 +32,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the last record of each key of an upsert source. A key belongs to the partition that holds
- * the greatest {@link KeyClaim}, and there the last offset wins. The
- * result does not depend on how the partitions' records interleave, provided that the partition and
- * that time are remembered: they are stored behind each row, and for a deleted key in a table of
- * tombstones. The record's {@link RecordNote} follows. For a key with a row, that table holds its
- * {@link UnknownColumns}, if it has any.
+ * the greatest {@link KeyClaim}, and there the last offset wins. The result does not depend on how
+ * the partitions' records interleave, provided that the partition and that time are remembered:
+ * they are stored behind each row, and for a deleted key in a table of tombstones. The record's
+ * {@link RecordNote} follows. For a key with a row, that table holds its {@link UnknownColumns}, if
+ * it has any.
  */
 final class UpsertRunner implements NodeRunner {
   /** Stands for a key's stored record where a row of the batch is expected. */
@@ -230,8 +230,10 @@ final class UpsertRunner implements NodeRunner {
       boolean follows =
           (known.isNull(key) || !claimOf(columns, row).tiesWith(claimOf(stored, key)))
               && (last == STORED
-                  || (field(columns, Upserts.PARTITION, row) == field(columns, Upserts.PARTITION, last)
-                      && field(columns, Upserts.OFFSET, row) > field(columns, Upserts.OFFSET, last)));
+                  || (field(columns, Upserts.PARTITION, row)
+                          == field(columns, Upserts.PARTITION, last)
+                      && field(columns, Upserts.OFFSET, row)
+                          > field(columns, Upserts.OFFSET, last)));
       if (follows && positioned.get(key) && !unordered.get(key)) {
         follows =
             changes
