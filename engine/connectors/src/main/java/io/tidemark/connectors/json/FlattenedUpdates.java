@@ -103,18 +103,14 @@ public final class FlattenedUpdates {
         : UnsentValues.NONE;
   }
 
-  private static boolean saysUpdate(Envelope row, ChangeHeaders headers) {
-    return valueOf(headers.operation).text().equals("u")
-        || row.field(OPERATION_FIELD).text().equals("u");
-  }
-
   private static boolean mayBeUpdate(Envelope event, ChangeHeaders headers) {
     Envelope row = event.unwrapped();
     if (row == null || isOfMongo(row, headers)) {
       return false;
     }
     if (hasOperation(event, headers)) {
-      return saysUpdate(row, headers);
+      return valueOf(headers.operation).text().equals("u")
+          || row.field(OPERATION_FIELD).text().equals("u");
     }
     JsonValue connector = connectorOf(row, headers);
     return !row.field(Wrappers.DELETED_FIELD).text().equals("true")

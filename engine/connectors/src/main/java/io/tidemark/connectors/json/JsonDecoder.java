@@ -58,9 +58,7 @@ public final class JsonDecoder {
   private final Wrappers wrappers;
   private final ColumnNames names;
   private final List<Integer> primaryKey;
-  private final BitSet leftOut = new BitSet();
-  private final OtherFields.Builder otherNames = new OtherFields.Builder();
-  private OtherFields otherFields = OtherFields.NONE;
+  private final UpsertGaps gaps;
   private @Nullable JsonValue markedDelete;
 
   /** Whether the event at hand is known to be a row, because the source once took it for one. */
@@ -108,6 +106,7 @@ public final class JsonDecoder {
     names = new ColumnNames(columns, values.rules(), primaryKey, firstAdded);
     wrappers = new Wrappers(columns, names, firstAdded - primaryKey.size());
     wrapped = new WrappedRows(columns, values.rules(), names, !primaryKey.isEmpty());
+    gaps = new UpsertGaps(names, columns.size(), primaryKey);
     scanner = new PredictingScanner(names);
     parser = new GeneralParser(names);
     texts = new FieldTexts(types.length);
@@ -189,8 +188,7 @@ public final class JsonDecoder {
     String problem =
         wasCounted || values.rules().schemasTellRows() ? null : whyScannedIsNoRow(bytes, from, end);
     if (problem == null && !primaryKey.isEmpty()) {
-      takeOutPlaceholders();
-      noteOtherFields(bytes, from, end);
+      gaps.noteIn(texts, bytes, from, end);
     }
     return problem != null ? problem : addScanned();
   }
@@ -235,41 +233,14 @@ public final class JsonDecoder {
         && heldRow(events.bytes, from, end) != null;
   }
 
-  private void noteOtherFields(byte[] bytes, int from, int end) {
-    if ((texts.signs & (Wrappers.FOREIGN | Wrappers.MAY_DELETE)) != 0) {
-      boolean sawAll =
-          JsonValue.ofEvent(bytes, from, end)
-              .forEachField((name, value) -> {
-                if (names.find(name).column() < 0) {
-                  otherNames.add(name, value.isNull());
-                }
-              });
-      OtherFields seen = otherNames.build();
-      otherFields = sawAll ? seen : OtherFields.ANY;
-    }
-  }
-
   /** Returns the upsert's fields that have no column. */
   public OtherFields otherFields() {
-    return otherFields;
-  }
-
-  private void takeOutPlaceholders() {
-    for (int column = 0; column < columns.size(); column++) {
-      int start = texts.starts[column];
-      if (start != FieldTexts.NULL
-          && PlaceholderTexts.matches(texts.bytes, start, texts.ends[column])
-          && !primaryKey.contains(column)) {
-        leftOut.set(column);
-        texts.starts[column] = FieldTexts.NULL;
-      }
-    }
+    return gaps.otherFields();
   }
 
   /** Begins an upsert: forgets what is known of the last. */
   public void beginUpsert() {
-    leftOut.clear();
-    otherFields = OtherFields.NONE;
+    gaps.clear();
     markedDelete = null;
   }
 
@@ -277,7 +248,7 @@ public final class JsonDecoder {
    * Returns the columns for which the upsert has Debezium's placeholder. Its row has NULL there.
    */
   public BitSet leftOut() {
-    return leftOut;
+    return gaps.leftOut();
   }
 
   /**
