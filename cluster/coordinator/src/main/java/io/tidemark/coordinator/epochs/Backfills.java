@@ -41,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * with them and survives a crash.
  */
 final class Backfills {
-  private static final int STARTS_PER_EPOCH = 25;
-
   private final Clock clock;
   private final ClusterState state;
   private final SourceWatch watch;
@@ -106,11 +104,7 @@ final class Backfills {
     List<EpochPlan.Load> loads = new ArrayList<>();
     Map<RelationId, Optional<BackfillStarts>> startsByBuild = new HashMap<>();
     startedByInput.clear();
-    int mostStarted = started.size() + STARTS_PER_EPOCH;
     for (Relation.View view : building) {
-      if (started.size() >= mostStarted && !started.containsKey(view.id())) {
-        continue;
-      }
       Course course =
           started.computeIfAbsent(
               view.id(),
