@@ -9,6 +9,7 @@ import io.tidemark.storage.ValueEditor;
 import io.tidemark.types.BytesVector;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupingRunner implements NodeRunner {
   private final OperatorNode.Grouping node;
   private final GroupTable table;
-  private final RowReader reader;
+  private final Supplier<RowReader> newReader;
   private final @Nullable OpenGroups open;
   private final BytesVector before = new BytesVector();
 
@@ -29,6 +30,7 @@ final class GroupingRunner implements NodeRunner {
   /** How many groups have been changed in place, if nobody listens. */
   private int unlistedEdits;
 
+  private @Nullable RowReader reader;
   private @Nullable Consumer<BlockReceiver.Receiver> blocks;
 
   /** Whether the store allowed the last edit. If not, packing groups would only cost space. */
@@ -38,15 +40,26 @@ final class GroupingRunner implements NodeRunner {
   private int runsToBypass;
 
   /**
-   * Makes a runner that publishes its groups as this reader decodes them.
+   * Makes a runner that publishes its groups as a reader decodes them.
    *
    * @param open null if it publishes every change
    */
-  GroupingRunner(OperatorNode.Grouping node, RowReader reader, @Nullable OpenGroups open) {
+  GroupingRunner(OperatorNode.Grouping node, Supplier<RowReader> newReader, @Nullable OpenGroups open) {
     this.open = open;
     this.node = node;
     table = new GroupTable(node.spec());
-    this.reader = reader;
+    this.newReader = newReader;
+  }
+
+  /**
+   * Returns the reader, which is made at first use. It costs more than all the rest, and under many
+   * views a runner is made again for each shard and epoch.
+   */
+  RowReader reader() {
+    if (reader == null) {
+      reader = newReader.get();
+    }
+    return reader;
   }
 
   /** Has the next run also take the rows that this hands over. */
@@ -75,9 +88,9 @@ final class GroupingRunner implements NodeRunner {
     ValueChanges changes = table.size() == 0 ? edited : fold(state, rows != null && isEditable);
     activeRoutes.countWritten(changes.keys().size + unlistedEdits);
     if (open != null) {
-      open.run(turn, changes, reader, activeRoutes);
-    } else {
-      changes.publish(reader, activeRoutes);
+      open.run(turn, changes, reader(), activeRoutes);
+    } else if (activeRoutes.isListening()) {
+      changes.publish(reader(), activeRoutes);
     }
     table.clear();
   }

@@ -83,7 +83,9 @@ public final class LocalDataflow implements Dataflow {
   public void makeAllParts(Predicate<RelationId> views) {
     for (Route route : schedule.routes()) {
       if (views.test(route.view())) {
-        wiring.runner(route.task(), 0);
+        if (wiring.runner(route.task(), 0) instanceof GroupingRunner grouping) {
+          var _ = grouping.reader();
+        }
         wiring.sender(route, 0);
         wiring.settle();
       }

@@ -72,7 +72,7 @@ record NodeRunners(
   NodeRunner of(StageSchedule.Task task) {
     return switch (task.node()) {
       case OperatorNode.Grouping node ->
-          new GroupingRunner(node, rowsOf(task).reader(), openGroupsOf(task, node));
+          new GroupingRunner(node, () -> rowsOf(task).reader(), openGroupsOf(task, node));
       case OperatorNode.Upserting node ->
           new UpsertRunner(
               node,
