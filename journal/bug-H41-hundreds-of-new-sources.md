@@ -18,6 +18,38 @@ So no single step stands out. A run with idle processors was not possible here.
 **The script's first run** had three CPUs to itself. The view was up to 3.2 s stale, in four stalls of 1 to 1.7 s that all waited for one node, with no rollback. Under 3% of the CPUs
 was idle, and the broker took a third of them. The lag was under a second again 9 s after the first stall.
 
-**Not tried.** Admitting a few sources and views in each epoch would spread the readers' starts. The catalog would still be logged, sent and decoded at once, and three of the four stalls look like that.
+## A trace of all three nodes
+
+From the statement's start until 3 s after its end, the nodes and the broker used 30 s of CPU time, of the 32 s that three CPUs have. The view was up to 2.4 s stale.
+
+| Threads | CPU time |
+| --- | --- |
+| The JVMs' compilers, in the nodes and the broker | 8.4 and 4.1 s |
+| The broker's requests | 3.1 s |
+| Coordinators | 2.9 s |
+| Fetches and monitors | 2.6 s |
+| The nodes' collectors | 1.7 s |
+| Lanes, and the workers' loops | 1.5 and 1.3 s |
+
+Work that grows with the square of the sources had some 60 of 1,258 samples: `RecountedColumns` and `Backfills.start` search the whole transaction for each view.
+The cause of [the slow write under many views](bug-checkpoints-of-many-small-tables.md) was already fixed in this run, and needs a full heap, so the two are unrelated.
+
+## Two attempts
+
+The runs took turns on three CPUs, on a machine with a load of 70 to 100.
+
+| With | The view's worst age | The transaction |
+| --- | --- | --- |
+| No change | 5.5, 3.4 and 3.2 s | 12.5, 9.3 and 8.0 s |
+| Those searches cut short, and `Defect.evidenceEpochOf` cached | 2.8, 4.0 and 2.7 s | 9.8, 10.4 and 7.9 s |
+| Also at most 25 views started in an epoch | 1.9, 1.6 and 1.7 s | 13.8, 10.5 and 11.7 s |
+
+The first gains no more than the runs differ, and was dropped.
+
+**The second met the goal, and was undone because it fails sound builds.** `BackfillStarts` judges all views of a build together, and did so again in each epoch that started some.
+With one start in each epoch and 300 sources, records of the first topic were deleted 5 s into the build, long after its view had started. The transaction failed with `55000`, "the history of source t0 is gone".
+The commit "Start at most 25 new views in an epoch" has the code.
+
+**Next.** Fix and log the starts of all views at once, and spread only their first reads. Replacements, upsert sources and a change of the leader halfway all depend on those starts, and there was no time to test them.
 
 **Test.** `views/hundreds-of-new-sources-stall-epochs.py` is expected to fail.

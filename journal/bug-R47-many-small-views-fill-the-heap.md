@@ -44,3 +44,19 @@ A tester of memory and disks replaced a view with 130 dependents eight times, ea
 Refusing the pin instead would not help, since it comes before the replacement that makes it costly. A version whose tables its successor has kept counts in full, which errs on the safe side. `CatalogRoomTest` shows it.
 
 A tester of that fix killed a node by renaming ten views with long lists 42 times, under pins. A rename keeps the id, so those copies had not counted. They do now.
+
+## A refusal at 200 views
+
+An older script of the fault testers creates 200 views with a `count`, a `sum` and a `max` on nodes of 1 GiB, and now gets `54000`. Its cluster has the default of 256 shards, where the tests with 1,500 views have 16.
+The guard admits 140 such views, as [the manual](../docs/overload.md#how-many-views-fit) says, and counts 128 MB for them. One node with these 140 had the following on its heap of 256 MB, after a full collection.
+
+| State | Tables | Live heap |
+| --- | --- | --- |
+| No view | | 19 MB |
+| Empty views | | 30 MB |
+| 700 keys in each, with one row a key | 34,000 | 83 MB |
+| 40 and 70 rows a key | 67,000 | 90 and 114 MB |
+| Then a pin and an `UPDATE` | 67,000 | 147 MB |
+
+**The refusal is right,** and nothing was changed. With 49,000 rows and one pin, the views took what the guard counts. At that rate 200 would leave 200 MB live, which is past the point at which views and checkpoints are refused memory.
+The script's table stays empty, but the guard cannot know that.
