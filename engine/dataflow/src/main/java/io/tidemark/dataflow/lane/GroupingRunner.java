@@ -44,7 +44,8 @@ final class GroupingRunner implements NodeRunner {
    *
    * @param open null if it publishes every change
    */
-  GroupingRunner(OperatorNode.Grouping node, Supplier<RowReader> newReader, @Nullable OpenGroups open) {
+  GroupingRunner(
+      OperatorNode.Grouping node, Supplier<RowReader> newReader, @Nullable OpenGroups open) {
     this.open = open;
     this.node = node;
     table = new GroupTable(node.spec());
