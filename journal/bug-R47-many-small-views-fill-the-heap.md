@@ -59,4 +59,4 @@ The guard admits 140 such views, as [the manual](../docs/overload.md#how-many-vi
 | Then a pin and an `UPDATE` | 67,000 | 147 MB |
 
 **The refusal is right,** and nothing was changed. With 49,000 rows and one pin, the views took what the guard counts. At that rate 200 would leave 200 MB live, which is past the point at which views and checkpoints are refused memory.
-The script's table stays empty, but the guard cannot know that.
+The script's table stays empty, but the guard cannot know that. With 120 views the script passes, and keeps all its 120 pins.
