@@ -84,6 +84,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
           } else {
             target.committed(own.marks());
           }
+          found.mends().getOrDefault(slice, Map.of()).forEach(target::mends);
           verifyTarget();
           return Optional.ofNullable(own).map(SliceProgress::position);
         },
@@ -145,30 +146,32 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       return;
     }
     // Any program may choose such a name, and a fence would end it. Only a sink has a position.
-    ProgressTopic progress = progressTopicOf(owner);
-    if (progress == null) {
+    OwnerPosition position = positionOf(owner);
+    // A position that was read while the transaction hung tells how that had ended.
+    if (position == null || SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).isEmpty()) {
       return;
     }
+    boolean isCommitted = orphan.offset() < SliceProgress.endIn(position.marks, orphan.partition());
+    if (isCommitted) {
+      // Kafka aborts it if this writer fails midway, which the next one has to find out.
+      var _ = trueEndAt(new ProgressTopic(sink, asked).noteOfMending(slice, targetId(), orphan));
+      requireNonNull(target).mends(orphan.partition(), orphan.offset());
+    }
+    ProgressTopic progress = position.topic;
     try (KafkaTransaction turn = begin()) {
       // Meanwhile another sink may have written the marker, or the owner may have begun to.
       if (progress.awaitTurn(turn.write(progress.emptyNote()))
           && SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).isPresent()) {
-        SliceMarkers markers = new SliceMarkers(sink, asked, owner);
-        var end = markers.fence();
-        var found = progress.read(List.of(owner), targetId(), turn.write(progress.emptyNote()));
-        SliceProgress last = found.progress().get(owner);
-        Map<Integer, SliceProgress.Mark> marks = last == null ? Map.of() : last.marks();
-        if (marks != null) {
-          markers.endHanging(
-              end, List.of(partition), each -> SliceProgress.endIn(marks, each.partition()));
-        }
+        new SliceMarkers(sink, asked, owner).endHangingAt(partition, orphan.offset(), isCommitted);
       }
       var _ = turn.commit(progress.emptyNote());
     }
   }
 
-  /** Finds the topic that tells where the committed records of a slice end, if one does. */
-  private @Nullable ProgressTopic progressTopicOf(String other)
+  /** Where the committed records of another sink's slice end, and the topic that says so. */
+  private record OwnerPosition(ProgressTopic topic, Map<Integer, SliceProgress.Mark> marks) {}
+
+  private @Nullable OwnerPosition positionOf(String other)
       throws ExecutionException, InterruptedException {
     SinkBrokers asked = requireNonNull(brokers);
     Set<String> visible = asked.admin.listTopics().names().get();
@@ -179,7 +182,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
             progress.read(List.of(other), targetId(), trueEndAt(progress.emptyNote()));
         if (found.slices().contains(other)) {
           SliceProgress last = found.progress().get(other);
-          return last == null || last.marks() != null ? progress : null;
+          Map<Integer, SliceProgress.Mark> marks = last == null ? Map.of() : last.marks();
+          return marks == null ? null : new OwnerPosition(progress, marks);
         }
       }
     }

@@ -3,6 +3,7 @@ package io.tidemark.connectors.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.SinkFailure;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +28,8 @@ import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * The compacted topic that holds the {@link SliceProgress} of each slice, under its name. Beside it
- * lies a note that the slice has had a writer, with the id of its topic. All calls block.
+ * lies a note that the slice has had a writer, with the id of its topic, and one for each partition
+ * in which it has set out to write another sink's commit marker again. All calls block.
  */
 final class ProgressTopic {
   /** Compaction leaves the newest segment alone, and a new sink has to read all of that. */
@@ -35,6 +37,7 @@ final class ProgressTopic {
 
   private static final int FIRST_WINDOW = 1024;
   private static final String OPENED = "/opened";
+  private static final String MENDS = "/mends/";
   private static final int FETCH_BYTES = 1 << 20;
 
   private final KafkaSink sink;
@@ -47,9 +50,11 @@ final class ProgressTopic {
    * @param progress the latest comes last
    * @param slices also those that have opened, but sent nothing
    * @param strangers the slices that wrote another topic, which may have had the same name
+   * @param mends by slice and partition, the offset in its last {@link #noteOfMending}. Those that
+   *     are older than the slice's progress may be missing.
    */
   record Contents(
-      SequencedMap<String, SliceProgress> progress, Set<String> slices, Set<String> strangers) {
+      SequencedMap<String, SliceProgress> progress, Set<String> slices, Set<String> strangers, Map<String, Map<Integer, Long>> mends) {
     SequencedMap<String, String> positions() {
       SequencedMap<String, String> positions = new LinkedHashMap<>();
       progress.forEach((slice, found) -> positions.put(slice, found.position()));
@@ -78,6 +83,12 @@ final class ProgressTopic {
 
   ProducerRecord<byte[], byte[]> noteOfOpening(String slice, String topicId) {
     return record(partition.topic(), slice + OPENED, topicId);
+  }
+
+  /** Returns a record that says that a transaction which hangs at an offset was committed. */
+  ProducerRecord<byte[], byte[]> noteOfMending(String slice, String topicId, Holdups.Holdup orphan) {
+    return record(
+        partition.topic(), slice + MENDS + orphan.partition(), topicId + " " + orphan.offset());
   }
 
   /** Returns a record that says nothing of any slice. */
@@ -170,15 +181,23 @@ final class ProgressTopic {
         end = start;
       }
     }
-    Contents contents = new Contents(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>());
+    Contents contents = new Contents(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
     for (ProgressScan.Entry entry : scan.entries()) {
-      if (entry.value().startsWith(topicId)) {
+      int mends = entry.key().indexOf(MENDS);
+      if (!entry.value().startsWith(topicId)) {
+        contents.strangers.add(entry.key());
+      } else if (mends >= 0) {
+        contents
+            .mends
+            .computeIfAbsent(entry.key().substring(0, mends), _ -> new HashMap<>())
+            .put(
+                Integer.valueOf(entry.key().substring(mends + MENDS.length())),
+                Long.valueOf(entry.value().substring(topicId.length() + 1)));
+      } else {
         contents.slices.add(sliceOf(entry.key()));
         if (!entry.key().endsWith(OPENED)) {
           contents.progress.put(entry.key(), SliceProgress.parse(entry.value()));
         }
-      } else {
-        contents.strangers.add(entry.key());
       }
     }
     return contents;

@@ -122,6 +122,15 @@ final class SliceMarkers {
         .toList();
   }
 
+  /** Ends the transaction that hangs at an offset, if it still does once its writer is fenced. */
+  void endHangingAt(TopicPartition partition, long offset, boolean isCommitted)
+      throws ExecutionException, InterruptedException {
+    EndTxnRequestData end = fence();
+    if (hangingIn(List.of(partition)).containsValue(offset)) {
+      writeMarkers(end.setCommitted(isCommitted), List.of(partition));
+    }
+  }
+
   /** Takes the slice from its writer, and returns the request that ends a transaction as it. */
   EndTxnRequestData fence() throws ExecutionException, InterruptedException {
     FenceProducersResult fenced = brokers.admin.fenceProducers(List.of(slice));
@@ -132,7 +141,7 @@ final class SliceMarkers {
   }
 
   /** Ends what hangs after a {@link #fence}, as {@link #mend} does. */
-  void endHanging(
+  private void endHanging(
       EndTxnRequestData end,
       Collection<TopicPartition> partitions,
       ToLongFunction<TopicPartition> committedEnds)

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,7 +19,6 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -40,6 +40,9 @@ final class TargetTopic {
 
   /** The partitions in which consumers have not yet been seen to get all that was sent. */
   private final Set<Integer> unreadable = new TreeSet<>();
+
+  /** By partition, where another sink's commit begins that has yet to be seen with its marker. */
+  private final NavigableMap<Integer, Long> mended = new TreeMap<>();
 
   private final Holdups holdups = new Holdups();
   private final Holdups.Remedy remedy;
@@ -74,6 +77,11 @@ final class TargetTopic {
       }
     });
     sent = marks;
+  }
+
+  /** Has {@link #verify} answer for another sink's commit, which began at an offset and hung. */
+  void mends(int partition, long offset) {
+    mended.put(partition, offset);
   }
 
   /** Returns marks that cover whatever has been sent so far. */
@@ -142,6 +150,36 @@ final class TargetTopic {
     }
     verified = ends;
     watchConsumers(ends);
+    requireMended(ends);
+  }
+
+  /**
+   * Fails unless consumers get the commits that this slice has set out to mend. It commits no
+   * position until then, since its next writer reads the notes back only as far as the last one.
+   */
+  private void requireMended(Map<Integer, Mark> ends)
+      throws ExecutionException, InterruptedException {
+    while (!mended.isEmpty()) {
+      int number = mended.firstKey();
+      long offset = mended.firstEntry().getValue();
+      if (offset < SliceProgress.endIn(ends, number)) {
+        Mark after = new Mark(Mark.NO_EPOCH, offset + 1, false);
+        awaitConsumers(List.of(number), Map.of(number, after), ends);
+        try (BrokerLogs logs = new BrokerLogs(sink)) {
+        if (isAborted(logs, number, offset)) {
+          throw new SinkFailure(
+              SinkFailure.Kind.LASTING,
+              "the brokers have lost records that another sink had committed from offset %d on in partition %d of topic %s; drop the sink and create it again"
+                  .formatted(offset, number, sink.topic));
+        }}
+      }
+      mended.remove(number, offset);
+    }
+  }
+
+  private boolean isAborted(BrokerLogs logs, int number, long offset)
+      throws ExecutionException, InterruptedException {
+    return logs.isAborted(description.partitions().get(number).leader(), partition(number), offset);
   }
 
   /** Notes where consumers stand still before some ends, and tries to free them. */
@@ -177,14 +215,13 @@ final class TargetTopic {
       throws ExecutionException, InterruptedException {
     markers.mend(
         partitions.stream().map(this::partition).toList(), each -> sentEnd(each.partition()));
-    awaitConsumers(partitions, ends);
+    awaitConsumers(partitions, markers.isBlind() ? ends : sent, ends);
     try (BrokerLogs logs = new BrokerLogs(sink)) {
       for (int number : partitions) {
         Mark mark = sent.get(number);
-        Node leader = description.partitions().get(number).leader();
         if (mark != null
             && mark.isExact()
-            && logs.isAborted(leader, partition(number), mark.offset() - 1)) {
+            && isAborted(logs, number, mark.offset() - 1)) {
           throw lost(number);
         }
       }
@@ -192,13 +229,12 @@ final class TargetTopic {
   }
 
   /**
-   * Waits until consumers can read what was sent. A slice that cannot see whose transactions are
-   * open waits for all before some ends. One that stays open after its own records may be an
+   * Waits until consumers can read up to the wanted marks. A slice that cannot see whose transactions are
+   * open wants all before the ends. One that stays open after its own records may be an
    * aborted one of its own, which the next commit would take in, so it aborts that once more.
    */
-  private void awaitConsumers(List<Integer> partitions, Map<Integer, Mark> ends)
+  private void awaitConsumers(List<Integer> partitions, Map<Integer, Mark> wanted, Map<Integer, Mark> ends)
       throws ExecutionException, InterruptedException {
-    Map<Integer, Mark> wanted = markers.isBlind() ? ends : sent;
     List<Integer> held = new ArrayList<>(partitions);
     Patience patience = new Patience();
     while (true) {

@@ -179,6 +179,8 @@ class LostMarkersTest extends SliceWriterFixture {
     assertThat(successors.subList(0, 3)).allMatch(writer -> writer.holdup().isEmpty());
     assertThat(Stream.of(committed, aborted, moved).map(LostMarkersTest::readableRecords))
         .containsExactly(5, 5, 5);
+    assertThat(positionOf(committed, "tidemark-after-orphan-0")).contains("sent");
+    assertThat(positionOf(aborted, "tidemark-after-orphan-aborted-0")).contains("sent");
   }
 
   /** The open transaction stands for a sink in the midst of writing the marker again. */
@@ -208,6 +210,35 @@ class LostMarkersTest extends SliceWriterFixture {
     }
 
     assertThat(readableRecords(sink)).isEqualTo(5);
+  }
+
+  /** The open transaction keeps the mender waiting, and the abort is Kafka's after its death. */
+  @Test
+  void aSinkThatFailsWhileItWritesAnothersCommitMarkerStopsAtItsNextOpening() throws Exception {
+    kafka.createTopic("midway", 1);
+    KafkaSink sink = sink(kafka.address(), "midway", "midway-progress");
+    send(sink, "tidemark-midway-3", 3, "sent");
+    crashAndLoseLastMarker(sink, sink.topic);
+
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        var earlier = inTransaction(kafka, "tidemark-earlier-0")) {
+      ProgressTopic progress = new ProgressTopic(sink, brokers);
+      earlier.send(progress.emptyNote()).get();
+      SliceWriter mender = opened(sink, "tidemark-mender-0");
+      String topicId = brokers.describeTarget().topicId().toString();
+      var checking = mender.verify();
+      while (progress.read(List.of("none"), topicId, progress.claimedEnd()).mends().isEmpty()) {
+        checking = checking.isDone() ? mender.verify() : checking;
+        Thread.sleep(100);
+      }
+      mender.close();
+      abortOneRecord(sink, "tidemark-midway-3");
+      earlier.abortTransaction();
+    }
+
+    assertThatThrownBy(() -> positionOf(sink, "tidemark-mender-0"))
+        .hasMessageContaining("another sink had committed from offset 0 on");
+    assertThat(positionOf(sink, "tidemark-created-again-0")).isEmpty();
   }
 
   @Test
