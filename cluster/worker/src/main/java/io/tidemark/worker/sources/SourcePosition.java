@@ -235,7 +235,8 @@ final class SourcePosition implements AutoCloseable {
             oldestUnreadMillis(),
             reader == null ? SourceReader.UNLIMITED : reader.millisAfter(events),
             reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * events));
-    return reach.correct(guess, events, intake.total());
+    long seenMillis = reader == null ? SourceReader.UNLIMITED : reader.millisSeen();
+    return reach.correct(guess, seenMillis, events, intake.total());
   }
 
   synchronized long oldestUnreadMillis() {

@@ -226,6 +226,11 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
+  public long millisSeen() {
+    return partitions.millisSeen();
+  }
+
+  @Override
   public Optional<String> failure() {
     return partitions
         .failure()
