@@ -2,9 +2,9 @@
 """Sources that meet in a view must stay within a second of each other, or a few epochs' input, also beside a few false record times.
 
 Steps: pause a heavy source of stock and a light one of sales. Write a quiet hour and then 30 busy seconds, with each sale 5 s after
-its item's delivery. In each busy batch of 300 records, date the first an hour ahead. Resume both sources.
+its item's delivery. In each busy batch of 300 records, date the first an hour ahead, and give it 40 kB. Resume both sources.
 Right: a critical view shows items that were sold before their delivery in a few epochs at most.
-With NO_TRIGGER=1 all times are true. With STRAY=150 the false one is in the middle, which does no harm.
+With NO_TRIGGER=1 all times are true. With STRAY=150 the false one is in the middle, and with PADDING=0 it is small. Neither does harm.
 """
 import gzip
 import os
@@ -15,9 +15,11 @@ from rig import Short, bar, batch, crc32c, sized, until, varint
 
 AHEAD, SIZE, PARTITIONS, FEW_EPOCHS = 0 if os.environ.get("NO_TRIGGER") else 3_600_000, 300, 6, 5
 STRAY = int(os.environ.get("STRAY", 0))
+PADDING = b" " * int(os.environ.get("PADDING", 40_000))
 BASE = 0 if STRAY else AHEAD
 RECORDS = gzip.compress(b"".join(
-    sized(b"\0" + varint(AHEAD * (i == STRAY) - BASE) + varint(i) + sized(None) + sized(b'{"item":-1}') + b"\0") for i in range(SIZE)))
+    sized(b"\0" + varint(AHEAD * (i == STRAY) - BASE) + varint(i) + sized(None) + sized(b'{"item":-1%s}' % (PADDING * (i == STRAY))) + b"\0")
+    for i in range(SIZE)))
 
 
 def busy_batch(millis):

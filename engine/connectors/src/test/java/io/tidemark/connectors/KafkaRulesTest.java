@@ -342,6 +342,23 @@ class KafkaRulesTest {
     assertThat(topic.reader.failureKind()).isEqualTo(SourceFailure.Kind.RECORDS_GONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void aBatchIsNotDatedByAFirstRecordThatIsFarAhead(String codec) {
+    TestTopic topic = create("ahead-" + codec, 1, Map.of("retention.ms", "-1"));
+    var producer = topic.producer(Map.of("compression.type", codec, "linger.ms", 60_000));
+    for (long time : new long[] {3_600_000, 10, 20, 30}) {
+      var _ = producer.send(new ProducerRecord<>(topic.name, 0, time, "", TestTopic.event(1)));
+    }
+    producer.flush();
+    topic.seek(0, 0);
+    topic.reader.limit(0, 0);
+
+    topic.readUntil(() -> topic.reader.backlog().oldestMillis() != Backlog.UNKNOWN);
+
+    assertThat(topic.reader.backlog()).isEqualTo(new Backlog(4, 30));
+  }
+
   @Test
   void aPartitionStopsBeforeItsFirstEventPastTheHorizon() {
     TestTopic topic = create("horizon", 1, Map.of("retention.ms", "-1"));

@@ -284,6 +284,7 @@ final class FetchAnswers {
           data.highWatermark(),
           sent.wallMillis(),
           first);
+      partition.firstTimes.check(fetched.committed());
       synchronized (partitions) {
         if (isCurrent(asked)) {
           partition.append(fetched, data.lastStableOffset(), data.highWatermark(), sent, first);

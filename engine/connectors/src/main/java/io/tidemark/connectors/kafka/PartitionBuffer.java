@@ -69,11 +69,12 @@ final class PartitionBuffer {
   long trustedBefore;
 
   final Continuity continuity = new Continuity();
+  final FirstTimes firstTimes;
 
   private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
-  private final TimeVotes times = new TimeVotes(() -> batches.stream().map(Held::batch));
+  private final TimeVotes times;
   private final TransactionEnds transactions = new TransactionEnds();
   private final FenceSearch fences = new FenceSearch();
   private @Nullable Unsettled unsettled;
@@ -110,6 +111,8 @@ final class PartitionBuffer {
     this.index = index;
     position = offset;
     fetchOffset = offset;
+    firstTimes = new FirstTimes(budget);
+    times = new TimeVotes(() -> batches.stream().map(Held::batch), firstTimes);
   }
 
   long position() {
@@ -337,6 +340,7 @@ final class PartitionBuffer {
       deliveredMark = Marks.atMost(order.batch().partitionLeaderEpoch());
     }
     if (slice.end == Slicer.End.BATCH) {
+      firstTimes.pass(order.batch());
       free(batches.remove().freedBytes);
       if (batches.isEmpty()) {
         passGap();
@@ -389,7 +393,7 @@ final class PartitionBuffer {
     boolean goesOn = resting != null || !isCaughtUp() || batches.size() > TimeVotes.MOST_VOTES;
     return goesOn && lastMillis != Backlog.UNKNOWN
         ? lastMillis
-        : Math.min(times.startMillis(), TimeVotes.firstMillis(batches.getLast().batch));
+        : Math.min(times.startMillis(), firstTimes.of(batches.getLast().batch));
   }
 
   /**

@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 
 /**
@@ -21,7 +20,7 @@ final class TimeVotes {
   /** How many later records, and how many later batches, may outvote a record's time. */
   static final int MOST_VOTES = 15;
 
-  private static final int LEAST_VOTES = 2;
+  static final int LEAST_VOTES = 2;
 
   /** How many batches at least tell where another ends, if there are so many. */
   private static final int LEAST_VOTES_ON_END = 5;
@@ -39,6 +38,7 @@ final class TimeVotes {
   record Due(long millis, boolean lacksVotes) {}
 
   private final Supplier<Stream<DefaultRecordBatch>> held;
+  private final FirstTimes firstTimes;
   private long lastMillis = Backlog.UNKNOWN;
 
   // Where the last slice and the last whole batch ended, without witnesses.
@@ -46,7 +46,8 @@ final class TimeVotes {
   private long lastBatchMillis = SourceReader.UNLIMITED;
 
   /** Takes the batches that are not wholly delivered, in their order. */
-  TimeVotes(Supplier<Stream<DefaultRecordBatch>> held) {
+  TimeVotes(Supplier<Stream<DefaultRecordBatch>> held, FirstTimes firstTimes) {
+    this.firstTimes = firstTimes;
     this.held = held;
   }
 
@@ -77,7 +78,7 @@ final class TimeVotes {
   /** Returns about when the first batch begins. */
   long startMillis() {
     return Math.min(
-        firstMillis(batch(0)),
+        firstTimes.of(batch(0)),
         leastFrom(lastMillis, firstTimes(following())).orElse(SourceReader.UNLIMITED));
   }
 
@@ -111,7 +112,7 @@ final class TimeVotes {
   long endOfFirstMillis(long position, long oldestMillis) {
     DefaultRecordBatch first = batch(0);
     double pace =
-        Math.max(0, (double) oldestMillis - firstMillis(first))
+        Math.max(0, (double) oldestMillis - firstTimes.of(first))
             / Math.max(1, position - first.baseOffset());
     return Math.min(
         first.maxTimestamp(),
@@ -145,27 +146,21 @@ final class TimeVotes {
     }
   }
 
-  /**
-   * The base is the producer's time also if the broker's counts, and may be a cleaner's deadline.
-   */
-  static long firstMillis(DefaultRecordBatch batch) {
-    return batch.timestampType() == TimestampType.LOG_APPEND_TIME
-            || batch.deleteHorizonMs().isPresent()
-        ? batch.maxTimestamp()
-        : batch.baseTimestamp();
-  }
-
   /** A batch that only begins with a late record is not late, and pulls no record ahead. */
   private long voteOf(DefaultRecordBatch batch) {
-    return isLate(firstMillis(batch)) ? batch.maxTimestamp() : firstMillis(batch);
+    return isLate(firstTimes.of(batch)) ? batch.maxTimestamp() : firstTimes.of(batch);
   }
 
   private boolean isLate(long millis) {
-    return (double) lastMillis - millis > LEAP_MILLIS;
+    return leaps(millis, lastMillis);
   }
 
   private boolean leapsTo(long millis) {
-    return lastMillis != Backlog.UNKNOWN && (double) millis - lastMillis > LEAP_MILLIS;
+    return lastMillis != Backlog.UNKNOWN && leaps(lastMillis, millis);
+  }
+
+  static boolean leaps(long fromMillis, long toMillis) {
+    return (double) toMillis - fromMillis > LEAP_MILLIS;
   }
 
   /** Returns the median. A lone time counts only if it continues from the last one delivered. */
@@ -173,6 +168,10 @@ final class TimeVotes {
     if (times.length < LEAST_VOTES) {
       return times.length == 1 && times[0] >= lastRecordMillis ? times[0] : SourceReader.UNLIMITED;
     }
+    return median(times);
+  }
+
+  static long median(long[] times) {
     Arrays.sort(times);
     return times[times.length / 2];
   }
@@ -189,7 +188,7 @@ final class TimeVotes {
     return times.filter(millis -> millis >= fromMillis).min();
   }
 
-  private static LongStream firstTimes(Stream<DefaultRecordBatch> batches) {
-    return batches.mapToLong(TimeVotes::firstMillis);
+  private LongStream firstTimes(Stream<DefaultRecordBatch> batches) {
+    return batches.mapToLong(firstTimes::of);
   }
 }

@@ -49,7 +49,7 @@ class TimeVotesTest {
   private final FetchBudget budget = new FetchBudget(new MemoryPool(64 << 20));
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FIRST_OF_EACH_BATCH")
+  @EnumSource
   void timesThatAreAheadLetNoOtherSourceLeaveItBehind(Strays strays) throws UnreadableLog {
     for (int fetched : new int[] {1, 2, 3, 8, 40}) {
       Reading reading = new Reading(10, strays, HOUR, fetched);
@@ -96,7 +96,7 @@ class TimeVotesTest {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "FIRST_OF_EACH_BATCH")
+  @EnumSource
   void fetchedEventsAreCountedWhereTheyLie(Strays strays) throws UnreadableLog {
     Partitions partitions = new Partitions(budget, new ManualClock(), () -> {});
     Reading busy = new Reading(10, strays, HOUR, 100);
@@ -208,7 +208,9 @@ class TimeVotesTest {
           .limit(batchesPerFetch)
           .forEach(base -> bytes.put(batchAt(base).buffer()));
       var data = new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip()));
-      target.append(FetchedBatches.of(data, 0), END, END, new Moment(0, 0), false);
+      FetchedBatches fetched = FetchedBatches.of(data, 0);
+      target.firstTimes.check(fetched.committed());
+      target.append(fetched, END, END, new Moment(0, 0), false);
     }
 
     MemoryRecords batchAt(long base) {
