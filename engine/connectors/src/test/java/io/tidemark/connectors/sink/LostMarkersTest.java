@@ -231,9 +231,9 @@ class LostMarkersTest extends SliceWriterFixture {
         checking = checking.isDone() ? mender.verify() : checking;
         Thread.sleep(100);
       }
-      mender.close();
       abortOneRecord(sink, "tidemark-midway-3");
       earlier.abortTransaction();
+      var _ = checking.handle((_, thrown) -> thrown).join();
     }
 
     assertThatThrownBy(() -> positionOf(sink, "tidemark-mender-0"))
