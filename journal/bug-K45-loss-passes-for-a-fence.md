@@ -22,10 +22,22 @@ A mark now has 24 bits for the leader epoch.
 
 **What is left.** There is no such number at a source's first offset, after a waived gap, or in the marks of 0.4.0. A source that begins where retention has cut the log is served
 `gap, b, gap, commit of b, commit of a`. Either the second gap is the fence of a transaction of `a` that wrote nothing here, or `a` began earlier and the gap is a lost event.
-Where the log before the offset is still there, as with `start_at`, a search backwards could tell. That was not built.
+Where the log before the offset is still there, as with `start_at`, a search backwards could tell in some logs, as the last section says.
 `testing/known-bugs/sources/lost-event-passes-for-a-fence.py` shows it.
 
 [A transaction that ends behind an open one](gaps.md#counting-fences-across-fetches) gives the same bytes as a loss until the open one ends. The source now stops after that, but has served rows without the record.
 
 **Tried in vain.** A marker without records was allowed to stand only for an inherited fence, which rules out the first reading above. That also stopped harmless logs
 in `FenceSearchTest.fencesPassWhereverTheirTransactionsFollow`, where a transaction begins in a partition and writes nothing there. Nor could it help once `a` writes again.
+
+## Why there is no search backwards
+
+This was worked out by reading, and nothing was built. The search would have to tell whether `a` had a transaction open at the first offset.
+
+- If `a` wrote a record before that offset, its last batch there tells. That is the script's case, and a search would mend it.
+- If it wrote only its fence, the log has just a gap, which names no producer. Only a count from an offset at which nothing was open could tell, and no such offset is known.
+- Most producers have nothing open, and a new one has no earlier batch at all. The search for it ends only at the log's start. Kafka fetches only forwards, so a source
+  with `start_at = 'latest'` would read the whole topic before its first event. Record times cannot bound that, since producers set them.
+- After retention or a waived gap, the log before the offset is gone or has holes.
+
+A search with a fixed limit would mend the script and leave the bug. It would also add a way to stop a healthy source, and could be tested only against our imitation of Redpanda.

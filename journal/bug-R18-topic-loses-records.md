@@ -81,8 +81,26 @@ On real processes, a plain sink, one without `Read` and one on a compacted topic
 and retention, compaction or another producer may rightly make them differ.
 A partition that is empty because the broker lost it gives the same input as one to which no key was sent, since a position of 0.4.0 names no partition.
 
-`testing/known-bugs/sinks/dropped-sinks-lost-marker-is-not-mended.py` shows two more forms on real processes. No fix of these was built.
+`testing/known-bugs/sinks/dropped-sinks-lost-marker-is-not-mended.py` shows one more form on real processes, for which no fix was built.
 
-- The successor's node is killed between its two requests. Kafka has no single request that writes a commit marker for a client, so its coordinator aborts the transaction, and the hanging records with it.
-  The successor could notice that afterwards, by reading back the last records of all dropped sinks at each opening.
 - Release 0.4.0 last ran the dropped sink. Its position has no offsets. Hanging records of the position's own epoch may be its last commit, or an aborted next part of that epoch. A guess would lose them or show them twice, so the successor names the offset and waits.
+
+## A mender that is killed
+
+That script also killed the successor's node between its two requests. Kafka has no single request that writes a commit marker for a client, so its coordinator aborted the transaction,
+and the hanging records with it. A consumer got row 4 of 4 rows, and the successor showed `running`.
+
+**Fix.** Before it waits for its turn, a mender commits a note with the hanging offset to its own progress topic. It then commits no position until it has read that record back, and stops if it was aborted.
+Its next writer finds the note, and does the same. The script's successor is now `stopped`. The records are still lost to consumers, but no longer in silence.
+
+The owner's position is now read once, before the fence. It counts only if the transaction still hangs after that. Without that second look, a living owner could end an aborted
+transaction and commit another meanwhile, and the note would stop the mender for nothing.
+
+**Not taken.** Reading back the last records of all dropped sinks at each opening would stop every later sink of the topic, also one that is created to repair it.
+Finishing the commit after a restart would have to beat Kafka's timeout, and could not tell the mender's transaction from one of a living owner.
+
+**Test.** `LostMarkersTest.aSinkThatFailsWhileItWritesAnothersCommitMarkerStopsAtItsNextOpening`. It failed when an opening ignored the notes.
+
+**Cost.** A mender sends nothing until the marker is there. Its records would have waited behind the hanging ones anyway.
+
+**What is left.** If the mender never runs again, only sinks that were waiting for their turn notice the loss.

@@ -43,11 +43,46 @@ With 20 quiet seconds before the load, a light partition ran 14.6 s ahead of six
 | Its second third repeats the times of its first | 6.3 s | 12.0 s | 9.6 s |
 | A seventh of the batches is a day ahead, and a seventh a day late | 6.5 s | 10.2 s | 6.9 s |
 
-## What is left
+## Batches that begin in the future
 
 A batch's header has only its first and its greatest time. If most batches begin with a record that is an hour ahead, their headers are those of a log that is quiet for an hour.
-Believing them lets the light source run ahead, and doubting them makes every sparse history crawl. Only unpacking tells the two apart. That was not built:
-the header of a batch that filled within a millisecond looks the same, so many ordinary batches would be unpacked twice, under the lock that all lanes share.
-[stray-times-let-a-light-source-run-ahead.py](../testing/known-bugs/sources/stray-times-let-a-light-source-run-ahead.py) now shows this form, in 12 of 29 epochs.
+Believing them let the light source run ahead, in 12 of 29 epochs. Doubting them makes every sparse history crawl. Only unpacking tells the two apart.
+
+**Fix.** `FirstTimes` unpacks the first 32 kB of a batch that begins over a second after either of the two before it. If the median time there is over a second earlier, it stands for the first.
+That happens on the fetcher's thread, outside the lock that the lanes share. The script then had no wrong epoch in 21, and none in 23.
+
+**Test.** `KafkaRulesTest.aBatchIsNotDatedByAFirstRecordThatIsFarAhead`, and two tests of `TimeVotesTest` that used to leave this case out. All failed without the unpacking.
+
+**Cost.** The heads of a sparse log's batches are unpacked twice. So are those of a busy one whose producers' clocks differ by over a second, which was not measured.
+
+## A span that grew over a quiet stretch
+
+**Found by** a tester of [R110's fix](bug-R110-sources-that-meet-crawl.md). Late records made `Reach` widen its span over two quiet hours. The busy stretch behind them had large records,
+so the fetches held too few to show its pace, and the light source ran through it.
+
+**Fix.** The span ends at the greatest time that a partition has fetched, among those that have more. It does not grow while that binds. The script went from 8 wrong epochs of 39 to none of 27, and none of 37.
+
+**Not chosen.** Going by the partition that is least far would bring the crawl back, since one is often short of a buffer. Extending the pace of the last batches would miss a busy stretch that is not fetched yet.
+
+**Test.** `ReachTest.aSpanEndsWithWhatHasBeenSeen…` failed without the bound. `SourcePositionTest` failed when `SourcePosition` did not call `Reach`.
+
+**Cost.** A backlog that is far larger than the buffers takes up to twice as long. These are R110's backlogs, with three nodes and a broker on three CPUs of a busy machine. Each figure is one run.
+
+| Backlog | Before | With the bound | With the unpacking too |
+| --- | --- | --- | --- |
+| 80,000 events, where one source's batches begin late | 4.7 s | 3.6 s | 3.5 s |
+| 80,000 in 24 partitions, with 30% of the records late | 3.4 s | 2.8 s | 5.9 s |
+| 80,000, with 30% of the batches late | 5.6 s | 5.3 s | 6.0 s |
+| 480,000 large ones in 48 partitions | 7.6 s | 10.5 and 15.8 s | 12.0 s |
+| The same, dealt to the partitions in turn | 5.7 s | 11.3 s | |
+| 2 million small ones with true times | 2.3 s | 2.4 s | 2.0 s |
+
+## What is left
+
+A head with fewer than three whole records has no vote, and one in which most are ahead votes wrongly.
+[stray-times-let-a-light-source-run-ahead.py](../testing/known-bugs/sources/stray-times-let-a-light-source-run-ahead.py) now gives each stray record 40 kB, and shows that in 15 of 21 epochs.
+
+One fetched record from the future lifts the bound on the span. A vote on that time would be as early as the guesses that the span corrects.
+[late-batches-let-a-light-source-run-ahead.py](../testing/known-bugs/sources/late-batches-let-a-light-source-run-ahead.py) now has such records too, and shows that in 8 of 29 epochs.
 
 A window is narrowed only by what has been fetched. If a worker's buffers hold fewer events than that takes, as with large ones, a light partition can still run ahead. This was read, not run.

@@ -2,7 +2,7 @@
 
 Steps: a sink sends rows 1 to 3, and is dropped. Kill the broker, cut the marker off the topic's log, and start it. A successor without a snapshot sends row 4.
   old:    release 0.4.0 ran the first sink.
-  killed: the successor's node is killed as it writes the marker again, between its two requests. It then starts again.
+  killed: the successor's node is killed as it writes the marker again, between its two requests. It then starts again. This part holds.
 Right: a consumer gets all four rows, or the successor is `stopped`. CONTROL=1 has this release run the first sink, and kills no node.
 """
 import json, os, signal, socket, struct, threading
