@@ -6,8 +6,8 @@ import io.tidemark.protocol.Unread;
 /**
  * Corrects a reader's guess of the time up to which it has a few epochs' input. Other sources wait
  * at that time. Late records and unfetched partitions make it too early, and all would then crawl.
- * So each guess that is passed after fewer events widens a least span for the next ones. That
- * ends with what the reader has seen, since a busy stretch may follow the quiet one that it grew on.
+ * So each guess that is passed after fewer events widens a least span for the next ones. That ends
+ * with what the reader has seen, since a busy stretch may follow the quiet one that it grew on.
  */
 final class Reach {
   private static final long FIRST_SPAN_MILLIS = 1000;

@@ -40,7 +40,8 @@ class ReachTest {
     }
     long oldest = read * GAP;
 
-    Unread report = reach.correct(new Unread(oldest, oldest, oldest + 10), seenMillis, EVENTS, read);
+    Unread report =
+        reach.correct(new Unread(oldest, oldest, oldest + 10), seenMillis, EVENTS, read);
 
     assertThat(report.nearMillis()).isEqualTo(oldest + 5);
   }

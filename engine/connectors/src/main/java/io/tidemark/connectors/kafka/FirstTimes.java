@@ -78,7 +78,8 @@ final class FirstTimes {
       if (open == null) {
         return batch.baseTimestamp();
       }
-      byte[] head = new byte[batch.isCompressed() ? HEAD_BYTES : Math.min(HEAD_BYTES, batch.sizeInBytes())];
+      byte[] head =
+          new byte[batch.isCompressed() ? HEAD_BYTES : Math.min(HEAD_BYTES, batch.sizeInBytes())];
       RecordCursor record = new RecordCursor();
       record.begin(batch, head, open.fill(head, 0));
       LongStream.Builder found = LongStream.builder();
@@ -86,7 +87,9 @@ final class FirstTimes {
         found.add(record.timeMillis);
       }
       long[] times = found.build().toArray();
-      return times.length <= TimeVotes.LEAST_VOTES ? batch.baseTimestamp() : TimeVotes.median(times);
+      return times.length <= TimeVotes.LEAST_VOTES
+          ? batch.baseTimestamp()
+          : TimeVotes.median(times);
     } catch (UnreadableLog
         | IOException
         | UncheckedIOException

@@ -148,7 +148,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     // Any program may choose such a name, and a fence would end it. Only a sink has a position.
     OwnerPosition position = positionOf(owner);
     // A position that was read while the transaction hung tells how that had ended.
-    if (position == null || SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).isEmpty()) {
+    if (position == null
+        || SliceMarkers.ownerOfHanging(asked, partition, orphan.offset()).isEmpty()) {
       return;
     }
     boolean isCommitted = orphan.offset() < SliceProgress.endIn(position.marks, orphan.partition());

@@ -54,7 +54,10 @@ final class ProgressTopic {
    *     are older than the slice's progress may be missing.
    */
   record Contents(
-      SequencedMap<String, SliceProgress> progress, Set<String> slices, Set<String> strangers, Map<String, Map<Integer, Long>> mends) {
+      SequencedMap<String, SliceProgress> progress,
+      Set<String> slices,
+      Set<String> strangers,
+      Map<String, Map<Integer, Long>> mends) {
     SequencedMap<String, String> positions() {
       SequencedMap<String, String> positions = new LinkedHashMap<>();
       progress.forEach((slice, found) -> positions.put(slice, found.position()));
@@ -86,7 +89,8 @@ final class ProgressTopic {
   }
 
   /** Returns a record that says that a transaction which hangs at an offset was committed. */
-  ProducerRecord<byte[], byte[]> noteOfMending(String slice, String topicId, Holdups.Holdup orphan) {
+  ProducerRecord<byte[], byte[]> noteOfMending(
+      String slice, String topicId, Holdups.Holdup orphan) {
     return record(
         partition.topic(), slice + MENDS + orphan.partition(), topicId + " " + orphan.offset());
   }
@@ -181,7 +185,8 @@ final class ProgressTopic {
         end = start;
       }
     }
-    Contents contents = new Contents(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
+    Contents contents =
+        new Contents(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
     for (ProgressScan.Entry entry : scan.entries()) {
       int mends = entry.key().indexOf(MENDS);
       if (!entry.value().startsWith(topicId)) {

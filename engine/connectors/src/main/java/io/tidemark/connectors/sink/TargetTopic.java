@@ -166,12 +166,13 @@ final class TargetTopic {
         Mark after = new Mark(Mark.NO_EPOCH, offset + 1, false);
         awaitConsumers(List.of(number), Map.of(number, after), ends);
         try (BrokerLogs logs = new BrokerLogs(sink)) {
-        if (isAborted(logs, number, offset)) {
-          throw new SinkFailure(
-              SinkFailure.Kind.LASTING,
-              "the brokers have lost records that another sink had committed from offset %d on in partition %d of topic %s; drop the sink and create it again"
-                  .formatted(offset, number, sink.topic));
-        }}
+          if (isAborted(logs, number, offset)) {
+            throw new SinkFailure(
+                SinkFailure.Kind.LASTING,
+                "the brokers have lost records that another sink had committed from offset %d on in partition %d of topic %s; drop the sink and create it again"
+                    .formatted(offset, number, sink.topic));
+          }
+        }
       }
       mended.remove(number, offset);
     }
@@ -219,9 +220,7 @@ final class TargetTopic {
     try (BrokerLogs logs = new BrokerLogs(sink)) {
       for (int number : partitions) {
         Mark mark = sent.get(number);
-        if (mark != null
-            && mark.isExact()
-            && isAborted(logs, number, mark.offset() - 1)) {
+        if (mark != null && mark.isExact() && isAborted(logs, number, mark.offset() - 1)) {
           throw lost(number);
         }
       }
@@ -229,11 +228,12 @@ final class TargetTopic {
   }
 
   /**
-   * Waits until consumers can read up to the wanted marks. A slice that cannot see whose transactions are
-   * open wants all before the ends. One that stays open after its own records may be an
-   * aborted one of its own, which the next commit would take in, so it aborts that once more.
+   * Waits until consumers can read up to the wanted marks. A slice that cannot see whose
+   * transactions are open wants all before the ends. One that stays open after its own records may
+   * be an aborted one of its own, which the next commit would take in, so it aborts that once more.
    */
-  private void awaitConsumers(List<Integer> partitions, Map<Integer, Mark> wanted, Map<Integer, Mark> ends)
+  private void awaitConsumers(
+      List<Integer> partitions, Map<Integer, Mark> wanted, Map<Integer, Mark> ends)
       throws ExecutionException, InterruptedException {
     List<Integer> held = new ArrayList<>(partitions);
     Patience patience = new Patience();

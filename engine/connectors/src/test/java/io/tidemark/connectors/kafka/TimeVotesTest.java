@@ -116,7 +116,8 @@ class TimeVotesTest {
     Partitions partitions = new Partitions(budget, new ManualClock(), () -> {});
     Reading endsLate = new Reading(1000, Strays.WHOLE_BATCHES, -HOUR, 4);
     for (Reading reading :
-        List.of(endsLate, new Reading(10, Strays.NONE, 0, 1), new Reading(HOUR, Strays.NONE, 0, 100))) {
+        List.of(
+            endsLate, new Reading(10, Strays.NONE, 0, 1), new Reading(HOUR, Strays.NONE, 0, 100))) {
       int index = partitions.all().size();
       partitions.seek("log", index, 0);
       reading.fetchInto(partitions.get(index));
