@@ -66,10 +66,13 @@ class ReserveTest extends GatewayFixture {
       until(() -> cluster.reads.size() > before);
     }
 
-    assertThat(reader().query("SET statement_timeout = 200; SELECT * FROM notes"))
+    assertThat(reader().query("SELECT * FROM notes"))
         .contains("ERROR 53000");
-    assertThat(client.query("SET statement_timeout = 200; SELECT * FROM notes"))
-        .contains("ERROR 57014");
+    int before = cluster.reads.size();
+    client.message('Q', "SELECT * FROM notes").send();
+    until(() -> cluster.reads.size() > before);
+    client.cancel(client.cancelKey());
+    assertThat(client.untilReady()).contains("ERROR 57014");
   }
 
   @Test

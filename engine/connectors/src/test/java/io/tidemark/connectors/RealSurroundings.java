@@ -8,11 +8,13 @@ import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.runtime.system.ThreadLoop;
 import io.tidemark.types.MemoryPool;
 import io.tidemark.types.NodeMemory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** Real time and one real thread. */
@@ -22,6 +24,32 @@ public final class RealSurroundings implements SourceType.Surroundings, AutoClos
 
   private final Map<Class<?>, Object> budgets = new ConcurrentHashMap<>();
 
+  private final AtomicLong skippedMillis = new AtomicLong();
+  private final Clock clock =
+      new Clock() {
+        private final Clock real = new SystemClock();
+
+        @Override
+        public long nanos() {
+          return real.nanos() + skippedMillis.get() * 1_000_000;
+        }
+
+        @Override
+        public long wallMillis() {
+          return real.wallMillis() + skippedMillis.get();
+        }
+
+        @Override
+        public long threadCpuNanos() {
+          return real.threadCpuNanos();
+        }
+      };
+
+  /** Lets time pass at once. */
+  public void skip(Duration time) {
+    skippedMillis.addAndGet(time.toMillis());
+  }
+
   @Override
   public <T> T budget(Class<T> kind, Function<MemoryPool, T> maker) {
     return kind.cast(
@@ -30,7 +58,7 @@ public final class RealSurroundings implements SourceType.Surroundings, AutoClos
 
   @Override
   public Clock clock() {
-    return new SystemClock();
+    return clock;
   }
 
   @Override

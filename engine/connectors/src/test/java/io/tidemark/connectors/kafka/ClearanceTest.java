@@ -11,6 +11,7 @@ import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 /** An upsert source's reader meets gaps, and the test answers its questions as the leader would. */
 class ClearanceTest implements SourceReader.Sink {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+  private final RealSurroundings surroundings = closeLater(new RealSurroundings());
   private SourceReader reader;
   private volatile String log = "--.-.-.-";
   private volatile long retentionMillis = 3_600_000;
@@ -31,7 +33,6 @@ class ClearanceTest implements SourceReader.Sink {
 
   @BeforeEach
   void open() throws IOException {
-    var surroundings = closeLater(new RealSurroundings());
     var broker = closeLater(new LoopbackBroker(surroundings.clock(), _ -> new byte[0]));
     var front = closeLater(new BrokerFront(broker.address()));
     KafkaSource source = UnusualBrokersTest.source(front, "");
@@ -111,8 +112,11 @@ class ClearanceTest implements SourceReader.Sink {
   @Test
   void aWaitForAnExcusedGapEndsBeforeItWouldCostADelete() {
     retentionMillis = 600_000;
-    sinceMillis -= retentionMillis - 8000;
+    // The reader would wait for a minute, and the deletes are kept for just that much longer.
+    sinceMillis = System.currentTimeMillis() - retentionMillis + 60_000;
     answer(List.of());
+    awaitQuestion(2);
+    surroundings.skip(Duration.ofSeconds(30));
     readToEnd();
     assertThat(reader.gaps().passedOnTrust()).isTrue();
   }

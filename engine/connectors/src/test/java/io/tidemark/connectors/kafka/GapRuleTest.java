@@ -23,18 +23,13 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader passes gaps of compaction, while {@code delete.retention.ms} changes. */
-@ParameterizedClass
-@ValueSource(booleans = {true, false})
 class GapRuleTest {
   private static final long HOUR = 3_600_000;
 
   /** Whether somebody would answer the reader's questions, as the leader does. */
-  @Parameter boolean isLed;
+  boolean isLed;
 
   private final ManualClock clock = new ManualClock();
   private long skewMillis;

@@ -8,9 +8,13 @@ import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.NodeId;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -107,25 +111,46 @@ class ReadingLoopTest {
     assertThat(events.take()).isEqualTo("read");
   }
 
+  /** A loop that gets no CPU is not computing, so only such a pause earns another attempt. */
   @Test
   void aLoopThatComputesForLongLosesNoMessage(@TempDir Path folder) throws InterruptedException {
-    try (SystemPlatform newcomer = open(folder, "cyd")) {
+    AtomicLong pauseNanos = new AtomicLong();
+    for (int n = 0; !isHeardByAComputingLoop(folder, "cyd" + n, pauseNanos); n++) {
+      assertThat(Duration.ofNanos(pauseNanos.getAndSet(0)))
+          .as("the loop's longest pause")
+          .isGreaterThan(Duration.ofMillis(300));
+    }
+  }
+
+  /** Returns whether a new node has learnt that the loop is busy, and its message has come. */
+  private boolean isHeardByAComputingLoop(Path folder, String name, AtomicLong longestPauseNanos)
+      throws InterruptedException {
+    try (SystemPlatform newcomer = open(folder, name)) {
       NodeId bob = receiver.network().self();
       newcomer.network().introduce(bob, receiver.address());
       CompletableFuture<Void> released = new CompletableFuture<>();
       occupy(() -> {
-        while (!released.isDone()) {
-          Thread.onSpinWait();
+        long lastNanos = System.nanoTime();
+        for (boolean isOver = false; !isOver; ) {
+          isOver = released.isDone();
+          long nanos = System.nanoTime();
+          longestPauseNanos.accumulateAndGet(nanos - lastNanos, Math::max);
+          lastNanos = nanos;
         }
       });
 
-      newcomer.network().send(bob, Channel.WORKER, "patient");
+      newcomer.network().send(bob, Channel.WORKER, name);
       Thread.sleep(2500);
       boolean wasBusy = newcomer.network().isBusy(bob, Channel.WORKER);
       released.complete(null);
 
-      assertThat(wasBusy).isTrue();
-      assertThat(events.take()).isEqualTo("patient");
+      Set<String> heard = new HashSet<>();
+      while (!heard.contains("after " + name)) {
+        newcomer.network().send(bob, Channel.WORKER, "after " + name);
+        Thread.sleep(20);
+        events.drainTo(heard);
+      }
+      return wasBusy && heard.contains(name);
     }
   }
 
@@ -140,7 +165,13 @@ class ReadingLoopTest {
         }
       });
     }
+    CompletableFuture<Void> drained = CompletableFuture.runAsync(() -> {}, loop);
     boolean wasBusy = seemsBusy();
+    // A pause of this process outdates the last answer, so the next one counts too.
+    while (!wasBusy && !drained.isDone()) {
+      Thread.sleep(100);
+      wasBusy = sender.network().isBusy(receiver.network().self(), Channel.WORKER);
+    }
     released.complete(null);
     assertThat(wasBusy).isTrue();
   }
@@ -172,11 +203,12 @@ class ReadingLoopTest {
   }
 
   private void occupy(Runnable task) throws InterruptedException {
+    CountDownLatch begun = new CountDownLatch(1);
     loop.execute(() -> {
-      events.add("busy");
+      begun.countDown();
       task.run();
     });
-    assertThat(events.take()).isEqualTo("busy");
+    begun.await();
   }
 
   private void work(int steps) {

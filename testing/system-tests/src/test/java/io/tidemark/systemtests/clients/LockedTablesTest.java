@@ -39,17 +39,9 @@ class LockedTablesTest {
       try (Subscriber follower =
           new Subscriber(cluster.connect(2), "SUBSCRIBE (%s)".formatted(SOME))) {
         assertThat(follower.until("commit", 0)).containsExactly(OLD);
-        FutureTask<String> write =
-            new FutureTask<>(() -> run(writer, "UPDATE items SET n = 1 WHERE id > 0"));
-        Thread.ofPlatform().start(write);
-
         run(reader, "SET lock_timeout = '1ms'");
         reader.setAutoCommit(false);
-        while (!run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
-            .equals("behind")) {
-          assertThat(write).isNotDone();
-          reader.rollback();
-        }
+        FutureTask<String> write = startLargeWrite(writer, reader, "n = 1 WHERE id > 0", "n = 0");
         long pin = Long.parseLong(run(reader, "SELECT pin_epoch()"));
         assertThat(run(reader, SUM)).isEqualTo("50001 0");
         assertThat(run(reader, "SELECT count(*) FROM items WHERE n = 1")).isEqualTo("0");
@@ -96,15 +88,33 @@ class LockedTablesTest {
     run(writer, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM items");
     reader.setAutoCommit(true);
     run(reader, "RESET lock_timeout");
-    FutureTask<String> write = new FutureTask<>(() -> run(writer, "UPDATE items SET n = 2"));
-    Thread.ofPlatform().start(write);
-    while (!run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
-        .equals("behind")) {
-      assertThat(write).isNotDone();
-    }
+    FutureTask<String> write = startLargeWrite(writer, reader, "n = 2", "n = 1");
     run(reader, "SET read_epoch = " + run(reader, "SELECT pin_epoch()"));
     assertThat(run(reader, "TABLE total")).isEqualTo("100002");
     assertThat(write.get()).isEqualTo("50001");
+  }
+
+  /**
+   * Returns once the reader has seen an update being applied. A reader that gets no CPU can miss a
+   * whole one, which is then undone and made again.
+   */
+  private static FutureTask<String> startLargeWrite(
+      Connection writer, Connection reader, String change, String undoing) throws Exception {
+    while (true) {
+      FutureTask<String> write = new FutureTask<>(() -> run(writer, "UPDATE items SET " + change));
+      Thread.ofPlatform().start(write);
+      while (!write.isDone()) {
+        if (run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
+            .equals("behind")) {
+          return write;
+        }
+        if (!reader.getAutoCommit()) {
+          reader.rollback();
+        }
+      }
+      write.get();
+      run(writer, "UPDATE items SET " + undoing);
+    }
   }
 
   private static String run(Connection connection, String sql) throws SQLException {
