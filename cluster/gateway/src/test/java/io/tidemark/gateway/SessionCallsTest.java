@@ -138,7 +138,11 @@ class SessionCallsTest extends GatewayFixture {
   @Test
   void aPinThatFindsNoWholeEpochEndsWithARetryableError() throws Exception {
     cluster.errors = List.of(ViewError.storedInput(FakeCluster.NOTES.id(), 1));
-    assertThat(client.query("SELECT pin_epoch()")).contains("ERROR 57P03");
+    long before = cluster.epoch.get();
+    client.message('Q', "SELECT pin_epoch()").send();
+    // Its patience is a hundred looks, however long they take.
+    until(() -> cluster.epoch.get() >= before + 100 || cluster.pinCount.get() > 0);
+    assertThat(client.untilReady()).contains("ERROR 57P03");
     assertThat(cluster.pinCount).hasValue(0);
   }
 

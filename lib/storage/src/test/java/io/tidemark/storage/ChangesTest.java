@@ -4,6 +4,8 @@ import static io.tidemark.storage.Rows.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.tidemark.runtime.CpuBudget;
+import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.storage.node.StoreLimits;
 import io.tidemark.types.BytesVector;
 import java.time.Duration;
@@ -11,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,7 +55,6 @@ class ChangesTest extends StoreStory {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aStepDoesNotPassOverAllRowsThatTheEarlierEpochLacks(boolean isOrdered) {
     TableId loaded = new TableId(STOCK.relation(), 1, isOrdered);
     long held = commit().epoch();
@@ -69,7 +69,9 @@ class ChangesTest extends StoreStory {
     BytesVector keys = new BytesVector();
     int found = 0;
     byte[] after = null;
+    CpuBudget budget = new CpuBudget(new SystemClock(), Duration.ofSeconds(30));
     do {
+      assertThat(budget.isReached()).as("it has used up its CPU time").isFalse();
       after = changes.stride(loaded, KeyRange.ALL, after, 1, keys, new BytesVector()).lastKey();
       found += keys.size;
     } while (after != null);

@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Statement;
+import io.tidemark.runtime.CpuBudget;
+import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 
 class FollowedTest {
   private static final String QUERY = "SELECT id FROM t WHERE n = 7";
@@ -28,16 +30,18 @@ class FollowedTest {
   }
 
   @Test
-  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void aQueryThatTakesMinutesToPlanDoesNotHoldTheFeedsThread() {
     String sql =
         IntStream.range(125_000, 130_000)
             .mapToObj("power(9::numeric, %d)"::formatted)
             .collect(joining(", ", "SELECT 1 IN (", ")"));
 
+    CpuBudget budget = new CpuBudget(new SystemClock(), Duration.ofSeconds(30));
+    assertThat(budget.isReached()).isFalse();
     SqlException refusal =
         catchThrowableOfType(
             SqlException.class, () -> Followed.Planned.of(sql, List.of(), Zone.UTC, Catalog.EMPTY));
+    assertThat(budget.isReached()).as("it has used up its CPU time").isFalse();
     assertThat(refusal.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
