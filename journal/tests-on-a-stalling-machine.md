@@ -18,7 +18,7 @@ No failure was the product's.
 | `ChangesTest`, a step over rows that an epoch lacks | Its limit of 30 s was on the wall clock, and included loading 100,000 rows. | It took up to 24 s | The limit is on the CPU time of the steps. |
 | `FollowedTest`, a query that takes minutes to plan | The same, for 2 s of CPU time. | It took up to 14 s | The limit is on CPU time. |
 | `ReserveTest`, places for scans | A timeout of 200 ms could come before the refusal. | No | There is no timeout. The scan that gets a place must reach the shard, and is then cancelled. |
-| `LockedTablesTest` | A reader without a CPU could miss a whole large write. | No | A missed write is undone and made again. |
+| `LockedTablesTest` | Its subscriber read nothing during a large write, and is rightly cut off after 30 s of that. | The write took up to 19 s | A thread reads all along, and checks every commit. |
 
 The new `ClearanceTest`, `ChangesTest` and the first of `ReadingLoopTest` were each seen to fail with the rule that they check taken out of the product.
 
@@ -29,6 +29,8 @@ Its second half is now the subclass `LedGapRuleTest`. Both pass.
 
 ## Wrong guesses
 
+- I feared that the reader of `LockedTablesTest` could miss a whole large write, and had the test repeat a missed one. But the write lasts for many seconds, so I took that out.
+  A run with three writes in a row showed the real weakness: it cut the subscriber off.
 - `ClearanceTest` seeks before its methods set their conditions, which looked like a race. But a reader fetches nothing before its first poll.
 - `TransactionTest` needs a timeout of 1 ms to end a long text. It also passes if the loop stands still until the text is parsed.
 - `ReadingLoopTest.aLoopThatIsIdleOrHangsIsNotBusy` failed three times, but only the method caused that. The two signals give a parked thread 11 µs of CPU time, so it seems to compute.

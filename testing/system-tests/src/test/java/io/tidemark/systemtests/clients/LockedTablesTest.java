@@ -11,6 +11,8 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -39,9 +41,19 @@ class LockedTablesTest {
       try (Subscriber follower =
           new Subscriber(cluster.connect(2), "SUBSCRIBE (%s)".formatted(SOME))) {
         assertThat(follower.until("commit", 0)).containsExactly(OLD);
+        CompletableFuture<Long> end = new CompletableFuture<>();
+        FutureTask<List<String>> followed = follow(follower, end);
+        FutureTask<String> write =
+            new FutureTask<>(() -> run(writer, "UPDATE items SET n = 1 WHERE id > 0"));
+        Thread.ofPlatform().start(write);
+
         run(reader, "SET lock_timeout = '1ms'");
         reader.setAutoCommit(false);
-        FutureTask<String> write = startLargeWrite(writer, reader, "n = 1 WHERE id > 0", "n = 0");
+        while (!run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
+            .equals("behind")) {
+          assertThat(write).isNotDone();
+          reader.rollback();
+        }
         long pin = Long.parseLong(run(reader, "SELECT pin_epoch()"));
         assertThat(run(reader, SUM)).isEqualTo("50001 0");
         assertThat(run(reader, "SELECT count(*) FROM items WHERE n = 1")).isEqualTo("0");
@@ -59,7 +71,8 @@ class LockedTablesTest {
             .isEqualTo("40001");
 
         long after = Long.parseLong(run(writer, "SELECT current_epoch()"));
-        assertThat(follower.until("commit", after)).containsExactly(NEW);
+        end.complete(after);
+        assertThat(followed.get()).containsExactly(NEW);
         assertThat(Subscriber.rowsAt(writer, pin, SOME)).containsExactly(OLD);
         Connection pinned = cluster.connect(2);
         run(pinned, "SET read_epoch = " + pin);
@@ -88,33 +101,30 @@ class LockedTablesTest {
     run(writer, "CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM items");
     reader.setAutoCommit(true);
     run(reader, "RESET lock_timeout");
-    FutureTask<String> write = startLargeWrite(writer, reader, "n = 2", "n = 1");
+    FutureTask<String> write = new FutureTask<>(() -> run(writer, "UPDATE items SET n = 2"));
+    Thread.ofPlatform().start(write);
+    while (!run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
+        .equals("behind")) {
+      assertThat(write).isNotDone();
+    }
     run(reader, "SET read_epoch = " + run(reader, "SELECT pin_epoch()"));
     assertThat(run(reader, "TABLE total")).isEqualTo("100002");
     assertThat(write.get()).isEqualTo("50001");
   }
 
-  /**
-   * Returns once the reader has seen an update being applied. A reader that gets no CPU can miss a
-   * whole one, which is then undone and made again.
-   */
-  private static FutureTask<String> startLargeWrite(
-      Connection writer, Connection reader, String change, String undoing) throws Exception {
-    while (true) {
-      FutureTask<String> write = new FutureTask<>(() -> run(writer, "UPDATE items SET " + change));
-      Thread.ofPlatform().start(write);
-      while (!write.isDone()) {
-        if (run(reader, "SELECT state FROM tidemark.relations WHERE name = 'items'")
-            .equals("behind")) {
-          return write;
-        }
-        if (!reader.getAutoCommit()) {
-          reader.rollback();
-        }
-      }
-      write.get();
-      run(writer, "UPDATE items SET " + undoing);
-    }
+  /** Reads on up to an epoch, since a stream that is left unread during a long write is cut off. */
+  private static FutureTask<List<String>> follow(Subscriber follower, CompletableFuture<Long> end) {
+    FutureTask<List<String>> task =
+        new FutureTask<>(() -> {
+          List<String> rows;
+          do {
+            rows = follower.until("commit", 0);
+            assertThat(rows).isIn(List.of(OLD), List.of(NEW));
+          } while (follower.epoch < end.getNow(Long.MAX_VALUE));
+          return rows;
+        });
+    Thread.ofPlatform().daemon().start(task);
+    return task;
   }
 
   private static String run(Connection connection, String sql) throws SQLException {
