@@ -66,8 +66,7 @@ class ReserveTest extends GatewayFixture {
       until(() -> cluster.reads.size() > before);
     }
 
-    assertThat(reader().query("SELECT * FROM notes"))
-        .contains("ERROR 53000");
+    assertThat(reader().query("SELECT * FROM notes")).contains("ERROR 53000");
     int before = cluster.reads.size();
     client.message('Q', "SELECT * FROM notes").send();
     until(() -> cluster.reads.size() > before);
