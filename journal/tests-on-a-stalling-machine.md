@@ -26,6 +26,7 @@ The new `ClearanceTest`, `ChangesTest` and the first of `ReadingLoopTest` were e
 
 `GapRuleTest` had become a `@ParameterizedClass`. JUnit names the methods of such a class only as it runs them, so the runner listed none, and said nothing.
 Its second half is now the subclass `LedGapRuleTest`. Both pass.
+The listing now fails, and names the class, if JUnit finds one without methods. The test of that in `RunningJobTest` was seen to fail first.
 
 ## Wrong guesses
 

@@ -51,12 +51,20 @@ final class JunitMain {
             .discover(request(DiscoverySelectors.selectClasspathRoots(Set.of(classes))));
     for (TestIdentifier engine : plan.getRoots()) {
       for (TestIdentifier test : plan.getDescendants(engine)) {
-        if (test.getSource().orElse(null) instanceof MethodSource) {
+        if (isMethod(test)) {
           List<String> tags = test.getTags().stream().map(TestTag::getName).toList();
           output.println(new TestMethod(idOf(test), tags).line());
+        } else if (plan.getDescendants(test).stream().noneMatch(JunitMain::isMethod)) {
+          throw new IllegalStateException(
+              "JUnit lists no methods of %s, so its tests would never run. If it is a @ParameterizedClass, use subclasses instead."
+                  .formatted(idOf(test)));
         }
       }
     }
+  }
+
+  private static boolean isMethod(TestIdentifier test) {
+    return test.getSource().orElse(null) instanceof MethodSource;
   }
 
   private static LauncherDiscoveryRequest request(List<? extends DiscoverySelector> selectors) {
