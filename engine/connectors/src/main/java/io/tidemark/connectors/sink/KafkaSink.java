@@ -18,11 +18,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -32,6 +34,7 @@ import org.apache.kafka.common.utils.Utils;
 public final class KafkaSink implements SinkTarget {
   static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_RECORD_BYTES = 16 << 20;
+  private static final Pattern TIMESTAMP_REFUSAL = Pattern.compile("Timestamp .* is out of range");
 
   /** About what the compressor takes that each batch has until it is sent. */
   private static final int COMPRESSOR_BYTES = 256 << 10;
@@ -183,6 +186,11 @@ public final class KafkaSink implements SinkTarget {
               SinkFailure.Kind.LASTING,
               "a record is too large for topic %s; raise its max.message.bytes and resume the sink: %s"
                   .formatted(topic, cause.getMessage()));
+      case KafkaException refusal when refusesTimestamp(refusal) ->
+          new SinkFailure(
+              SinkFailure.Kind.PASSING,
+              "topic %s refuses a record's time; check the clocks of the workers and the brokers: %s"
+                  .formatted(topic, cause.getMessage()));
       case InvalidRecordException _ ->
           new SinkFailure(
               SinkFailure.Kind.LASTING,
@@ -198,5 +206,15 @@ public final class KafkaSink implements SinkTarget {
               "cannot use topic %s: %s".formatted(topic, cause.getMessage()));
       default -> SinkFailure.of(cause);
     };
+  }
+
+  /**
+   * Each attempt stamps its records anew. If several of a batch are refused, the producer gives
+   * them all one kind of exception, and only the broker's words tell the reason.
+   */
+  private static boolean refusesTimestamp(KafkaException refusal) {
+    return refusal instanceof InvalidTimestampException
+        || (refusal instanceof InvalidRecordException
+            && TIMESTAMP_REFUSAL.matcher(String.valueOf(refusal.getMessage())).find());
   }
 }

@@ -2,9 +2,11 @@ package io.tidemark.connectors.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.SliceWriter;
+import io.tidemark.connectors.TestTopic;
 import io.tidemark.plan.Sink;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
@@ -13,10 +15,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +136,52 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
     assertThatThrownBy(
             () -> settled(() -> sink(kafka.address(), "fine", "expiring").positions(List.of())))
         .hasMessageContaining("progress topic expiring would delete the sink's position");
+  }
+
+  /** The producer has one exception for a single refused record, and another for several. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recordsFromAClockThatIsAheadAreTriedAgain(int records) {
+    KafkaSink sink = newSink("ahead-" + records);
+    long ahead = Instant.now().plus(Duration.ofHours(2)).toEpochMilli();
+
+    assertThat(refusalOf(sink, records, ahead, "out of range").kind())
+        .isEqualTo(SinkFailure.Kind.PASSING);
+  }
+
+  @Test
+  void recordsThatAreRefusedForWhatTheyHoldStopTheSink() {
+    kafka.createTopic("keyed", 1, Map.of("cleanup.policy", "compact"));
+    KafkaSink sink = sink(kafka.address(), "keyed", PROGRESS);
+
+    assertThat(refusalOf(sink, 3, Instant.now().toEpochMilli(), "without key").kind())
+        .isEqualTo(SinkFailure.Kind.LASTING);
+  }
+
+  /** Sends a batch without keys until it fails for a reason, since a busy broker has others. */
+  private static SinkFailure refusalOf(KafkaSink sink, int records, long millis, String reason) {
+    AtomicReference<SinkFailure> failure = new AtomicReference<>();
+    TestTopic.await(() -> {
+      var sent = sink.run(() -> sendBatch(sink, records, millis), Runnable::run);
+      failure.set(SinkFailure.of(catchThrowable(sent::join)));
+      return failure.get().getMessage().contains(reason);
+    });
+    return failure.get();
+  }
+
+  private static Map<Integer, Long> sendBatch(KafkaSink sink, int records, long millis)
+      throws Exception {
+    Map<String, Object> settings = sink.producerSettings("tidemark-" + sink.topic + "-0", 1 << 20);
+    try (var producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer.initTransactions();
+      try (var transaction = new KafkaTransaction(sink, producer, 1, 1 << 20)) {
+        for (int i = 0; i < records; i++) {
+          transaction.add(new ProducerRecord<>(sink.topic, 0, millis, null, new byte[1]));
+        }
+        return transaction.flush();
+      }
+    }
   }
 
   @Test
