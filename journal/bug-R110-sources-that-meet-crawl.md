@@ -23,6 +23,6 @@ The cut of sources that meet reaches at least to the earliest of their guesses.
 
 R94's first script still had no wrong epoch, after a pause or a quiet hour.
 
-**Cost.** Such backlogs still took up to twice as long as under 0.4.0. By reading, R94's open form no longer needs a quiet stretch, since a guess that is too late now also lengthens the cut.
-A tester showed another form of R94. A span that had grown over late records in a quiet stretch let a light source run through the busy stretch behind it.
-[The span now has a bound](bug-R94-stray-times-and-light-partitions.md#a-span-that-grew-over-a-quiet-stretch), which slows the large backlog again, but does not make it crawl.
+**Cost.** Such backlogs still take up to twice as long as under 0.4.0. By reading, R94's open form no longer needs a quiet stretch, since a guess that is too late now also lengthens the cut.
+A tester showed another form of R94 that stays. A span that has grown over late records in a quiet stretch lets a light source run through the busy stretch behind it, if that has large records
+(`sources/late-batches-let-a-light-source-run-ahead.py`).

@@ -53,6 +53,8 @@ That happens on the fetcher's thread, outside the lock that the lanes share. The
 
 **Test.** `KafkaRulesTest.aBatchIsNotDatedByAFirstRecordThatIsFarAhead`, and two tests of `TimeVotesTest` that used to leave this case out. All failed without the unpacking.
 
+A tester of the fix found that each look took new buffers, which are 4 MB for some producers of LZ4, so a sparse backlog took 22 s instead of 0.5 s. A fetch's looks now share them (`FirstTimesTest`).
+
 **Cost.** The heads of a sparse log's batches are unpacked twice. So are those of a busy one whose producers' clocks differ by over a second, which was not measured.
 
 ## A span that grew over a quiet stretch
@@ -60,13 +62,12 @@ That happens on the fetcher's thread, outside the lock that the lanes share. The
 **Found by** a tester of [R110's fix](bug-R110-sources-that-meet-crawl.md). Late records made `Reach` widen its span over two quiet hours. The busy stretch behind them had large records,
 so the fetches held too few to show its pace, and the light source ran through it.
 
-**Fix.** The span ends at the greatest time that a partition has fetched, among those that have more. It does not grow while that binds. The script went from 8 wrong epochs of 39 to none of 27, and none of 37.
+**Tried and undone.** The span ended at the greatest time that a partition has fetched, among those that have more. It did not grow while that bound. The script went from 8 wrong epochs of 39 to none of 27, and none of 37.
 
 **Not chosen.** Going by the partition that is least far would bring the crawl back, since one is often short of a buffer. Extending the pace of the last batches would miss a busy stretch that is not fetched yet.
 
-**Test.** `ReachTest.aSpanEndsWithWhatHasBeenSeen…` failed without the bound. `SourcePositionTest` failed when `SourcePosition` did not call `Reach`.
-
-**Cost.** A backlog that is far larger than the buffers takes up to twice as long. These are R110's backlogs, with three nodes and a broker on three CPUs of a busy machine. Each figure is one run.
+**Why it went.** A tester of that fix had two plain backlogs of 1 kB events take 23 to 28 s, against 7 s before it and 5 s under 0.4.0. Each source waited for the other's buffer, which is R110's crawl in ordinary use.
+Our own runs had shown only up to twice the time. These are R110's backlogs, with three nodes and a broker on three CPUs of a busy machine. Each figure is one run.
 
 | Backlog | Before | With the bound | With the unpacking too |
 | --- | --- | --- | --- |
@@ -82,7 +83,6 @@ so the fetches held too few to show its pace, and the light source ran through i
 A head with fewer than three whole records has no vote, and one in which most are ahead votes wrongly.
 [stray-times-let-a-light-source-run-ahead.py](../testing/known-bugs/sources/stray-times-let-a-light-source-run-ahead.py) now gives each stray record 40 kB, and shows that in 15 of 21 epochs.
 
-One fetched record from the future lifts the bound on the span. A vote on that time would be as early as the guesses that the span corrects.
-[late-batches-let-a-light-source-run-ahead.py](../testing/known-bugs/sources/late-batches-let-a-light-source-run-ahead.py) now has such records too, and shows that in 8 of 29 epochs.
+[late-batches-let-a-light-source-run-ahead.py](../testing/known-bugs/sources/late-batches-let-a-light-source-run-ahead.py) shows the span that grew. One fetched record from the future had also lifted its bound.
 
 A window is narrowed only by what has been fetched. If a worker's buffers hold fewer events than that takes, as with large ones, a light partition can still run ahead. This was read, not run.

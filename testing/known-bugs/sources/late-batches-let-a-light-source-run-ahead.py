@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A heavy source of stock and a light one of sales are resumed together. Each sale comes 5 s after its delivery.
 Stock has two quiet hours and then 30 busy seconds of 1 kB records, and 30% of its batches are a day late. CONTROL=1 has none late.
-While it is busy, lone records that are half an hour ahead lie among them. AHEAD=0 leaves those out, and passes.
 
 Right: a critical view shows over 100 items as sold before their delivery in at most five epochs.
 """
@@ -13,7 +12,6 @@ from rig import Short, bar, batch
 
 PARTITIONS, DAY = 6, 86_400_000
 LATE = 0 if os.environ.get("CONTROL") else 0.3
-AHEAD = int(os.environ.get("AHEAD", 1_800_000))
 
 
 def check(rig):
@@ -31,9 +29,6 @@ def check(rig):
         for _ in range(ticks):
             for partition in range(PARTITIONS):
                 kafka.append("stock", batch(filler, millis=millis - DAY * (dice.random() < LATE)), partition)
-                if AHEAD and padding and item % 5 == 0:
-                    kafka.append("stock", batch([(None, b'{"item":-1}')], millis=millis + AHEAD), partition)
-                    others += 1
             record = [(None, b'{"item":%d}' % item)]
             kafka.append("stock", batch(record, millis=millis), item % PARTITIONS)
             kafka.append("sales", batch(record, millis=millis + 5000))

@@ -135,14 +135,6 @@ public interface SourceReader extends AutoCloseable {
     return UNLIMITED;
   }
 
-  /**
-   * Returns a record time after which any number of events may wait that it has not seen, or {@link
-   * #UNLIMITED} if there are none.
-   */
-  default long millisSeen() {
-    return UNLIMITED;
-  }
-
   /** Returns why reading has stopped for good: going on would skip or repeat events. */
   Optional<String> failure();
 

@@ -6,22 +6,17 @@ import io.tidemark.protocol.Unread;
 /**
  * Corrects a reader's guess of the time up to which it has a few epochs' input. Other sources wait
  * at that time. Late records and unfetched partitions make it too early, and all would then crawl.
- * So each guess that is passed after fewer events widens a least span for the next ones. That ends
- * with what the reader has seen, since a busy stretch may follow the quiet one that it grew on.
+ * So each guess that is passed after fewer events widens a least span for the next ones.
  */
 final class Reach {
   private static final long FIRST_SPAN_MILLIS = 1000;
 
   private static final int MOST_GROWTH = 16;
 
-  /**
-   * It is borne out if so many events are read before that time is passed.
-   *
-   * @param isCutShort whether the span went past what was seen, so that more would not have helped
-   */
-  private record Claim(long millis, long events, long totalBefore, boolean isCutShort) {}
+  /** It is borne out if so many events are read before that time is passed. */
+  private record Claim(long millis, long events, long totalBefore) {}
 
-  private static final Claim NONE = new Claim(SourceReader.UNLIMITED, 0, 0, false);
+  private static final Claim NONE = new Claim(SourceReader.UNLIMITED, 0, 0);
 
   private Claim claim = NONE;
   private long spanMillis;
@@ -29,11 +24,10 @@ final class Reach {
   /**
    * Returns the report with a time that is not needlessly early.
    *
-   * @param seenMillis see {@link SourceReader#millisSeen}
    * @param events how many the guess stands for
    * @param total how many have been read so far
    */
-  Unread correct(Unread guess, long seenMillis, long events, long total) {
+  Unread correct(Unread guess, long events, long total) {
     long oldestMillis = guess.oldestMillis();
     if (oldestMillis == SourceReader.Backlog.UNKNOWN) {
       return guess;
@@ -49,9 +43,9 @@ final class Reach {
     }
     // A span that grew over sparse records must end halfway to twice as many that are fetched.
     long leastMillis = (long) Math.min((double) oldestMillis + spanMillis, halfway(guess));
-    long nearMillis = Math.max(guess.nearMillis(), Math.min(leastMillis, seenMillis));
+    long nearMillis = Math.max(guess.nearMillis(), leastMillis);
     if (nearMillis < claim.millis) {
-      claim = new Claim(nearMillis, events, total, leastMillis > seenMillis);
+      claim = new Claim(nearMillis, events, total);
     }
     return new Unread(oldestMillis, nearMillis, guess.fullMillis());
   }
@@ -61,7 +55,7 @@ final class Reach {
   }
 
   private long spanAfter(long read) {
-    if (read >= claim.events || claim.isCutShort) {
+    if (read >= claim.events) {
       return read > 2 * claim.events ? spanMillis / 2 : spanMillis;
     }
     long growth = Math.clamp(claim.events / Math.max(1, read), 2, MOST_GROWTH);

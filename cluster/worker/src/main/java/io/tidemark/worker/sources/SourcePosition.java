@@ -235,8 +235,7 @@ final class SourcePosition implements AutoCloseable {
             oldestUnreadMillis(),
             reader == null ? SourceReader.UNLIMITED : reader.millisAfter(events),
             reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * events));
-    long seenMillis = reader == null ? SourceReader.UNLIMITED : reader.millisSeen();
-    return reach.correct(guess, seenMillis, events, intake.total());
+    return reach.correct(guess, events, intake.total());
   }
 
   synchronized long oldestUnreadMillis() {

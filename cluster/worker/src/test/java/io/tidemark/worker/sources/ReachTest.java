@@ -14,7 +14,6 @@ class ReachTest {
 
   private final Reach reach = new Reach();
   private long read;
-  private long seenMillis = SourceReader.UNLIMITED;
 
   @Test
   void guessesThatAreAlwaysTooEarlySoonStandForEnoughEventsAndNoMore() {
@@ -40,24 +39,9 @@ class ReachTest {
     }
     long oldest = read * GAP;
 
-    Unread report =
-        reach.correct(new Unread(oldest, oldest, oldest + 10), seenMillis, EVENTS, read);
+    Unread report = reach.correct(new Unread(oldest, oldest, oldest + 10), EVENTS, read);
 
     assertThat(report.nearMillis()).isEqualTo(oldest + 5);
-  }
-
-  @Test
-  void aSpanEndsWithWhatHasBeenSeenAndDoesNotGrowMeanwhile() {
-    for (int epoch = 0; epoch < 8; epoch++) {
-      epoch(oldest -> oldest);
-    }
-    for (int epoch = 0; epoch < 20; epoch++) {
-      seenMillis = (read + 9) * GAP;
-      assertThat(epoch(oldest -> oldest)).isEqualTo(10);
-    }
-    seenMillis = SourceReader.UNLIMITED;
-
-    assertThat(epoch(oldest -> oldest)).isBetween(EVENTS, 2 * EVENTS);
   }
 
   @Test
@@ -65,7 +49,7 @@ class ReachTest {
     for (int epoch = 0; epoch < 8; epoch++) {
       epoch(oldest -> oldest);
     }
-    var _ = reach.correct(Unread.NOTHING, seenMillis, EVENTS, read);
+    var _ = reach.correct(Unread.NOTHING, EVENTS, read);
 
     assertThat(epoch(oldest -> oldest)).isOne();
   }
@@ -74,7 +58,7 @@ class ReachTest {
   private long epoch(LongUnaryOperator guess) {
     long before = read;
     Unread guessed = new Unread(read * GAP, guess.applyAsLong(read * GAP), SourceReader.UNLIMITED);
-    read = reach.correct(guessed, seenMillis, EVENTS, read).nearMillis() / GAP + 1;
+    read = reach.correct(guessed, EVENTS, read).nearMillis() / GAP + 1;
     return read - before;
   }
 }

@@ -18,10 +18,9 @@ import org.junit.jupiter.api.Test;
 /** Each epoch reads up to the time that was reported, as beside another source that waits there. */
 class SourcePositionTest implements Connectors, SourceReader.Sink {
   private static final long GAP = 60_000;
-  private static final int FETCHED = 500;
 
   @Test
-  void aReaderWhoseGuessesAreTooEarlySoonReportsAllThatItHasSeenAndNoMore() {
+  void aReaderWhoseGuessesAreTooEarlySoonReportsManyEventsAhead() {
     var source = new Relation.Source(new RelationId(0), "s", List.of(), List.of(), Map.of(), false);
     try (SourcePosition position = new SourcePosition(this, source, () -> {})) {
       position.assign(
@@ -33,7 +32,7 @@ class SourcePositionTest implements Connectors, SourceReader.Sink {
         read = position.poll(Integer.MAX_VALUE, position.unread().nearMillis(), this);
       }
 
-      assertThat(read).isEqualTo(FETCHED);
+      assertThat(read).isGreaterThanOrEqualTo(500);
     }
   }
 
@@ -72,11 +71,6 @@ class SourcePositionTest implements Connectors, SourceReader.Sink {
     @Override
     public long millisAfter(long events) {
       return position * GAP;
-    }
-
-    @Override
-    public long millisSeen() {
-      return (position + FETCHED - 1) * GAP;
     }
 
     @Override

@@ -226,11 +226,6 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
-  public long millisSeen() {
-    return partitions.millisSeen();
-  }
-
-  @Override
   public Optional<String> failure() {
     return partitions
         .failure()

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +100,6 @@ final class PartitionBuffer {
   /** When the log last had nothing from the fetch offset on, or 0. */
   private long endSeenMillis;
 
-  private OptionalLong millisSeen = OptionalLong.empty();
   private int deliveredMark = SourceReader.NO_MARK;
 
   PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
@@ -304,10 +302,6 @@ final class PartitionBuffer {
       long freedBytes = i == count - 1 ? fetched.heapBytes() : 0;
       batches.add(new Held(fetched.committed().get(i), marks[i], freedBytes, endSeenMillis));
     }
-    millisSeen =
-        isCaughtUp()
-            ? OptionalLong.empty()
-            : batches.stream().mapToLong(held -> held.batch.maxTimestamp()).max();
     endSeenMillis = isCaughtUp() ? waited.asked.wallMillis() : endSeenMillis;
     deletesKnown = waited.first || isCaughtUp() ? waited.asked : deletesKnown;
   }
@@ -416,11 +410,6 @@ final class PartitionBuffer {
     return Math.max(
         times.endOfFirstMillis(position, oldestMillis()),
         times.endMillis((int) Math.min(before, batches.size() - 1), batches.size()));
-  }
-
-  /** Returns the greatest time that it held after the last fetch, if that left more in the log. */
-  OptionalLong millisSeen() {
-    return millisSeen;
   }
 
   /** See {@link TimeVotes#countByEnd}. */

@@ -356,18 +356,6 @@ final class Partitions {
     return SourceReader.UNLIMITED;
   }
 
-  /**
-   * See {@link SourceReader#millisSeen}. The partition that is furthest tells, since one that is
-   * short of a buffer would make reading crawl.
-   */
-  synchronized long millisSeen() {
-    return all().stream()
-        .filter(each -> !each.isCaughtUp() && obstacleOf(each) == null && !each.waitsAtGap())
-        .flatMapToLong(each -> each.millisSeen().stream())
-        .max()
-        .orElse(SourceReader.UNLIMITED);
-  }
-
   synchronized Optional<String> obstacle() {
     for (PartitionBuffer partition : all()) {
       String reason = obstacleOf(partition);

@@ -112,22 +112,6 @@ class TimeVotesTest {
   }
 
   @Test
-  void whatHasBeenSeenEndsWithTheFurthestPartitionThatHasMore() throws UnreadableLog {
-    Partitions partitions = new Partitions(budget, new ManualClock(), () -> {});
-    Reading endsLate = new Reading(1000, Strays.WHOLE_BATCHES, -HOUR, 4);
-    for (Reading reading :
-        List.of(
-            endsLate, new Reading(10, Strays.NONE, 0, 1), new Reading(HOUR, Strays.NONE, 0, 100))) {
-      int index = partitions.all().size();
-      partitions.seek("log", index, 0);
-      reading.fetchInto(partitions.get(index));
-    }
-    partitions.get(0).park();
-
-    assertThat(partitions.millisSeen()).isEqualTo(endsLate.trueMillis(3 * BATCH - 1));
-  }
-
-  @Test
   void aBatchThatIsAheadIsNotBelievedBeforeTheNextIsFetched() throws UnreadableLog {
     Reading reading = new Reading(10, Strays.WHOLE_BATCHES, HOUR, 4);
     reading.fetch();
