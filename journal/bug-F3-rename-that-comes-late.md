@@ -37,3 +37,6 @@ A row from before `ADD COLUMN` has no note for that column. So a later alias mar
 We weighed a mark at each new alias of an added column, and did not build it: it would also hit a column for a field that no stored row had. An exact mark needs a note of every type that a source has read, which we had no time for.
 
 **Test.** `AvroDecoderTest`. `event-counted-before-its-rename-is-marked.case`, `changed-alias-marks-the-views-that-used-it.case`, `changed-alias-marks-upserts.case` and `late-rename-marks-just-the-views-that-missed-it.case` were seen to fail first. The upgrade was tried on a real cluster of 0.4.0.
+
+**Undone for old upsert sources.** A tester of that fix found that the upgrade marked every right Avro upsert source with `aliases`, since the notes take earlier releases to have had no such option.
+So rows that those releases stored get no notes, as before, and a later alias does not mark them.

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.plan.Upserts;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.Connectors;
@@ -68,7 +69,7 @@ final class SchemaReviews {
         .collect(Collectors.toSet());
   }
 
-  /** Any state that an earlier release has fed may have counted events of any version. */
+  /** Any view that an earlier release has fed may have counted events of any version. */
   private void reviewOldReleases(Relation.Source source, Findings found) {
     Catalog catalog = proposer.history().newestCatalog();
     SourceProgress read = proposer.history().latest().sources().get(source.id());
@@ -80,6 +81,8 @@ final class SchemaReviews {
     SchemaReview review =
         new SchemaReview(
             UnfilledReads.NONE,
+            // Earlier releases gave upsert sources aliases, of which the findings know nothing.
+            Upserts.feed(source) ? UnfilledReads.NONE :
             new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
     proposer.define(
         migration.mark(
