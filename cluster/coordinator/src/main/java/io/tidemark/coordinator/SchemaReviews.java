@@ -1,6 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.plan.Upserts;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.Connectors;
@@ -15,6 +14,7 @@ import io.tidemark.plan.SchemaReview;
 import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.plan.UnfilledReads;
 import io.tidemark.plan.UnfilledReads.Ledger;
+import io.tidemark.plan.Upserts;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
@@ -82,8 +82,9 @@ final class SchemaReviews {
         new SchemaReview(
             UnfilledReads.NONE,
             // Earlier releases gave upsert sources aliases, of which the findings know nothing.
-            Upserts.feed(source) ? UnfilledReads.NONE :
-            new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
+            Upserts.feed(source)
+                ? UnfilledReads.NONE
+                : new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
     proposer.define(
         migration.mark(
             source, found.ofOldReleases(), _ -> true, catalog.updating(source.reviewed(review))));
