@@ -19,29 +19,32 @@ The same NULL came if the heir did not resemble it at all, as when a number got 
 
 **Cost.** A source stops once if two similar messages change their names and fields in one version, and a record lacks a column that either of them has for its field.
 
-**The fix was slow.** A tester saw `CREATE VIEW` take 54 s for 80 similar messages that were renamed in each of 4 versions, and 5.9 s before. The pairing was worked out again for every message and every possible heir.
-Now each pair of versions is compared once. Working out all histories for 40 such messages took 3.1 to 8.2 s, and takes 0.2 to 0.6 s. For 80 it takes 0.6 s, and for 30 messages in 30 versions 1 to 3 s. Each was measured once, on two CPUs.
+`CREATE VIEW` also takes longer where many similar messages are renamed in each version. A tester of this fix measured each once:
 
-**Four more shapes.** The same tester found that these still gave the NULL. In each, `amount` becomes `cents` in the last version.
+| Messages | Versions | Before | After |
+| --- | --- | --- | --- |
+| 40 | 4 | 1.0 s | 3.1 s |
+| 80, beside other cases | 4 | 5.9 s | 54 s |
+| 30, beside other cases | 30 | 5 s | Over 60 s |
 
-| Versions | Why no heir was found |
+**Left.** That tester found four more shapes that give the NULL, as they did before the fix. In each, `amount` becomes `cents` in the last version.
+
+| Versions | Why no heir is found |
 | --- | --- |
 | `Order`, then `Sale` and `Order`, then `Sale` | Only a message that begins exactly where another ends is paired with it. |
 | `Order`, then `Sale`, then `Order` | The name returns. |
 | `Order`, then `Sale` and an unrelated `Order` | The namesake rules the heir out. |
 | `Order`, then a `Sale` with one field less and a `Return` with all of them | The twin rules the heir out. |
 
-`Newcomers` has one rule for them, which also replaced that for messages without a resemblance. If a field leaves its message, then the names that new messages give a field of the same name are doubtful, however the messages were paired.
-So a source stops if a type is removed, a younger type renames a field of the same name, and a column has the new name. In 20,000 random histories, the rule changed no sure name and lost no doubt.
+`message-renamed-beside-its-old-name.case` and `message-and-field-renamed-beside-the-old-name.case` are the expected failures.
 
-**Left.** Each of these has the same schemas as a topic that only gains a second type of event, which must not stop its source.
+**An attempt that was undone.** c227ab46 had one rule for the four shapes: if a field leaves its message, the names that new messages give a field of the same name are doubtful.
+In 20,000 random histories it changed no sure name and lost no doubt, but that check did not look for needless doubts. A tester of the decoders found two faults:
 
-| Versions | The harmless twin |
-| --- | --- |
-| `Order`, then `Sale` and `Order` for good | A new `Refund` renames its own `amount`. |
-| `Sale` has `cents` from its start, and the old name stays, returns or has a twin | A new `Visit` has `page` under the number of `amount`. |
+- Six harmless histories, which 0.4.0 serves rightly, stopped their source or failed its views. One only deleted an unused type, and another added a type long after an unrelated rename.
+- It helped only with unread events. If the source had read the old ones, a new or replaced view still had the NULL, with no error. The older doubts have that gap too.
 
-We did not let the numbers of new messages raise a doubt there. Most types share an `id = 1`, so removing one would stop nearly every source with several.
-`message-and-field-renamed-beside-the-old-name.case` is the expected failure.
+There was no time to test a narrower rule. The attempt also compared each pair of versions only once, which removed the delay above. That was part of the same rewrite, and was undone with it.
+`MessageVersionsTest` keeps the six histories, which must raise no doubt.
 
-**Test.** `MessageVersionsTest`, `protobuf-message-with-several-heirs.case` and `protobuf-field-that-leaves-its-message.case`, which were seen to fail first.
+**Test.** `MessageVersionsTest` and `protobuf-message-with-several-heirs.case`, which were seen to fail first.

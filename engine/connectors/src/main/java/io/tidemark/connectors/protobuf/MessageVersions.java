@@ -6,21 +6,16 @@ import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.TypeElement;
 import io.tidemark.connectors.protobuf.FieldNumbers.Numbered;
-import io.tidemark.connectors.protobuf.Newcomers.Rename;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.OldReadings.OldField;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,25 +24,11 @@ final class MessageVersions {
   /** The messages of each version by their full names, from the oldest version. */
   private final List<Map<String, FieldNumbers>> files = new ArrayList<>();
 
-  /** The versions that have each full name, from the oldest. */
-  private final Map<String, List<FieldNumbers>> byName = new LinkedHashMap<>();
-
   /** By a message's full name, from the oldest, with its versions under other names. */
   private final Map<String, List<FieldNumbers>> byMessage = new LinkedHashMap<>();
 
   /** The types that are fields of other messages, without their scopes. */
   private final Set<String> parts = new HashSet<>();
-
-  /** What each message may have become, and what it may have been. Others have no entry. */
-  private final Map<String, List<FieldNumbers>> heirs = new HashMap<>();
-
-  private final Map<String, List<FieldNumbers>> forebears = new HashMap<>();
-
-  private final Newcomers laterMessages;
-  private final Newcomers earlierMessages;
-
-  /** Filled on demand, from any thread. */
-  private final Map<FieldNumbers, Map<Integer, FieldHistory>> histories = new ConcurrentHashMap<>();
 
   private final boolean ofKey;
 
@@ -66,21 +47,8 @@ final class MessageVersions {
         // The records of such a version are rejected, and those of the others go on.
       }
     }
-    files.forEach(file ->
-        file.forEach(
-            (name, numbers) -> byName.computeIfAbsent(name, _ -> new ArrayList<>()).add(numbers)));
-    for (int next = 1; next < files.size(); next++) {
-      pair(endingIn(next - 1, 1), endingIn(next, -1));
-    }
-    byName.keySet().forEach(name -> byMessage.put(name, versionsOf(name)));
-    laterMessages = new Newcomers(files, new Direction(1));
-    earlierMessages = new Newcomers(files.reversed(), new Direction(-1));
-  }
-
-  private void pair(List<FieldNumbers> dropped, List<FieldNumbers> added) {
-    Succession succession = new Succession(dropped, added, this::isOutermost);
-    dropped.forEach(each -> heirs.put(each.message(), succession.heirsOf(each, true)));
-    added.forEach(each -> forebears.put(each.message(), succession.heirsOf(each, false)));
+    files.forEach(
+        file -> file.keySet().forEach(name -> byMessage.computeIfAbsent(name, this::versionsOf)));
   }
 
   private List<FieldNumbers> versionsOf(String message) {
@@ -91,21 +59,40 @@ final class MessageVersions {
   }
 
   private Stream<FieldNumbers> versionsNamed(String message) {
-    return byName.getOrDefault(message, List.of()).stream();
+    return files.stream().flatMap(file -> Stream.ofNullable(file.get(message)));
   }
 
   /** Returns a message's name and its later or earlier ones, as far as each has just one heir. */
   private List<String> chainOf(String message, int step) {
-    List<String> names = new ArrayList<>(List.of(message));
-    while (heirsOf(names.getLast(), step).size() == 1) {
-      names.add(heirsOf(names.getLast(), step).getFirst().message());
+    List<String> names = new ArrayList<>();
+    for (List<String> next = List.of(message);
+        next.size() == 1;
+        next = heirsOf(next.getFirst(), step)) {
+      names.addAll(next);
     }
     return names;
   }
 
   /** Returns what a message may have become or been, of those first used where it ends. */
-  private List<FieldNumbers> heirsOf(String message, int step) {
-    return (step > 0 ? heirs : forebears).getOrDefault(message, List.of());
+  private List<String> heirsOf(String message, int step) {
+    return successionOf(message, step).heirsOf(lastOf(message, step)).stream()
+        .map(FieldNumbers::message)
+        .toList();
+  }
+
+  private Succession successionOf(String message, int step) {
+    int last = endOf(message, step);
+    int next = last + step;
+    boolean isFinal = next < 0 || next >= files.size();
+    return new Succession(
+        isFinal ? List.of() : endingIn(last, step),
+        isFinal ? List.of() : endingIn(next, -step),
+        step > 0,
+        this::isOutermost);
+  }
+
+  private FieldNumbers lastOf(String message, int step) {
+    return requireNonNull(files.get(endOf(message, step)).get(message));
   }
 
   private List<FieldNumbers> endingIn(int version, int step) {
@@ -121,14 +108,13 @@ final class MessageVersions {
   private List<List<FieldNumbers>> forksOf(String message, int step) {
     List<List<FieldNumbers>> forks = new ArrayList<>();
     Set<String> met = new HashSet<>();
-    Deque<String> open = new ArrayDeque<>(List.of(chainOf(message, step).getLast()));
+    Deque<String> open = new ArrayDeque<>(heirsOf(chainOf(message, step).getLast(), step));
     while (!open.isEmpty()) {
-      for (FieldNumbers heir : heirsOf(open.remove(), step)) {
-        if (met.add(heir.message())) {
-          List<String> names = chainOf(heir.message(), step);
-          forks.add(versionsAlong(names, step));
-          open.add(names.getLast());
-        }
+      String heir = open.remove();
+      if (met.add(heir)) {
+        List<String> names = chainOf(heir, step);
+        forks.add(versionsAlong(names, step));
+        open.addAll(heirsOf(names.getLast(), step));
       }
     }
     return forks;
@@ -140,52 +126,15 @@ final class MessageVersions {
     return step > 0 ? versions : versions.reversed();
   }
 
-  /** Shows the pairing in one direction of time. */
-  private final class Direction implements Newcomers.Pairing {
-    private final int step;
-
-    Direction(int step) {
-      this.step = step;
-    }
-
-    @Override
-    public @Nullable FieldNumbers plainHeirOf(String message) {
-      return plainHeir(message, step);
-    }
-
-    @Override
-    public @Nullable FieldNumbers plainForebearOf(String message) {
-      return plainHeir(message, -step);
-    }
-
-    @Override
-    public Stream<Rename> renamesIn(String message) {
-      List<FieldNumbers> versions = versionsAlong(chainOf(message, step), step);
-      List<Rename> renames = new ArrayList<>();
-      for (int next = 1; next < versions.size(); next++) {
-        FieldNumbers own = versions.get(next - 1);
-        List<FieldNumbers> rest = versions.subList(next, versions.size());
-        for (Numbered field : own.fields()) {
-          if (!field.equals(rest.getFirst().byNumber().get(field.number()))) {
-            Set<String> names = new LinkedHashSet<>();
-            names.addAll(namesOf(field, own, rest, step > 0, names));
-            names.forEach(name -> renames.add(new Rename(field, name)));
-          }
-        }
-      }
-      return renames.stream();
-    }
-  }
-
-  private @Nullable FieldNumbers plainHeir(String message, int step) {
-    List<FieldNumbers> all = heirsOf(message, step);
-    if (all.size() != 1) {
-      return null;
-    }
-    List<FieldNumbers> versions = requireNonNull(byName.get(message));
-    FieldNumbers own = step > 0 ? versions.getLast() : versions.getFirst();
-    FieldNumbers heir = all.getFirst();
-    return own.hasNameOf(heir) || own.hasFieldsOf(heir) ? heir : null;
+  /**
+   * Returns the versions that follow for each message that may have taken some of one's fields
+   * over, although it has changed too much to be its heir.
+   */
+  private List<List<FieldNumbers>> strangersTo(String message, int step) {
+    return chainOf(message, step).stream()
+        .flatMap(name -> successionOf(name, step).strangersTo(lastOf(name, step)))
+        .map(stranger -> versionsAlong(chainOf(stranger.message(), step), step))
+        .toList();
   }
 
   /** Returns the last version that has a message, or for a step back the first. */
@@ -244,11 +193,11 @@ final class MessageVersions {
   }
 
   private List<OldField> oldRowOf(FieldNumbers own, List<FieldNumbers> namesakes) {
-    Map<Integer, FieldHistory> fields = fieldsOf(own);
+    Map<Integer, FieldHistory> histories = fieldsOf(own);
     return own.fields().stream()
         .map(field ->
             new OldField(
-                requireNonNull(fields.get(field.number())),
+                requireNonNull(histories.get(field.number())),
                 namesakes.stream()
                     .flatMap(other -> Stream.ofNullable(other.byNumber().get(field.number())))
                     .map(Numbered::name)
@@ -264,65 +213,62 @@ final class MessageVersions {
   }
 
   private Map<Integer, FieldHistory> fieldsOf(FieldNumbers own) {
-    return histories.computeIfAbsent(own, this::follow);
-  }
-
-  private Map<Integer, FieldHistory> follow(FieldNumbers own) {
     List<FieldNumbers> versions = byMessage.getOrDefault(own.message(), List.of());
     int at = versions.contains(own) ? versions.indexOf(own) : versions.size();
     Map<Integer, FieldHistory> fields = new LinkedHashMap<>();
     Course past = courseOf(own, versions.subList(0, at).reversed(), -1);
     Course future = courseOf(own, versions.subList(at, versions.size()), 1);
     for (Numbered field : own.fields()) {
-      Set<String> doubtful = new LinkedHashSet<>();
+      List<String> doubtful = new ArrayList<>();
       List<String> earlier = namesAlong(field, own, past, doubtful);
       List<String> later = namesAlong(field, own, future, doubtful);
       fields.put(
           field.number(),
-          new FieldHistory(field.name(), earlier, List.of(), true, later, List.copyOf(doubtful)));
+          new FieldHistory(field.name(), earlier, List.of(), true, later, doubtful));
     }
     return fields;
   }
 
-  /**
-   * The versions that follow one of a message, in one direction.
-   *
-   * @param forks each with the sure versions before it
-   * @param chain the message's names in the sure versions
-   */
+  /** The versions that follow one of a message, in one direction. */
   private record Course(
       List<FieldNumbers> sure,
       List<List<FieldNumbers>> forks,
-      List<String> chain,
+      List<List<FieldNumbers>> strangers,
       boolean areLater) {}
 
   private Course courseOf(FieldNumbers own, List<FieldNumbers> sure, int step) {
+    boolean isKnown = byMessage.containsKey(own.message());
     return new Course(
         sure,
-        forksOf(own.message(), step).stream()
-            .map(fork -> Stream.concat(sure.stream(), fork.stream()).toList())
-            .toList(),
-        chainOf(own.message(), step),
+        isKnown ? forksOf(own.message(), step) : List.of(),
+        isKnown ? strangersTo(own.message(), step) : List.of(),
         step > 0);
   }
 
   /**
    * Returns a field's names in the sure versions. Those that it has only in a fork are doubtful, as
-   * are those that {@link Newcomers} give it.
+   * are those that a stranger's field of the same name gets.
    */
-  private List<String> namesAlong(
-      Numbered field, FieldNumbers own, Course course, Set<String> doubtful) {
+  private static List<String> namesAlong(
+      Numbered field, FieldNumbers own, Course course, List<String> doubtful) {
     List<String> names = namesOf(field, own, course.sure, course.areLater, doubtful);
-    for (List<FieldNumbers> fork : course.forks) {
-      for (String name : namesOf(field, own, fork, course.areLater, doubtful)) {
-        if (!names.contains(name)) {
-          doubtful.add(name);
-        }
-      }
-    }
     List<String> sure = Stream.concat(Stream.of(field.name()), names.stream()).toList();
-    doubtful.addAll(
-        (course.areLater ? laterMessages : earlierMessages).namesFor(field, sure, course.chain));
+    for (List<FieldNumbers> fork : course.forks) {
+      List<FieldNumbers> all = Stream.concat(course.sure.stream(), fork.stream()).toList();
+      namesOf(field, own, all, course.areLater, doubtful).stream()
+          .filter(name -> !names.contains(name))
+          .forEach(doubtful::add);
+    }
+    for (List<FieldNumbers> stranger : course.strangers) {
+      FieldNumbers first = stranger.getFirst();
+      sure.stream()
+          .flatMap(name -> Stream.ofNullable(first.byName().get(name)))
+          .filter(field::fits)
+          .map(same -> namesOf(same, first, stranger, course.areLater, null))
+          .flatMap(List::stream)
+          .filter(name -> !sure.contains(name))
+          .forEach(doubtful::add);
+    }
     return names;
   }
 
@@ -336,12 +282,12 @@ final class MessageVersions {
       FieldNumbers own,
       List<FieldNumbers> others,
       boolean areLater,
-      @Nullable Set<String> doubtful) {
+      @Nullable List<String> doubtful) {
     List<String> names = new ArrayList<>();
     Numbered field = start;
     FieldNumbers version = own;
     boolean isRemoved = false;
-    Collection<String> into = names;
+    List<String> into = names;
     for (int i = 0; i < others.size(); i++) {
       FieldNumbers next = others.get(i);
       Numbered rival = isRemoved ? null : version.rivalOf(field, next, areLater);

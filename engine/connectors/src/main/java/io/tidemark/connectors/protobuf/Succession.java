@@ -1,82 +1,68 @@
 package io.tidemark.connectors.protobuf;
 
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Pairs the messages that end with one version of a subject with those that begin with the next.
- * Mere likeness rules no pair out, since a merged message or a sibling can be more like a message
- * than its real heir.
+ * Pairs the messages that end with one version of a subject with those that begin with the next. It
+ * works in either direction of time. Mere likeness rules no pair out, since a merged message or a
+ * sibling can be more like a message than its real heir.
+ *
+ * @param isOutermost whether a message is no part of another
  */
-final class Succession {
-  private final List<FieldNumbers> dropped;
-  private final List<FieldNumbers> added;
-  private final Predicate<String> isOutermost;
-
-  /** The messages of either side that have a namesake on the other. */
-  private final Set<String> withNamesake = new HashSet<>();
-
-  /** For each message, those on the other side that have its fields and its level. */
-  private final Map<String, List<FieldNumbers>> twins = new HashMap<>();
-
-  /** The dropped messages with a twin that no other can claim. */
-  private final Set<String> withOwnTwin = new HashSet<>();
-
-  /** Takes a test of whether a message is no part of another. */
-  Succession(List<FieldNumbers> dropped, List<FieldNumbers> added, Predicate<String> isOutermost) {
-    this.dropped = dropped;
-    this.added = added;
-    this.isOutermost = isOutermost;
-    dropped.forEach(each -> compare(each, added));
-    added.forEach(each -> compare(each, dropped));
-    dropped.stream()
-        .filter(old -> twinsOf(old).stream().anyMatch(twin -> twinsOf(twin).size() == 1))
-        .forEach(old -> withOwnTwin.add(old.message()));
-  }
-
-  private void compare(FieldNumbers own, List<FieldNumbers> others) {
-    if (others.stream().anyMatch(own::hasNameOf)) {
-      withNamesake.add(own.message());
-    }
-    twins.put(
-        own.message(),
-        others.stream().filter(each -> own.hasFieldsOf(each) && areOnOneLevel(own, each)).toList());
-  }
-
-  /** Returns the messages that a dropped one may have become, or else that an added one was. */
-  List<FieldNumbers> heirsOf(FieldNumbers own, boolean isForward) {
-    List<FieldNumbers> ended = isForward ? dropped : added;
-    List<FieldNumbers> begun = isForward ? added : dropped;
-    if (withNamesake.contains(own.message())) {
+record Succession(
+    List<FieldNumbers> ended,
+    List<FieldNumbers> begun,
+    boolean isForward,
+    Predicate<String> isOutermost) {
+  /** Returns the messages that one of the ended ones may have become or been. */
+  List<FieldNumbers> heirsOf(FieldNumbers own) {
+    if (begun.stream().anyMatch(own::hasNameOf)) {
       return begun.stream()
-          .filter(own::hasNameOf)
           .filter(each -> own.isMostLike(each, begun) && each.isMostLike(own, ended))
           .toList();
     }
     return begun.stream()
-        .filter(each -> !withNamesake.contains(each.message()))
-        .filter(each -> isForward ? mayBecome(own, each) : mayBecome(each, own))
+        .filter(each ->
+            isForward ? mayBecome(own, each, ended, begun) : mayBecome(each, own, begun, ended))
         .toList();
+  }
+
+  /**
+   * Returns those that are no heirs of a message, but may have taken some of its fields over. There
+   * are none if its only heir has its name or its fields.
+   */
+  Stream<FieldNumbers> strangersTo(FieldNumbers own) {
+    List<FieldNumbers> heirs = heirsOf(own);
+    if (heirs.size() == 1
+        && (own.hasNameOf(heirs.getFirst()) || own.hasFieldsOf(heirs.getFirst()))) {
+      return Stream.empty();
+    }
+    return begun.stream()
+        .filter(each -> !heirs.contains(each))
+        .filter(each -> own.hasNameOf(each) || ended.stream().noneMatch(each::hasNameOf));
   }
 
   /**
    * Judges messages of different names. A twin that no other message can claim rules the others
    * out, except one that has no twin and only adds fields.
    */
-  private boolean mayBecome(FieldNumbers old, FieldNumbers heir) {
+  private boolean mayBecome(
+      FieldNumbers old, FieldNumbers heir, List<FieldNumbers> dropped, List<FieldNumbers> added) {
+    if (added.stream().anyMatch(old::hasNameOf) || dropped.stream().anyMatch(heir::hasNameOf)) {
+      return false;
+    }
     return old.hasFieldsOf(heir)
         || (areOnOneLevel(old, heir)
             && old.resembles(heir)
-            && (!withOwnTwin.contains(old.message())
-                || (heir.fields().containsAll(old.fields()) && twinsOf(heir).isEmpty())));
+            && (twinsOf(old, added).noneMatch(twin -> twinsOf(twin, dropped).count() == 1)
+                || (heir.fields().containsAll(old.fields())
+                    && twinsOf(heir, dropped).findAny().isEmpty())));
   }
 
-  private List<FieldNumbers> twinsOf(FieldNumbers own) {
-    return twins.getOrDefault(own.message(), List.of());
+  private Stream<FieldNumbers> twinsOf(FieldNumbers own, List<FieldNumbers> others) {
+    return others.stream().filter(each -> own.hasFieldsOf(each) && areOnOneLevel(own, each));
   }
 
   private boolean areOnOneLevel(FieldNumbers one, FieldNumbers other) {

@@ -136,7 +136,7 @@ public final class LateRenames {
     return open.stream()
         .findFirst()
         .map(alias ->
-            ("has a field \"%s\" whose number, or whose place in a message of another name, another schema gives to \"%s\", which is either the same field or a different one; "
+            ("has a field \"%s\" whose number another schema gives to \"%s\", which is either the same field or a different one; "
                     + "run ALTER SOURCE ... SET (aliases = '%s') for the first or SET (aliases = '%s') for the second, and RESUME")
                 .formatted(
                     alias.field(),

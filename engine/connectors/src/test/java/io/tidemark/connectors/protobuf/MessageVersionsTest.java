@@ -14,17 +14,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class MessageVersionsTest {
   private static final String FIELDS = "int64 id = 1; int64 amount = 2;";
 
+  /** Returns the history of the field "amount" in the first message of the first version. */
   private static FieldHistory amountIn(String... versions) {
-    return amountIn(0, versions);
-  }
-
-  /** Returns the history of the field "amount" in the first message of one version. */
-  private static FieldHistory amountIn(int version, String... versions) {
     List<String> texts =
         Stream.of(versions)
             .map(text -> "syntax = \"proto3\"; " + text.replace("@", FIELDS))
             .toList();
-    var file = ProtoSchema.parse(texts.get(version));
+    var file = ProtoSchema.parse(texts.getFirst());
     MessageElement first = (MessageElement) file.getTypes().getFirst();
     return new MessageVersions(texts)
         .fieldsOf(ProtoSchema.scopeOf(file) + first.getName(), first).values().stream()
@@ -73,64 +69,49 @@ class MessageVersionsTest {
     assertThat(amount.later()).isEmpty();
   }
 
-  /** A slash parts the versions, and a dollar stands for the fields after the rename. */
-  private static String[] versionsIn(String history) {
-    return history
-        .replaceAll("([A-Z]\\w+) \\{", "message $1 {")
-        .replace("$", FIELDS.replace("amount", "cents"))
-        .split("/");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          0 | Order {@} / Sale {@} Order {@} / Sale {$}
-          1 | Order {@} / Order {@} Sale {@} / Sale {$}
-          0 | Order {@} / Sale {@} Order {@} / Sale {$} Order {@} / Sale {$}
-          0 | Order {@} / Sale {@} Order {@} / Sale {@} / Sale {@} Deal {@} / Deal {$}
-          1 | Order {@} / Sale {@} / Order {$}
-          1 | Order {@} / Sale {@} / Order {@} / Order {$}
-          0 | Order {@} / Sale {@} / Sale {$} / Order {@}
-          0 | Order {@} / Visit { string page = 1; } / Sale {@} / Sale {$}
-          0 | Order {@} / Sale {@} Order { string by = 1; } / Sale {$} Order { string by = 1; }
-          0 | Order {@} / Sale {@} Order { int64 id = 1; int64 rank = 2; } / Sale {$} Order { int64 id = 1; int64 rank = 2; }
-          0 | Order {@ bool b = 3;} / Sale {@} Return {@ bool b = 3;} / Sale {$} Return {@ bool b = 3;}
-          3 | Order {$} / Order {@} / Sale {@} Order {@} / Sale {@}
-          """)
-  void aFieldThatLeavesItsMessageMayLiveOnInANewOne(int version, String history) {
-    FieldHistory amount = amountIn(version, versionsIn(history));
-    assertThat(amount.doubtful()).containsOnly("cents");
-    assertThat(amount.otherNames()).doesNotContain("cents");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          0 | Order {@} Refund {@} / Order {@} Refund {$}
-          0 | Order {@} Refund {@} / Refund {@} / Refund {$}
-          0 | Order {@} / Order {@ bool b = 3;} Refund {@} / Order {@ bool b = 3;} Refund {$}
-          0 | Order {@} / Order {@} Refund {@} / Order { int64 id = 1; } Refund {$}
-          0 | Order {@} / Sale {@} / Sale {@} Refund {@} / Sale {@} Refund {$}
-          0 | Order {@} / Order {@} Visit { int64 id = 1; int64 page = 2; } / Visit { int64 id = 1; int64 page = 2; }
-          0 | Order {@} / Visit { int64 id = 1; int64 page = 2; } / Order {@ bool b = 3;}
-          0 | package a; Order {@} Refund {@} / package b; Order {@} Refund {@} / package b; Order {@} Refund {$}
-          0 | package a; Order {@} Refund {@} / package b; Refund {@} / package b; Refund {$}
-          2 | Order {$} / Order {@} / Refund {@} Order {@}
-          """)
-  void typesComeAndGoWithoutAQuestion(int version, String history) {
-    assertThat(amountIn(version, versionsIn(history))).isEqualTo(new FieldHistory("amount"));
-  }
-
   @Test
   void anOnlyTwinIsFollowedWithoutAQuestion() {
     FieldHistory amount =
         afterRenames("message Order { @ }", "@", "message Visit { int64 id = 1; int64 page = 2; }");
     assertThat(amount.later()).containsExactly("cents");
     assertThat(amount.doubtful()).isEmpty();
+  }
+
+  /** Each row has a subject's versions. A field's number is its place, and "" leaves one out. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Order(id,amount,qty) > Order(id,amount,qty) Refund(id,why,amount) > Order(id,amount,qty) Refund(id,why,refunded) > Refund(id,why,refunded)
+          Order(id,price) Quote(id,x,price) > Order(id,price) Quote(id,x,amount) > Order(id,price) > Order(id,price) Refund(id,a,b,amount)
+          Order(id,price,Line:line) Line(price) > Order(id,price,Line:line) Line(amount) > Order(id,price) > Order(id,price) Refund(id,a,b,amount)
+          Order(id,price) Refund(id,a,amount) > Order(id,price,Line:line) Refund(id,a,amount) Line(amount) > Order(id,price,Line:line) Refund(id,a,amount) Line(price) > Order(id,price,Line:line) Line(price)
+          Order(id,amount,qty) > Visit(string:url) > Refund(id,string:why,amount) > Refund(id,string:why,refunded)
+          Order(id,price,Fee:fee) Fee(price) > Order(id,price,Fee:fee) Fee(amount) > Order(id,price,,amount) > Order(id,,,amount)
+          """)
+  void aRenameInAnUnrelatedMessageRaisesNoDoubt(String history) {
+    List<String> texts = Stream.of(history.split(" > ")).map(MessageVersionsTest::fileOf).toList();
+    assertThat(new MessageVersions(texts).allFields(false))
+        .isNotEmpty()
+        .allSatisfy(field -> assertThat(field.doubtful()).isEmpty());
+  }
+
+  private static String fileOf(String messages) {
+    StringBuilder text = new StringBuilder("syntax = \"proto3\";");
+    for (String message : messages.split(" ", -1)) {
+      String[] words = message.split("[(,)]", -1);
+      text.append(" message ").append(words[0]).append(" {");
+      for (int number = 1; number < words.length; number++) {
+        String field = words[number];
+        if (!field.isEmpty()) {
+          String typed = field.contains(":") ? field.replace(':', ' ') : "int64 " + field;
+          text.append(" %s = %d;".formatted(typed, number));
+        }
+      }
+      text.append(" }");
+    }
+    return text.toString();
   }
 
   @Test
