@@ -116,6 +116,7 @@ class ReadingLoopTest {
   void aLoopThatComputesForLongLosesNoMessage(@TempDir Path folder) throws InterruptedException {
     AtomicLong pauseNanos = new AtomicLong();
     for (int n = 0; !isHeardByAComputingLoop(folder, "cyd" + n, pauseNanos); n++) {
+      assertThat(n).as("attempts that failed").isLessThan(4);
       assertThat(Duration.ofNanos(pauseNanos.getAndSet(0)))
           .as("the loop's longest pause")
           .isGreaterThan(Duration.ofMillis(300));
@@ -129,8 +130,9 @@ class ReadingLoopTest {
       NodeId bob = receiver.network().self();
       newcomer.network().introduce(bob, receiver.address());
       CompletableFuture<Void> released = new CompletableFuture<>();
+      long beganNanos = System.nanoTime();
       occupy(() -> {
-        long lastNanos = System.nanoTime();
+        long lastNanos = beganNanos;
         for (boolean isOver = false; !isOver; ) {
           isOver = released.isDone();
           long nanos = System.nanoTime();
@@ -142,6 +144,11 @@ class ReadingLoopTest {
       newcomer.network().send(bob, Channel.WORKER, name);
       Thread.sleep(2500);
       boolean wasBusy = newcomer.network().isBusy(bob, Channel.WORKER);
+      // A new node may be slow to connect.
+      for (int looks = 0; !wasBusy && looks < 20; looks++) {
+        Thread.sleep(100);
+        wasBusy = newcomer.network().isBusy(bob, Channel.WORKER);
+      }
       released.complete(null);
 
       Set<String> heard = new HashSet<>();
@@ -150,6 +157,7 @@ class ReadingLoopTest {
         Thread.sleep(20);
         events.drainTo(heard);
       }
+      assertThat(heard).noneMatch(event -> event.startsWith("halted"));
       return wasBusy && heard.contains(name);
     }
   }
@@ -165,12 +173,10 @@ class ReadingLoopTest {
         }
       });
     }
-    CompletableFuture<Void> drained = CompletableFuture.runAsync(() -> {}, loop);
-    boolean wasBusy = seemsBusy();
-    // A pause of this process outdates the last answer, so the next one counts too.
-    while (!wasBusy && !drained.isDone()) {
-      Thread.sleep(100);
-      wasBusy = sender.network().isBusy(receiver.network().self(), Channel.WORKER);
+    // A pause of this process outdates one answer.
+    boolean wasBusy = false;
+    for (int tries = 0; !wasBusy && tries < 3; tries++) {
+      wasBusy = seemsBusy();
     }
     released.complete(null);
     assertThat(wasBusy).isTrue();
