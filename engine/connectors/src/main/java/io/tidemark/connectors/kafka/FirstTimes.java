@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -49,11 +50,18 @@ final class FirstTimes {
 
   /** Takes the batches of a fetch, on the fetcher's thread and without the partition's lock. */
   void check(List<DefaultRecordBatch> batches) {
+    // A frame of LZ4 can ask for megabytes, however small its batch is.
+    try (BufferSupplier buffers = BufferSupplier.create()) {
+      check(batches, buffers);
+    }
+  }
+
+  private void check(List<DefaultRecordBatch> batches, BufferSupplier buffers) {
     for (DefaultRecordBatch batch : batches) {
       if (hasOwnBase(batch) && batch.countOrNull() > TimeVotes.LEAST_VOTES) {
         long millis = batch.baseTimestamp();
         if (TimeVotes.leaps(Math.min(lastMillis, lastButOneMillis), millis)) {
-          long voted = voteIn(batch);
+          long voted = voteIn(batch, buffers);
           if (TimeVotes.leaps(voted, millis)) {
             outvoted.put(batch.baseOffset(), voted);
             millis = voted;
@@ -73,13 +81,13 @@ final class FirstTimes {
   }
 
   /** Returns the header's time if there is no memory for a look, or too few records fit. */
-  private long voteIn(DefaultRecordBatch batch) {
-    try (OpenBatch open = budget.open(batch, BufferSupplier.NO_CACHING)) {
+  private long voteIn(DefaultRecordBatch batch, BufferSupplier buffers) {
+    ByteBuffer space = buffers.get(HEAD_BYTES);
+    try (OpenBatch open = budget.open(batch, buffers)) {
       if (open == null) {
         return batch.baseTimestamp();
       }
-      byte[] head =
-          new byte[batch.isCompressed() ? HEAD_BYTES : Math.min(HEAD_BYTES, batch.sizeInBytes())];
+      byte[] head = space.array();
       RecordCursor record = new RecordCursor();
       record.begin(batch, head, open.fill(head, 0));
       LongStream.Builder found = LongStream.builder();
@@ -98,6 +106,8 @@ final class FirstTimes {
         | BufferUnderflowException _) {
       // The lane that comes to this batch reports that, after all records before it.
       return batch.baseTimestamp();
+    } finally {
+      buffers.release(space);
     }
   }
 }
