@@ -57,11 +57,13 @@ final class FirstTimes {
   }
 
   private void check(List<DefaultRecordBatch> batches, BufferSupplier buffers) {
+    byte[] head = null;
     for (DefaultRecordBatch batch : batches) {
       if (hasOwnBase(batch) && batch.countOrNull() > TimeVotes.LEAST_VOTES) {
         long millis = batch.baseTimestamp();
         if (TimeVotes.leaps(Math.min(lastMillis, lastButOneMillis), millis)) {
-          long voted = voteIn(batch, buffers);
+          head = head == null ? new byte[HEAD_BYTES] : head;
+          long voted = voteIn(batch, buffers, head);
           if (TimeVotes.leaps(voted, millis)) {
             outvoted.put(batch.baseOffset(), voted);
             millis = voted;
@@ -81,13 +83,11 @@ final class FirstTimes {
   }
 
   /** Returns the header's time if there is no memory for a look, or too few records fit. */
-  private long voteIn(DefaultRecordBatch batch, BufferSupplier buffers) {
-    ByteBuffer space = buffers.get(HEAD_BYTES);
+  private long voteIn(DefaultRecordBatch batch, BufferSupplier buffers, byte[] head) {
     try (OpenBatch open = budget.open(batch, buffers)) {
       if (open == null) {
         return batch.baseTimestamp();
       }
-      byte[] head = space.array();
       RecordCursor record = new RecordCursor();
       record.begin(batch, head, open.fill(head, 0));
       LongStream.Builder found = LongStream.builder();
@@ -106,8 +106,6 @@ final class FirstTimes {
         | BufferUnderflowException _) {
       // The lane that comes to this batch reports that, after all records before it.
       return batch.baseTimestamp();
-    } finally {
-      buffers.release(space);
     }
   }
 }
