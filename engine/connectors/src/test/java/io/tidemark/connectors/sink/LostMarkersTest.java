@@ -14,7 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
@@ -170,8 +174,9 @@ class LostMarkersTest extends SliceWriterFixture {
             .map(sink -> send(sink, "tidemark-after-" + sink.topic + "-0", 2, "sent"))
             .toList();
     TestTopic.await(() -> {
-      successors.forEach(writer -> writer.verify().join());
-      return successors.getLast().holdup().isPresent();
+      successors.forEach(writer -> settled(writer::verify));
+      return successors.getLast().holdup().isPresent()
+          && successors.subList(0, 3).stream().allMatch(writer -> writer.holdup().isEmpty());
     });
 
     assertThat(successors.getLast().holdup().orElseThrow())
@@ -190,23 +195,33 @@ class LostMarkersTest extends SliceWriterFixture {
     KafkaSink sink = sink(kafka.address(), "turns", "turns-progress");
     send(sink, "tidemark-turns-3", 3, "sent");
     crashAndLoseLastMarker(sink, sink.topic, sink.progressTopic);
-    SliceWriter second = send(sink, "tidemark-second-0", 2, "sent");
+    // Only a first slice mends, and that one does nothing more until it is asked to verify.
+    send(sink, "tidemark-second-1", 2, "sent");
+    SliceWriter second = opened(sink, "tidemark-second-0");
 
     try (SinkBrokers brokers = new SinkBrokers(sink);
         var first = inTransaction(kafka, "tidemark-first-0")) {
       ProgressTopic progress = new ProgressTopic(sink, brokers);
+      // A marker that came after the turn's note would be taken for the mender's first step.
+      for (String slice : List.of("tidemark-second-0", "tidemark-second-1")) {
+        var _ = answer(sink, new SliceMarkers(sink, brokers, slice)::awaitEnd);
+      }
       long turn = first.send(progress.emptyNote()).get().offset();
       SliceMarkers gone = new SliceMarkers(sink, brokers, "tidemark-turns-3");
-      int epoch = gone.awaitEnd().orElseThrow().producerEpoch();
-      var checking = second.verify();
-      while (progress.claimedEnd() == turn + 1) {
-        checking = checking.isDone() ? second.verify() : checking;
-        Thread.sleep(100);
-      }
+      int epoch = answer(sink, gone::awaitEnd).orElseThrow().producerEpoch();
+      var _ = verifyUntil(sink, second, () -> progress.claimedEnd() > turn + 1);
       // It has looked for the position, and would have fenced its owner by now.
       Thread.sleep(2000);
-      assertThat(gone.awaitEnd().orElseThrow().producerEpoch()).isEqualTo(epoch);
+      assertThat(answer(sink, gone::awaitEnd).orElseThrow().producerEpoch()).isEqualTo(epoch);
       first.abortTransaction();
+      var partitions = List.of(new TopicPartition(sink.topic, 0));
+      var _ =
+          verifyUntil(
+              sink,
+              second,
+              () ->
+                  brokers.endsOf(partitions, IsolationLevel.READ_COMMITTED).values().stream()
+                      .allMatch(stable -> stable.offset() > 0));
     }
 
     assertThat(readableRecords(sink)).isEqualTo(5);
@@ -225,12 +240,16 @@ class LostMarkersTest extends SliceWriterFixture {
       ProgressTopic progress = new ProgressTopic(sink, brokers);
       earlier.send(progress.emptyNote()).get();
       SliceWriter mender = opened(sink, "tidemark-mender-0");
-      String topicId = brokers.describeTarget().topicId().toString();
-      var checking = mender.verify();
-      while (progress.read(List.of("none"), topicId, progress.claimedEnd()).mends().isEmpty()) {
-        checking = checking.isDone() ? mender.verify() : checking;
-        Thread.sleep(100);
-      }
+      String topicId = answer(sink, brokers::describeTarget).topicId().toString();
+      var checking =
+          verifyUntil(
+              sink,
+              mender,
+              () ->
+                  !progress
+                      .read(List.of("none"), topicId, progress.claimedEnd())
+                      .mends()
+                      .isEmpty());
       abortOneRecord(sink, "tidemark-midway-3");
       earlier.abortTransaction();
       var _ = checking.handle((_, thrown) -> thrown).join();
@@ -275,7 +294,7 @@ class LostMarkersTest extends SliceWriterFixture {
       crashAndLoseLastMarker(sink, sink.topic);
       SliceWriter writer = send(sink, "tidemark-shared-0", 2, "sent");
       TestTopic.await(() -> {
-        writer.verify().join();
+        settled(writer::verify);
         return writer.holdup().isPresent();
       });
 
@@ -315,6 +334,25 @@ class LostMarkersTest extends SliceWriterFixture {
           .assertThatThrownBy(() -> positionOf(losing, "tidemark-blind-0"))
           .hasMessageContaining("have lost records");
     });
+  }
+
+  /** Asks the brokers again after failures that may pass. */
+  private static <T> T answer(KafkaSink sink, Callable<T> question) {
+    return settled(() -> sink.run(question, Runnable::run));
+  }
+
+  /** Keeps a writer verifying until the brokers show something, and returns its last check. */
+  private static CompletableFuture<?> verifyUntil(
+      KafkaSink sink, SliceWriter writer, Callable<Boolean> isShown) {
+    AtomicReference<CompletableFuture<?>> checking = new AtomicReference<>(writer.verify());
+    TestTopic.await(() -> {
+      if (checking.get().isDone()) {
+        checking.set(writer.verify());
+      }
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      return answer(sink, isShown);
+    });
+    return checking.get();
   }
 
   /** A topic that has an ACL allows only what that names. */
