@@ -104,3 +104,14 @@ Finishing the commit after a restart would have to beat Kafka's timeout, and cou
 **Cost.** A mender sends nothing until the marker is there. Its records would have waited behind the hanging ones anyway.
 
 **What is left.** If the mender never runs again, only sinks that were waiting for their turn notice the loss.
+
+## A second mending hid that the first had failed
+
+A tester of the sinks had two slices of a dropped sink lose their last markers in one partition, and killed the successor between its two requests for the first.
+Consumers lacked 10 of 20 committed rows, and the successor showed `running`.
+
+**Cause.** A partition has one note. The restarted writer waited for consumers, mended the second marker meanwhile, and so replaced the first offset before it had read that record back.
+
+**Fix.** Before it notes another offset in a partition, a mender reads the pending one back, and stops if that was aborted.
+
+**Test.** Only the tester's script, which needs two transactions to overlap by chance. No test in CI covers this form.

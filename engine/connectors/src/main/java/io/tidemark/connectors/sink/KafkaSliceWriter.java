@@ -154,6 +154,7 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
     }
     boolean isCommitted = orphan.offset() < SliceProgress.endIn(position.marks, orphan.partition());
     if (isCommitted) {
+      requireNonNull(target).requireMendedBefore(orphan);
       // Kafka aborts it if this writer fails midway, which the next one has to find out.
       var _ = trueEndAt(new ProgressTopic(sink, asked).noteOfMending(slice, targetId(), orphan));
       requireNonNull(target).mends(orphan.partition(), orphan.offset());

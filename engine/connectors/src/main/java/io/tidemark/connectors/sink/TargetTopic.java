@@ -165,16 +165,32 @@ final class TargetTopic {
       if (offset < SliceProgress.endIn(ends, number)) {
         Mark after = new Mark(Mark.NO_EPOCH, offset + 1, false);
         awaitConsumers(List.of(number), Map.of(number, after), ends);
-        try (BrokerLogs logs = new BrokerLogs(sink)) {
-          if (isAborted(logs, number, offset)) {
-            throw new SinkFailure(
-                SinkFailure.Kind.LASTING,
-                "the brokers have lost records that another sink had committed from offset %d on in partition %d of topic %s; drop the sink and create it again"
-                    .formatted(offset, number, sink.topic));
-          }
-        }
+        requireNotAborted(number, offset);
       }
       mended.remove(number, offset);
+    }
+  }
+
+  /**
+   * Fails if a commit that it has set out to mend was aborted, before where consumers now stand. A
+   * partition has one note, so the next mending there would hide that.
+   */
+  void requireMendedBefore(Holdups.Holdup next) throws ExecutionException, InterruptedException {
+    Long offset = mended.get(next.partition());
+    if (offset != null && offset < next.offset()) {
+      requireNotAborted(next.partition(), offset);
+    }
+  }
+
+  private void requireNotAborted(int number, long offset)
+      throws ExecutionException, InterruptedException {
+    try (BrokerLogs logs = new BrokerLogs(sink)) {
+      if (isAborted(logs, number, offset)) {
+        throw new SinkFailure(
+            SinkFailure.Kind.LASTING,
+            "the brokers have lost records that another sink had committed from offset %d on in partition %d of topic %s; drop the sink and create it again"
+                .formatted(offset, number, sink.topic));
+      }
     }
   }
 
