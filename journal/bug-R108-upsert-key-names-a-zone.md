@@ -20,3 +20,5 @@ Keys with offsets, other zones and earlier years go on. It reads each key twice 
 **What is left.** A stored time stays an hour off until its key's next record, and a second row that 0.4.0 added stays. The state cannot show either, and the records may be gone.
 
 **Test.** `old-upsert-key-names-a-changed-zone.case`, which was seen to fail first. What is left has the expected failure `upgrade/upsert-value-that-names-a-zone-stays-an-hour-off.py`.
+
+A tester of the stop found it needless for a date in the year of a zone's change but before that change, since whole years count as changed. That is not mended.

@@ -23,3 +23,6 @@ Such a tombstone now has no position. We first called the key unknown in that ti
 To call the key unknown in every tie would end the manual's rule for plain upserts. A producer that gives all records one time could then never mend a key that has moved. Rows that were stored earlier stay until their next change or a snapshot.
 
 **Test.** `RepeatedChangesTest` and `TiedTimesTest`, which tries every order of reading. Both were seen to fail first.
+
+**A key without a row.** A tester of `KeyClaim` found that a bare tombstone in a new partition kept the position of an earlier delete, so a tied insert in the old one revived the key. 0.4.0 was right there.
+Such a tombstone now counts as a change, and has no position. `TiedTimesTest.aTombstoneInAnotherPartition…` was seen to fail first. This mending had no further tester.

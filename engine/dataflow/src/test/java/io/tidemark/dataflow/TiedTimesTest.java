@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.ChangePosition;
@@ -43,6 +44,15 @@ class TiedTimesTest {
   void aTombstoneHasThePositionOfItsDelete(int from, int to) {
     assertThat(read(from, List.of(records("DT", from, 1), records("W", to, 3)))).isEqualTo("3:3");
     assertThat(read(from, List.of(records("W", to, 3), records("DT", from, 1)))).isEqualTo("3:3");
+  }
+
+  @Test
+  void aTombstoneInAnotherPartitionLacksThePositionOfAnEarlierDelete() {
+    List<String> deleted = List.of(event('D', 1, 0, 1));
+    List<String> inserted = List.of(event('W', 2, 0, 2));
+    List<String> tombstone = List.of(event('T', 3, 1, 2));
+    assertThat(read(0, List.of(deleted, tombstone, inserted))).isEqualTo("gone");
+    assertThat(read(0, List.of(deleted, inserted, tombstone))).isEqualTo("gone");
   }
 
   /** Returns the results of all orders of reading, in one epoch and in one for each record. */

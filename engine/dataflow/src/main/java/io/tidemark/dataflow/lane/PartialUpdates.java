@@ -285,7 +285,8 @@ final class PartialUpdates {
       }
       doubts.borrowed.keySet().removeIf(given::get);
       give(step.row, given);
-      repeats.applied(note, deletes, hasRow, keepsLentValues);
+      // The partition that the key has left may yet bring a row.
+      repeats.applied(note, deletes, hasRow || step.partition != owner, keepsLentValues);
       lastRow = step.row;
       owner = step.partition;
       millis = Math.max(millis, step.millis);

@@ -160,11 +160,11 @@ final class RepeatedChanges {
    *     changes before the latest would then bring those values back, so none may be passed over.
    */
   void applied(
-      @Nullable RecordNote next, boolean deletes, boolean hadRow, boolean keepsLentValues) {
+      @Nullable RecordNote next, boolean deletes, boolean mayHaveRow, boolean keepsLentValues) {
     ChangePosition position = positionOf(next);
     boolean isNoChange =
         position == null
-            ? deletes && !hadRow
+            ? deletes && !mayHaveRow
             : position.isOfSnapshot()
                 && keepsLentValues
                 && known != null
