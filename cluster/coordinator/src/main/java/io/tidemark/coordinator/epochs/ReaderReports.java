@@ -40,8 +40,9 @@ final class ReaderReports {
    * Where a source stands.
    *
    * @param isInDoubt whether it may have a backlog of any age besides
+   * @param isHeld whether it waits for a view, so that its backlog does not shrink
    */
-  record Standing(Unread unread, boolean isInDoubt) {}
+  record Standing(Unread unread, boolean isInDoubt, boolean isHeld) {}
 
   ReaderReports(Clock clock, SourceWatch watch) {
     this.clock = clock;
@@ -53,17 +54,21 @@ final class ReaderReports {
    * Returns the standing of each source that may hold back others.
    *
    * @param groups the sets of sources that meet in views
-   * @param readable those that are neither paused nor stopped
+   * @param running those that are neither paused nor stopped
+   * @param backpressure tells which of them wait for a view, and so have no readers
    * @param reports one from each worker that reads
    */
   SortedMap<RelationId, Standing> judge(
       Collection<? extends Set<RelationId>> groups,
-      Map<RelationId, SourceProgress> readable,
+      Map<RelationId, SourceProgress> running,
+      Backpressure backpressure,
       List<Map<RelationId, Unread>> reports,
       Timings timings) {
     long stepNanos = Math.min(LONGEST_STEP_NANOS, clock.nanos() - judgedNanos);
     judgedNanos = clock.nanos();
     long recentMillis = clock.wallMillis() - timings.trustedMillis();
+    Map<RelationId, SourceProgress> readable = new TreeMap<>(running);
+    readable.keySet().removeIf(backpressure::holds);
     sources.keySet().retainAll(readable.keySet());
     readable.forEach((id, progress) -> {
       Source source = sources.computeIfAbsent(id, Source::new);
@@ -87,7 +92,24 @@ final class ReaderReports {
         }
       }
     }
+    running.forEach((id, progress) -> {
+      if (backpressure.holds(id) && !watch.isUnreachable(id)) {
+        standings.put(id, whileHeld(id, progress));
+      }
+    });
     return standings;
+  }
+
+  /** Whatever waits in its log came after the moment up to which it is complete. */
+  private Standing whileHeld(RelationId source, SourceProgress progress) {
+    SourceMonitor.Found found = watch.found(source);
+    long millis = progress.completeMillis();
+    return new Standing(
+        found == null || found.eventsAfter(progress.offsets()) == 0
+            ? Unread.NOTHING
+            : new Unread(millis, millis, Unread.NOTHING.fullMillis()),
+        false,
+        true);
   }
 
   /** One source, since it was last paused or stopped. */
@@ -153,10 +175,11 @@ final class ReaderReports {
         return new Standing(
             unread.plus(
                 new Unread(progress.completeMillis(), unread.nearMillis(), unread.fullMillis())),
-            !wasKnown || !keepsUp);
+            !wasKnown || !keepsUp,
+            false);
       }
       return new Standing(
-          unread, unread.isNothing() && !keepsUp && (answers || isAwaited) && mayHoldBack());
+          unread, unread.isNothing() && !keepsUp && (answers || isAwaited) && mayHoldBack(), false);
     }
   }
 }

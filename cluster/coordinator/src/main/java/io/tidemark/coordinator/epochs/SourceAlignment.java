@@ -183,7 +183,8 @@ final class SourceAlignment {
       group.forEach(id -> horizons.put(id, horizon));
       permit(group, horizon);
       if (horizon == SourceReader.UNLIMITED
-          || completeMillis(last) > nowMillis - Timings.DIRECT.healthyLagMillis()) {
+          || (!isHeld(last)
+              && completeMillis(last) > nowMillis - Timings.DIRECT.healthyLagMillis())) {
         return;
       }
       Set<RelationId> held = new HashSet<>(group);
@@ -250,11 +251,13 @@ final class SourceAlignment {
 
     /**
      * Returns whether a source does not share another's backlog: it has been read far past the
-     * horizon, has critical events, or was keeping up until the horizon held back its few.
+     * horizon, need not wait for the same view, has critical events, or was keeping up until the
+     * horizon held back its few.
      */
     private boolean hasNoPartIn(RelationId source, RelationId last, long horizon) {
       long readMillis = Math.min(oldestOf(source), completeMillis(source));
       return readMillis > horizon + (released.contains(source) ? 0 : MIN_WINDOW_MILLIS)
+          || (isHeld(last) && !isHeld(source))
           || (backlogs.lasts(last)
               && (backlogs.isBystander(source, last) || outranks(source, last)));
     }
@@ -306,6 +309,11 @@ final class SourceAlignment {
     /** Returns those of a view's sources that can be read. */
     private List<RelationId> rootsOf(RelationId view) {
       return catalog.inputs().rootsOf(view).stream().filter(standings::containsKey).toList();
+    }
+
+    private boolean isHeld(RelationId source) {
+      Standing standing = standings.get(source);
+      return standing != null && standing.isHeld();
     }
 
     private long oldestOf(RelationId source) {
