@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -236,12 +237,16 @@ final class SourceAlignment {
     }
 
     /**
-     * Returns the source whose backlog the others may leave behind. It is the last one, except that
+     * Returns the source whose backlog the others may leave behind. One that is held comes first. Otherwise it is the last one, except that
      * critical ones do not count beside a rival, or they would share the lanes with it until they
      * happened to be ahead.
      */
     private RelationId hindrance(SortedSet<RelationId> group) {
       Comparator<RelationId> byAge = Comparator.comparingLong(this::oldestOf);
+      Optional<RelationId> waiting = group.stream().filter(id -> isHeld(id) && oldestOf(id) != SourceReader.UNLIMITED).min(byAge);
+      if (waiting.isPresent()) {
+        return waiting.get();
+      }
       return group.stream()
           .filter(id -> group.stream().anyMatch(other -> outranks(other, id)))
           .min(byAge)
