@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -237,13 +237,16 @@ final class SourceAlignment {
     }
 
     /**
-     * Returns the source whose backlog the others may leave behind. One that is held comes first. Otherwise it is the last one, except that
-     * critical ones do not count beside a rival, or they would share the lanes with it until they
-     * happened to be ahead.
+     * Returns the source whose backlog the others may leave behind. One that is held comes first.
+     * Otherwise it is the last one, except that critical ones do not count beside a rival, or they
+     * would share the lanes with it until they happened to be ahead.
      */
     private RelationId hindrance(SortedSet<RelationId> group) {
       Comparator<RelationId> byAge = Comparator.comparingLong(this::oldestOf);
-      Optional<RelationId> waiting = group.stream().filter(id -> isHeld(id) && oldestOf(id) != SourceReader.UNLIMITED).min(byAge);
+      Optional<RelationId> waiting =
+          group.stream()
+              .filter(id -> isHeld(id) && oldestOf(id) != SourceReader.UNLIMITED)
+              .min(byAge);
       if (waiting.isPresent()) {
         return waiting.get();
       }
