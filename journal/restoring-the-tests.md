@@ -88,5 +88,5 @@ The runner planned by average loads alone, and reached 125 on 32 cores. It now a
 
 ## `ManySmallPartsTest` on full processors
 
-`aWriteUnderManyViews` once passed its limit of 600 s in CI, at a load of 125 on 32 cores. Alone it took 184 s, and some 560 s of CPU time. It now has the tag `timed`, so that other tests do not share its CPUs.
-Its limit and its work are unchanged. **That avoids the failure, and is no fix:** why 1,500 small views take so much CPU time was not traced.
+`aWriteUnderManyViews` once passed its limit of 600 s in CI, at a load of 125 on 32 cores. Alone it took 184 s, and some 560 s of CPU time. It first got the tag `timed`, so that other tests did not share its CPUs.
+That was no fix, and the tag is gone again. [The cause](bug-checkpoints-of-many-small-tables.md) was a checkpoint that forced hundreds of full collections.

@@ -8,7 +8,6 @@ import java.sql.SQLException;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -16,7 +15,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(600)
 class ManySmallPartsTest extends OneSmallNodeTest {
   @Test
-  @Tag("timed")
   void aWriteUnderManyViews() throws SQLException {
     insert(1000);
     for (int first = 0; first < 1500; first += 50) {
