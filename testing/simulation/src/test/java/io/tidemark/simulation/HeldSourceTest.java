@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -28,28 +29,11 @@ class HeldSourceTest {
   @ParameterizedTest
   @CsvSource({"critical, false", "critical, true", "normal, false", "normal, true"})
   void aViewOverBothIsInStepOrCannotBeRead(String priority, boolean salesHaveAView) {
-    simulation.runFor(Duration.ofSeconds(3));
-    String source =
-        "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
-    define(source.formatted("deliveries"));
-    define(source.formatted("sales"));
-    define(
-        "CREATE MATERIALIZED VIEW hog AS SELECT payer, max(repeat(md5(payer::text), 60)) FROM deliveries GROUP BY 1");
-    define(
-        """
-        CREATE MATERIALIZED VIEW stock WITH (priority = '%s') AS SELECT sum(n) FROM (
-          SELECT amount AS n FROM deliveries UNION ALL SELECT -amount FROM sales) AS moves\
-        """
-            .formatted(priority));
+    defineStock(priority);
     if (salesHaveAView) {
       define("CREATE MATERIALIZED VIEW sold AS SELECT count(*) FROM sales");
     }
-    stockDuring(40);
-    simulation.nodes().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() * 2));
-    for (int seconds = 0; !areDeliveriesHeld(); seconds++) {
-      assertThat(seconds).as("seconds until the hold").isLessThan(90);
-      stockDuring(1);
-    }
+    awaitHold();
 
     assertThat(stockDuring(12)).allMatch(stock -> stock >= -2 * TICKS_PER_SECOND);
     assertThat(areDeliveriesHeld()).isTrue();
