@@ -213,6 +213,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [Where the manual promised less](weaker-promises.md) | Each of eleven caveats of release 0.2.0 is gone, cannot go, or is a known issue, but for one missed goal of speed. |
 | [The promises of the next release](promises-of-the-next-release.md) | The last check under faults found no wrong answer, but missed limits of time. The page says which promises held, broke or were not checked. |
 | [The promises of 0.4.0](promises-of-0.4.0.md) | Fifteen promises are new. The page says what checked each under faults, and where the manual promises less. |
+| [Tests on a stalling machine](tests-on-a-stalling-machine.md) | Eight tests wait for events or count CPU time, where they went by the wall clock. |
 | [Restoring the tests](restoring-the-tests.md) | Four weakened tests have their sizes and loads back, except for one hop and one share of a fast path. |
 | [Time zone rules that ship](shipped-zone-rules.md) | Named zones have the rules of ICU, so an update of the JDK changes no view. |
 | [The drill of a rolling upgrade](rolling-upgrades.md) | A kept patch plays the next release, and a node's next process warms up before the present one stops. |

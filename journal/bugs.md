@@ -470,3 +470,6 @@ Further work on older bugs is on their pages above.
 - [R97: a key that moved to another partition within a millisecond kept its older row](bug-R97-tie-of-times-ignores-positions.md)
 - [R98: a delete was rejected for the empty string in its `jsonb` column](bug-R98-delete-with-empty-json.md)
 - [R99: a step of the clocks made live partitions idle](bug-R99-clock-step-makes-partitions-idle.md)
+- [R111: the partner of a source that waited for a view ran ahead](bug-R111-partner-of-a-held-source-runs-ahead.md)
+- [R112: one worker's fast clock stopped a sink](bug-R112-fast-clock-stopped-a-sink.md)
+- [A checkpoint held a shard of small tables on the heap](bug-checkpoints-of-many-small-tables.md)

@@ -40,11 +40,21 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of R97, R98 and R100 to R104 | 1b96d38f | The fixes of R101 and R104 were undone. Those of R97 and R103 were mended, the first in part. |
 | The fixes of R110, R95 and R103, and the last ones of sinks | 9f520995 | Forms of R94 and K52 are open. One of R103 was mended. |
 | [The last check of all promises](promises-of-the-next-release.md), under 41 faults | 9f520995 | Nothing was lost or doubled. Limits of time were missed (B4, B34). |
+| Clients' records under 86 faults, with clocks, a serving node and full disks | e31b7cf9 | R111 and R112, mended, the first in part. Nothing was lost or doubled. |
+| Kafka Connect's wrappers, keys that move, and 35 backlogs of sources that meet | e31b7cf9 | Two regressions by the fixes of R97 and R103, and a rest of R103, all mended |
+| Upgrades and restores under load, and 742 views of all releases | e31b7cf9 | No bug. The manual lacked two steps. |
+| The fixes of R97, F3 and R108 | d7a91d55 | Three faults. One was mended, a part of F3's fix was undone, and R108 has a needless stop. |
+| The fixes of R96 and R103, and of checkpoints with many tables | d7a91d55 | R96's fix was undone, and it has another form. |
+| The fixes of R94 and R18 | d7a91d55 | Three faults. Two were mended, and the bound on `Reach` was undone. |
+| The first fix of R111 | before f9256171 | A stall that was mended, and what is left of R111 |
 
-**No tester yet:** the last mendings of R97 and R103. R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
+**No tester yet:** R112's fix, and the mendings that the last four rows name. R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
 
 **Leads that nobody has traced**
 
+- A valid pin once got `72000` on a serving node whose disk was failing, and was readable there 8 s later.
+- A slow clock backdates a sink's records, so retention might delete them early.
+- After an upgrade, an old and a new view over `(op text, payload jsonb)` differed for one wrapped event, unmarked (K52).
 - One node exited with status 70 as it started, at a load of 200. Seventeen starts did not repeat that.
 - Beside a costly replacement on busy processors, a write got `40003` without a fault.
 - One `PIN EVERY` stream was silent for 40 s after a kill. A rolling upgrade ended two subscriptions on other nodes (R41).
@@ -62,5 +72,10 @@ Each tester was a model that had written none of the code. It read one part for 
 - Some cases of Debezium, upserts and renames expect `55000` where they had a value (R80, K12).
 - `FastBacklogTest` checks how full the disk gets, where R87's first script checked that no write is refused.
 - The fixed forms of K52, R33, R34 and R94 have unit tests, where scripts had run real nodes. No test has V52's zones through a `FULL JOIN`.
+- `ReserveTest`, `SessionCallsTest`, `ChangesTest` and `FollowedTest` have each lost a bound on the wall clock. `ReadingLoopTest` allows a few attempts, if the process has paused.
+- R108's stop is tested on a source whose `key_version` is set by hand. R94's script of stray times now has the larger records that still fail, and unit tests have the old form.
+- The cases that went with the undone fixes of R104 and Q28 also had a few steps that still hold.
+
+`LostMarkersTest` and `ReadingLoopTest` were changed once more, as their reader proposed. Nobody has read those changes.
 
 `CopiesOfListsTest` is new. It was cut from 20 pins to 12 after it hung once (L7), and in that form has not been seen to fail without its fix.
