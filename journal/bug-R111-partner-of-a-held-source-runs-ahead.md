@@ -12,7 +12,7 @@ and the views over both give `57P03`. A critical view over both makes them wait.
 **Wrong first tries.** Partners were at first let go only after 2 s, as beside any backlog, and `BoundsTest` found another view 2.003 s stale. Then a tester of the fix found a partner that stalled for the whole hold:
 it had a backlog of its own, and so was taken for the hindrance. A held source is now chosen first. That tester's script holds since, but the mending has had no further tester.
 
-**Test.** `HeldSourceTest`. Its first four forms were seen to fail without the fix.
+**Test.** `HeldSourceTest`. Four forms were seen to fail without the fix, and the fifth without its mending.
 
 **Cost.** Views over a held source and another one are refused or stale, where they answered out of step. A hold for disk space gains less if a critical view ties the other sources to it.
 

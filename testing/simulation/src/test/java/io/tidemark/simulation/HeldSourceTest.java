@@ -1,6 +1,5 @@
 package io.tidemark.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -45,6 +45,46 @@ class HeldSourceTest {
     assertThat(stockDuring(10)).allMatch(stock -> stock >= -2 * TICKS_PER_SECOND);
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(read("stock")).containsExactly(0L);
+  }
+
+  @Test
+  void aPartnerWithABacklogOfItsOwnGoesOnBesideAHeldCriticalSource() {
+    defineStock("normal");
+    define(
+        "CREATE MATERIALIZED VIEW delivered WITH (priority = 'critical') AS SELECT count(*) FROM deliveries");
+    awaitHold();
+    stockDuring(8);
+
+    var _ = session().define("CREATE MATERIALIZED VIEW sold AS SELECT count(*) FROM sales");
+    stockDuring(10);
+
+    assertThat(areDeliveriesHeld()).isTrue();
+    assertThat(read("sold").getFirst()).isGreaterThan(sent - 2 * TICKS_PER_SECOND);
+  }
+
+  private void defineStock(String priority) {
+    simulation.runFor(Duration.ofSeconds(3));
+    String source =
+        "CREATE SOURCE %s (payer BIGINT, payee BIGINT, amount BIGINT) WITH (connector = 'simulated')";
+    define(source.formatted("deliveries"));
+    define(source.formatted("sales"));
+    define(
+        "CREATE MATERIALIZED VIEW hog AS SELECT payer, max(repeat(md5(payer::text), 60)) FROM deliveries GROUP BY 1");
+    define(
+        """
+        CREATE MATERIALIZED VIEW stock WITH (priority = '%s') AS SELECT sum(n) FROM (
+          SELECT amount AS n FROM deliveries UNION ALL SELECT -amount FROM sales) AS moves\
+        """
+            .formatted(priority));
+  }
+
+  private void awaitHold() {
+    stockDuring(40);
+    simulation.nodes().forEach(node -> node.disk().setCapacity(node.disk().usedBytes() * 2));
+    for (int seconds = 0; !areDeliveriesHeld(); seconds++) {
+      assertThat(seconds).as("seconds until the hold").isLessThan(90);
+      stockDuring(1);
+    }
   }
 
   /**
