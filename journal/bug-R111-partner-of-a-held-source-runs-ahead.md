@@ -18,4 +18,5 @@ it had a backlog of its own, and so was taken for the hindrance. A held source i
 
 **What is left.** A held source has no readers, so the times of its unread records are unknown, and the time of their arrival stands in. With imported history, sales ran 574 s ahead
 (`sources/history-runs-ahead-of-a-held-source.py`). The last reported record time would cover only a backlog that began before the hold. To count the source as in doubt would cover all, and was not tried.
-Holds for the quota of stored input, and failovers during a hold, were met only in the simulation.
+A reader of the fix saw that a new leader took a held source whose log it had not seen yet for empty. It now takes it to have a backlog. No test aims at that, or at a hold for the quota of stored input.
+Also by reading, a held source is not awaited after an outage of the brokers, so a partner that is back first can gain a lead.

@@ -1,6 +1,6 @@
 # What the fixes after release 0.4.0 cost
 
-**Today**, [at 9f520995](#on-the-final-code), no cost to the main job stands out from the machine's noise. Each bug's page has its costs in availability and formats.
+**Today**, [at 2908b738](#on-the-final-code), no cost to the main job stands out from the machine's noise. Each bug's page has its costs in availability and formats.
 
 The release and f7d45224 ran in turn on a virtual machine with 32 AMD EPYC cores and no other work:
 
@@ -52,9 +52,9 @@ Three pairs of runs had put it 0.6 to 3.2 s behind the release. The release and 
 The medians are 0.3 s worse and 0.3 s better. We suspected [the roll call](bug-L5-mixed-histories.md), but in the four logs that were read, the leader was at work before the last worker had loaded its replicas.
 It began its generation within 0.15 s of that, and within 0.7 s in the run of 16.3 s, where loading and the first epoch were slow too. No added wait was found. These runs had no steady load.
 
-## On the final code
+## At 9f520995
 
-The release and 9f520995 ran in turn, with the same command on the same kind of machine. Only two small mendings of upserts came later (R97, R103).
+The release and 9f520995 ran in turn, with the same command on the same kind of machine.
 
 | Run | Build | CPU s for a million events | Freshness p99, ms | Query p99, ms | Wait for the host's CPUs, s |
 | --- | --- | --- | --- | --- | --- |
@@ -67,10 +67,25 @@ The release and 9f520995 ran in turn, with the same command on the same kind of 
 
 Every run held the load and refused no query. About 7,000 answers and 31 million rows were checked in each, and all were right. The host disturbed run 3, which missed its target for queries.
 
+## On the final code
+
+The release and 2908b738 ran in the same way. Only one condition of R111's fix changed later.
+
+| Run | Build | CPU s for a million events | Freshness p99, ms | Query p99, ms | Wait for the host's CPUs, s |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 2.52 | 382 | 11.57 | 48.5 |
+| 2 | 2908b738 | 2.36 | 353 | 6.94 | 14.3 |
+| 3 | 0.4.0 | 2.29 | 236 | 6.21 | 5.4 |
+| 4 | 2908b738 | 2.41 | 327 | 7.75 | 3.0 |
+| 5 | 0.4.0 | 2.22 | 262 | 6.48 | 4.3 |
+| 6 | 2908b738 | 2.16 | 246 | 5.85 | 0.6 |
+
+Every run held the load, and all answers were right. The median of CPU time is 3% higher, which is within the release's range. The host disturbed run 1, which missed its target for queries.
+
 These costs do show:
 
 | In | Cost |
 | --- | --- |
 | Speed | [The peak day](peak-day.md#what-the-bug-fixes-after-040-cost) took about 4% more CPU time. Some backlogs of sources that meet take [up to twice as long](bug-R110-sources-that-meet-crawl.md). |
-| Availability | The upgrade takes a full stop. No pin is granted while a view is behind. Restarted coordinators wait for every worker. On starved processors, a pause or a cut stops commits for about 5 s. |
+| Availability | The upgrade takes a full stop. No pin is granted while a view is behind. Views over a held source and another one are refused or stale. Restarted coordinators wait for every worker. On starved processors, a pause or a cut stops commits for about 5 s. |
 | Formats | 0.4.0 cannot read a folder, a continuous backup or a sink's position that this release has written to. |

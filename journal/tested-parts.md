@@ -76,6 +76,6 @@ Each tester was a model that had written none of the code. It read one part for 
 - R108's stop is tested on a source whose `key_version` is set by hand. R94's script of stray times now has the larger records that still fail, and unit tests have the old form.
 - The cases that went with the undone fixes of R104 and Q28 also had a few steps that still hold.
 
-`LostMarkersTest` and `ReadingLoopTest` were changed once more, as their reader proposed. Nobody has read those changes.
+`LostMarkersTest` and `ReadingLoopTest` were changed once more, as their reader proposed. A second reader found that the first now gives three mendings 60 s instead of some 10. It also found a hole in the second, which was closed as it proposed.
 
 `CopiesOfListsTest` is new. It was cut from 20 pins to 12 after it hung once (L7), and in that form has not been seen to fail without its fix.

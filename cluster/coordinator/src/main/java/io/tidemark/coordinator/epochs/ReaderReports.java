@@ -100,12 +100,15 @@ final class ReaderReports {
     return standings;
   }
 
-  /** Whatever waits in its log came after the moment up to which it is complete. */
+  /**
+   * Whatever waits in its log came after the moment up to which it is complete. A new leader has
+   * yet to see the log.
+   */
   private Standing whileHeld(RelationId source, SourceProgress progress) {
     SourceMonitor.Found found = watch.found(source);
     long millis = progress.completeMillis();
     return new Standing(
-        found == null || found.eventsAfter(progress.offsets()) == 0
+        found != null && found.eventsAfter(progress.offsets()) == 0
             ? Unread.NOTHING
             : new Unread(millis, millis, Unread.NOTHING.fullMillis()),
         false,

@@ -124,7 +124,8 @@ final class SourceAlignment {
   /**
    * Returns each source's horizon for the next epoch.
    *
-   * @param standings for the sources that can be read now; the others hold nobody back
+   * @param standings for the sources that can be read now, or wait for a view; the others hold
+   *     nobody back
    */
   Cuts cut(
       Catalog catalog,

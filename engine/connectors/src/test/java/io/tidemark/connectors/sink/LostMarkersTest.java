@@ -181,7 +181,6 @@ class LostMarkersTest extends SliceWriterFixture {
 
     assertThat(successors.getLast().holdup().orElseThrow())
         .contains("offset 0 in partition 0 of topic foreign", "kafka-transactions.sh");
-    assertThat(successors.subList(0, 3)).allMatch(writer -> writer.holdup().isEmpty());
     assertThat(Stream.of(committed, aborted, moved).map(LostMarkersTest::readableRecords))
         .containsExactly(5, 5, 5);
     assertThat(positionOf(committed, "tidemark-after-orphan-0")).contains("sent");

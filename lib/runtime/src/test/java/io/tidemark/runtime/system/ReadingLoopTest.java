@@ -14,7 +14,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -111,20 +111,18 @@ class ReadingLoopTest {
     assertThat(events.take()).isEqualTo("read");
   }
 
-  /** A loop that gets no CPU is not computing, so only such a pause earns another attempt. */
+  /** Only a loop that got no CPU, or a node that was slow to connect, earns another attempt. */
   @Test
   void aLoopThatComputesForLongLosesNoMessage(@TempDir Path folder) throws InterruptedException {
-    AtomicLong pauseNanos = new AtomicLong();
-    for (int n = 0; !isHeardByAComputingLoop(folder, "cyd" + n, pauseNanos); n++) {
+    AtomicBoolean wasHeldUp = new AtomicBoolean();
+    for (int n = 0; !isHeardByAComputingLoop(folder, "cyd" + n, wasHeldUp); n++) {
       assertThat(n).as("attempts that failed").isLessThan(4);
-      assertThat(Duration.ofNanos(pauseNanos.getAndSet(0)))
-          .as("the loop's longest pause")
-          .isGreaterThan(Duration.ofMillis(300));
+      assertThat(wasHeldUp.getAndSet(false)).as("the attempt was held up").isTrue();
     }
   }
 
   /** Returns whether a new node has learnt that the loop is busy, and its message has come. */
-  private boolean isHeardByAComputingLoop(Path folder, String name, AtomicLong longestPauseNanos)
+  private boolean isHeardByAComputingLoop(Path folder, String name, AtomicBoolean wasHeldUp)
       throws InterruptedException {
     try (SystemPlatform newcomer = open(folder, name)) {
       NodeId bob = receiver.network().self();
@@ -136,7 +134,9 @@ class ReadingLoopTest {
         for (boolean isOver = false; !isOver; ) {
           isOver = released.isDone();
           long nanos = System.nanoTime();
-          longestPauseNanos.accumulateAndGet(nanos - lastNanos, Math::max);
+          if (nanos - lastNanos > 300_000_000) {
+            wasHeldUp.set(true);
+          }
           lastNanos = nanos;
         }
       });
@@ -144,10 +144,9 @@ class ReadingLoopTest {
       newcomer.network().send(bob, Channel.WORKER, name);
       Thread.sleep(2500);
       boolean wasBusy = newcomer.network().isBusy(bob, Channel.WORKER);
-      // A new node may be slow to connect.
-      for (int looks = 0; !wasBusy && looks < 20; looks++) {
+      for (int looks = 0; !wasBusy && !wasHeldUp.get() && looks < 20; looks++) {
         Thread.sleep(100);
-        wasBusy = newcomer.network().isBusy(bob, Channel.WORKER);
+        wasHeldUp.compareAndSet(false, newcomer.network().isBusy(bob, Channel.WORKER));
       }
       released.complete(null);
 
