@@ -37,6 +37,9 @@ class HeldSourceTest {
 
     assertThat(stockDuring(12)).allMatch(stock -> stock >= -2 * TICKS_PER_SECOND);
     assertThat(areDeliveriesHeld()).isTrue();
+    assertThat(epochsInASecond())
+        .as("a wait is no backlog, which would lengthen epochs")
+        .isGreaterThan(5);
     if (salesHaveAView && priority.equals("normal")) {
       assertThat(read("sold").getFirst()).isGreaterThan(sent - 2 * TICKS_PER_SECOND);
     }
@@ -112,6 +115,12 @@ class HeldSourceTest {
         .filter(row -> !row.equals("NULL"))
         .map(Long::parseLong)
         .toList();
+  }
+
+  private long epochsInASecond() {
+    long before = await(session().latest()).epoch();
+    stockDuring(1);
+    return await(session().latest()).epoch() - before;
   }
 
   private boolean areDeliveriesHeld() {
