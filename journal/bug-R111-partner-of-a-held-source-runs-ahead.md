@@ -10,13 +10,14 @@
 and the views over both give `57P03`. A critical view over both makes them wait. The tester's script then had sales at most 0.9 s ahead.
 
 **Wrong first tries.** Partners were at first let go only after 2 s, as beside any backlog, and `BoundsTest` found another view 2.003 s stale. Then a tester of the fix found a partner that stalled for the whole hold:
-it had a backlog of its own, and so was taken for the hindrance. A held source is now chosen first. That tester's script holds since, but the mending has had no further tester.
+it had a backlog of its own, and so was taken for the hindrance. A held source is now chosen first. The next tester found that a partner's wait counted as lag, so epochs grew to 0.4 s, and the burst took 29 s instead of 9.
+Such a wait no longer counts, and it takes 9.4 s. That last mending has had no tester.
 
-**Test.** `HeldSourceTest`. Four forms were seen to fail without the fix, and the fifth without its mending.
+**Test.** `HeldSourceTest`. Four forms were seen to fail without the fix, the fifth without the first mending, and three without the second.
 
 **Cost.** Views over a held source and another one are refused or stale, where they answered out of step. A hold for disk space gains less if a critical view ties the other sources to it.
 
 **What is left.** A held source has no readers, so the times of its unread records are unknown, and the time of their arrival stands in. With imported history, sales ran 574 s ahead
 (`sources/history-runs-ahead-of-a-held-source.py`). The last reported record time would cover only a backlog that began before the hold. To count the source as in doubt would cover all, and was not tried.
-A reader of the fix saw that a new leader took a held source whose log it had not seen yet for empty. It now takes it to have a backlog. No test aims at that, or at a hold for the quota of stored input.
+A reader of the fix saw that a new leader took a held source whose log it had not seen yet for empty. It now takes it to have a backlog. A tester killed and paused the leader during holds, and sales stayed within a second. No test in CI aims at that, or at a hold for the quota of stored input.
 Also by reading, a held source is not awaited after an outage of the brokers, so a partner that is back first can gain a lead.

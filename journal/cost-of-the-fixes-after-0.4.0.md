@@ -69,7 +69,7 @@ Every run held the load and refused no query. About 7,000 answers and 31 million
 
 ## On the final code
 
-The release and 2908b738 ran in the same way. Only one condition of R111's fix changed later.
+The release and 2908b738 ran in the same way. Only two conditions of R111's fix changed later.
 
 | Run | Build | CPU s for a million events | Freshness p99, ms | Query p99, ms | Wait for the host's CPUs, s |
 | --- | --- | --- | --- | --- | --- |

@@ -90,3 +90,17 @@ The runner planned by average loads alone, and reached 125 on 32 cores. It now a
 
 `aWriteUnderManyViews` once passed its limit of 600 s in CI, at a load of 125 on 32 cores. Alone it took 184 s, and some 560 s of CPU time. It first got the tag `timed`, so that other tests did not share its CPUs.
 That was no fix, and the tag is gone again. [The cause](bug-checkpoints-of-many-small-tables.md) was a checkpoint that forced hundreds of full collections.
+
+## The earlier testers' reproductions
+
+All 367 ran once more, which took several commits from 9f520995 to cde8b76e. So most did not run on the final code. 356 held, and these did not:
+
+| Reproductions | Why |
+| --- | --- |
+| Five of sources, and one of upgrades | They meet a right refusal, as they did under 0.4.0. |
+| `transaction-fence-is-taken-for-compaction` | Its imitation of Redpanda gives no sign of being one, so the source stops, as [K45's fix](bug-K45-loss-passes-for-a-fence.md) intends. `UnusualBrokersTest.onlyRedpandaHasFences` stands in. |
+| `pins-between-ddl-kill-coordinators`, `replace-planning-stalls-gateway` | Their views get `54000` from [R47's guard](bug-R47-many-small-views-fill-the-heap.md). The first holds with 120 views. The second was not tried with more memory. |
+| `large-write-makes-other-views-stale` | A `TRUNCATE` left a view 4.1 s stale, which is [what is left of R37](bug-R37-truncate-stalls-epochs.md). |
+| `client-foreign-data-wrapper` | It asks for a search path that Tidemark does not offer, and gets `0A000`. |
+
+`updates-kill-checkpoint` counts as held. It confirmed no update while two clusters shared three CPUs, and nine when it had them alone.

@@ -47,8 +47,9 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of R96 and R103, and of checkpoints with many tables | d7a91d55 | R96's fix was undone, and it has another form. |
 | The fixes of R94 and R18 | d7a91d55 | Three faults. Two were mended, and the bound on `Reach` was undone. |
 | The first fix of R111 | before f9256171 | A stall that was mended, and what is left of R111 |
+| The fixes of R111 and R112, with failovers, and the mendings of R94 | cde8b76e | R111's fix slowed bursts, which was mended. |
 
-**No tester yet:** R112's fix, and the mendings that the last four rows name. R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
+**No tester yet:** the last mendings of R111, R97, F3 and R18. R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
 
 **Leads that nobody has traced**
 
