@@ -1,7 +1,7 @@
 # The promises of the next release
 
 **Problem.** This release fixes many bugs, and a fix can break a promise elsewhere. So a model that wrote none of the code checked commit 9f520995
-against a list of 158 promises, which was drawn from [the first five](weaker-promises.md) and the manual of 0.4.0. Two small mendings of upserts came after that commit (R97, R103).
+against a list of 158 promises, which was drawn from [the first five](weaker-promises.md) and the manual of 0.4.0. More fixes came after that commit, and [a last record](#a-last-record) followed them.
 
 **No answer was wrong, and no confirmed write was lost, except those after a restored epoch. Some limits of time were missed.**
 
@@ -88,3 +88,12 @@ A row HELD in the cases that were tried, which are often only a part of it.
 
 The list also has 28 places, W1 to W28, where the manual of 0.4.0 promised less than the first five. The runs met W2 to W4 (refusals and staleness, above) and W22 (a restore loses the last writes).
 W17, a view that gives `55000` under a pin, did not occur. The others were NOT CHECKED. The known issues that give wrong answers were not tried, and still stand.
+
+## A last record
+
+Another model that wrote none of the code ran `history.py --seed 4201 --seconds 615 --rate 240` on cde8b76e, with 28 kinds of fault. One condition of R111's fix changed later.
+The nodes had only the first tier of the JIT compiler, so that their 8 cores were 54% busy. The record has 36 faults and 40,144 requests, and a pin was read after 649 s.
+
+Its checker reported one broken promise, once. Two seconds in, a read got `57P03` beside a large write, with no fault (P3 and P48, the known issue B34).
+No answer was wrong, and nothing confirmed was lost. Healthy tables trailed by 0.6 s at p99, and by 1.3 s at worst.
+That checker covers 98 of the 158 promises, some in part. The others were not checked again, among them most of those on formats, upgrades, large clusters, monitoring and rights.

@@ -48,6 +48,7 @@ Each tester was a model that had written none of the code. It read one part for 
 | The fixes of R94 and R18 | d7a91d55 | Three faults. Two were mended, and the bound on `Reach` was undone. |
 | The first fix of R111 | before f9256171 | A stall that was mended, and what is left of R111 |
 | The fixes of R111 and R112, with failovers, and the mendings of R94 | cde8b76e | R111's fix slowed bursts, which was mended. |
+| [A last record of clients](promises-of-the-next-release.md#a-last-record), under 36 faults | cde8b76e | Nothing was lost or doubled. One read was refused beside a large write (B34). |
 
 **No tester yet:** the last mendings of R111, R97, F3 and R18. R40, R43, K45 and L7's guard were only read, or met in runs under faults. No real Redpanda or schema registry was available.
 
