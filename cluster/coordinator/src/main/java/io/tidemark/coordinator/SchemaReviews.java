@@ -85,9 +85,7 @@ final class SchemaReviews {
             Upserts.feed(source)
                 ? UnfilledReads.NONE
                 : new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
-    proposer.define(
-        migration.mark(
-            source, found.ofOldReleases(), _ -> true, catalog.updating(source.reviewed(review))));
+    proposer.define(catalog.updating(source.reviewed(review)));
   }
 
   private void review(Relation.Source source, Findings found) {

@@ -47,10 +47,6 @@ public record SinkPosition(
     return text.endsWith(" " + cluster);
   }
 
-  public boolean isOfRelease040() {
-    return point.stamp().generation() == HistoryPoint.UNKNOWN_GENERATION;
-  }
-
   public long epoch() {
     return point.stamp().epoch();
   }

@@ -1,8 +1,6 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.Defect;
 import io.tidemark.plan.UnfilledColumn;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +18,8 @@ public interface SchemaSurvey {
    * What all versions of the schemas show.
    *
    * @param filled those of the columns asked about that are filled otherwise by now
-   * @param unfilled all that events of these schemas have no field for. It and the next are empty
-   *     once the source has a {@link io.tidemark.plan.SchemaReview}.
-   * @param ofOldReleases what the releases before 0.5.0 read wrongly in events of these schemas
+   * @param unfilled all that events of these schemas have no field for. It is empty once the source
+   *     has a {@link io.tidemark.plan.SchemaReview}.
    */
-  record Findings(
-      Set<UnfilledColumn> filled, Set<UnfilledColumn> unfilled, List<Defect> ofOldReleases) {}
+  record Findings(Set<UnfilledColumn> filled, Set<UnfilledColumn> unfilled) {}
 }

@@ -55,12 +55,6 @@ public interface SinkTarget {
     CompletableFuture<?> verify();
 
     /**
-     * Fails if the target can be shown to have lost the changes of the slice's last epoch. This is
-     * for a position that was stored without the place of its changes.
-     */
-    CompletableFuture<?> verifyLastEpoch(long epoch);
-
-    /**
      * Returns why consumers have long been unable to read what was committed, if so. It may be
      * called during other calls.
      */

@@ -93,17 +93,6 @@ class SinkHistoriesTest {
     assertThatItSendsTheNextRow();
   }
 
-  @Test
-  void aSinkStopsIfItsTopicLacksTheLastEpochThatRelease040HasSent() {
-    upgradeFrom040();
-    topics.of("out").clear();
-
-    run("INSERT INTO stock VALUES (9)");
-    nodes.simulation.runFor(Duration.ofSeconds(7));
-
-    assertThat(status()).isEqualTo("stopped records are lost");
-  }
-
   @ParameterizedTest
   @CsvSource({"false, false", "true, true", "true, false"})
   void aPausedSinkMendsItsTopicUnlessThatMayStillBeTheOriginals(

@@ -163,15 +163,6 @@ final class SinkTopics {
     }
 
     @Override
-    public CompletableFuture<?> verifyLastEpoch(long epoch) {
-      return call(() ->
-          of(sink.options().get("topic")).stream()
-              .filter(change -> change.epoch == epoch)
-              .findAny()
-              .orElseThrow(() -> new SinkFailure(SinkFailure.Kind.LASTING, "records are lost")));
-    }
-
-    @Override
     public Optional<String> holdup() {
       return Optional.ofNullable(holdup);
     }

@@ -159,8 +159,6 @@ final class Shipper {
       if (position == null) {
         // A sink that was dropped may still have a writer, on a worker that has not heard of that.
         await(now, requireNonNull(writer).fenceEarlierSinks(now.ship.allSinks()), _ -> {});
-      } else if (position.isOfRelease040() && OutboxFormat.isOfChunk(position.key())) {
-        await(now, requireNonNull(writer).verifyLastEpoch(position.epoch()), _ -> {});
       }
     }
     SinkProgress progress = now.progress;

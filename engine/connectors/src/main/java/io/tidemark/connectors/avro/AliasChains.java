@@ -1,7 +1,6 @@
 package io.tidemark.connectors.avro;
 
 import io.tidemark.connectors.registry.FieldHistory;
-import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -110,34 +109,6 @@ final class AliasChains {
     return versions.stream()
         .flatMap(version ->
             version.rows.stream().flatMap(row -> fieldsOf(row.record, version.texts).stream()));
-  }
-
-  Stream<List<OldField>> oldRows() {
-    return versions.stream()
-        .flatMap(version ->
-            version.rows.stream()
-                .map(row ->
-                    fieldsOf(row.record, version.texts).stream()
-                        .map(history -> oldFieldOf(history, row.record, version))
-                        .toList()));
-  }
-
-  /**
-   * Release 0.4.0 followed one alias of another version, and only between records outside unions.
-   */
-  private OldField oldFieldOf(FieldHistory history, Schema record, Version own) {
-    Schema.Field field = record.getField(history.name());
-    Set<String> names = new LinkedHashSet<>(field.aliases());
-    for (Version other : versions) {
-      if (!debezium && !own.root.isUnion() && !other.root.isUnion()) {
-        other.rows.forEach(row -> names.addAll(row.heirsOf(List.of(field.name()))));
-      }
-    }
-    return new OldField(
-        history,
-        names,
-        RecordFields.branchesOf(field.schema()).stream()
-            .anyMatch(branch -> branch.getType() == Schema.Type.FLOAT));
   }
 
   /** Follows the fields of a row. A schema that is none of the versions counts as the oldest. */

@@ -3,7 +3,6 @@ package io.tidemark.connectors.avro;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.LateRenames;
-import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -62,11 +61,6 @@ public record AvroLanguage(
       @Override
       public Stream<FieldHistory> fields(boolean ofParts) {
         return chains.allFields();
-      }
-
-      @Override
-      public Stream<List<OldField>> oldRows() {
-        return chains.oldRows();
       }
     };
   }

@@ -151,16 +151,6 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public boolean mayHaveShiftedKeys() {
-    return fields.mayHaveShiftedKeys();
-  }
-
-  @Override
-  public boolean hasShiftedKey(RecordCursor record) {
-    return fields.hasShiftedKey(record);
-  }
-
-  @Override
   public boolean mayStopAtNull(ArrayFields arrays) {
     return fields.mayStopAtNull(arrays);
   }

@@ -35,16 +35,6 @@ interface RecordDecoder {
     return false;
   }
 
-  /** Returns whether rows may be stored under keys whose times were read by other zone rules. */
-  default boolean mayHaveShiftedKeys() {
-    return false;
-  }
-
-  /** Returns whether those rules may give another time to the key of a record that is ready. */
-  default boolean hasShiftedKey(RecordCursor record) {
-    return false;
-  }
-
   /**
    * Returns how many bytes a record that is ready takes once it is spelled out, if that is more.
    */

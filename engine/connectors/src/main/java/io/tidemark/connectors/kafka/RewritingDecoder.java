@@ -77,27 +77,6 @@ abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   @Override
-  public boolean mayHaveShiftedKeys() {
-    return json.mayHaveShiftedKeys();
-  }
-
-  @Override
-  public boolean hasShiftedKey(RecordCursor record) {
-    try {
-      rewritten.keyStart = text.size();
-      rewritten.keyLength = rewriteKey(record);
-      rewritten.valueStart = text.size();
-      rewritten.valueLength = rewritten.keyLength < 0 ? rewriteValue(record) : -1;
-      return json.hasShiftedKey(standIn(record));
-    } catch (UnreadableRecord _) {
-      // It is rejected when it is added.
-      return false;
-    } finally {
-      text.clear();
-    }
-  }
-
-  @Override
   public int spelledBytes(RecordCursor record) {
     return measure(record, valueOf(record)) + measure(record, keyOf(record));
   }

@@ -324,10 +324,6 @@ final class Slicer {
       return true;
     }
     String reason = decoder.reasonToStop(record);
-    if (reason == null && decoder.mayHaveShiftedKeys() && decoder.hasShiftedKey(record)) {
-      reason =
-          "has a key that names a time zone whose rules have changed, so a release before 0.4.0 may have stored its row under another time; create the source and its views again";
-    }
     if (reason == null && stopsAtErrors()) {
       if (!trial.isReadyFor(record)) {
         return false;

@@ -14,24 +14,20 @@ import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.protobuf.MessageJudge;
 import io.tidemark.connectors.protobuf.MessageRows;
-import io.tidemark.connectors.protobuf.OldDefinitions;
 import io.tidemark.connectors.protobuf.ProtobufLanguage;
 import io.tidemark.connectors.protobuf.ProtobufToJson;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.LateRenames;
-import io.tidemark.connectors.registry.OldReadings;
 import io.tidemark.connectors.registry.RegistryMonitor;
 import io.tidemark.connectors.registry.RegistrySurvey;
 import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.SchemaLanguage;
-import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.DecodingNotes;
-import io.tidemark.plan.Defect;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.FormerLengths;
 import io.tidemark.plan.Relation;
@@ -40,7 +36,6 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -199,38 +194,7 @@ final class SourceFormat {
 
   SchemaSurvey survey(String topic, Clock clock) {
     return new RegistrySurvey<>(
-        requireNonNull(registry),
-        topic,
-        language(),
-        renames,
-        framedKeyColumn && !knowsAllRenames,
-        clock,
-        isReviewed ? null : this::misreadIn);
-  }
-
-  /** Returns what the releases before 0.5.0 read wrongly in events of these schemas. */
-  List<Defect> misreadIn(Versions values, Versions keys, Supplier<Versions> byFirstImports) {
-    List<Column> read = fields.stream().map(columns::get).toList();
-    SchemaLanguage.Subject<?> subject = language().subject(values, false);
-    Set<String> addedEarlier = new HashSet<>(parser.added());
-    addedEarlier.removeAll(parser.rules().apartFromKeys());
-    List<Defect> misread =
-        new ArrayList<>(
-            new OldReadings(read, addedEarlier, parser.rules(), aliases, renames)
-                .in(
-                    subject,
-                    language().subject(keys, true),
-                    isProtobuf ? OldDefinitions.in(values, byFirstImports.get()) : List.of())
-                .toList());
-    MessageJudge judge = new MessageJudge(read, primaryKey, parser, aliases, renames);
-    if (isProtobuf
-        && primaryKey.isEmpty()
-        && !framedKeyColumn
-        && values.texts().stream()
-            .anyMatch(texts -> judge.beginsWithEnvelope(texts, messageName))) {
-      misread.add(new Defect("release 0.4.0 counted Protobuf envelopes as rows of NULLs", 0, null));
-    }
-    return misread;
+        requireNonNull(registry), topic, language(), renames, clock, isReviewed);
   }
 
   /** An upsert source stores all columns, whichever are wanted. */

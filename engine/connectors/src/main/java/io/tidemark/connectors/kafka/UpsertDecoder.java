@@ -1,7 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.OnDoubt;
@@ -21,10 +19,8 @@ import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
-import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
-import io.tidemark.types.text.ShiftedTimes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -50,7 +46,6 @@ final class UpsertDecoder implements RecordDecoder {
   private final List<Column> columns;
   private final int[] keyColumns;
   private final int addedColumns;
-  private final boolean mayHaveShiftedKeys;
   private final KeyDecoder keys;
   private final JsonDecoder values;
   private final FlattenedUpdates flattened;
@@ -70,13 +65,6 @@ final class UpsertDecoder implements RecordDecoder {
     this.changes = changes;
     keyColumns = primaryKey.stream().mapToInt(Integer::intValue).toArray();
     addedColumns = parser.added().size();
-    // The sources that accept ambiguous events are those of the releases with the JDK's zone rules.
-    mayHaveShiftedKeys =
-        !parser.rules().rejectsAmbiguous()
-            && primaryKey.stream()
-                .map(column -> columns.get(column).type())
-                .map(type -> requireNonNullElse(type.element(), type))
-                .anyMatch(type -> type.kind() == SqlType.Kind.TIMESTAMPTZ);
     BitSet all = new BitSet();
     all.set(0, columns.size());
     keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
@@ -112,20 +100,6 @@ final class UpsertDecoder implements RecordDecoder {
   @Override
   public boolean mayStopAtNull(ArrayFields arrays) {
     return changes == null ? flattened.mayStopAtNull(arrays) : changes.mayStopAtNull(arrays);
-  }
-
-  @Override
-  public boolean mayHaveShiftedKeys() {
-    return mayHaveShiftedKeys;
-  }
-
-  @Override
-  public boolean hasShiftedKey(RecordCursor record) {
-    int row = positions[Upserts.OFFSET].size;
-    return ShiftedTimes.areMetBy(() -> {
-      var _ = record.keyLength < 0 ? addKeyOfValue(record) : RecordColumns.addKey(record, keys);
-      keys.keepFirst(row);
-    });
   }
 
   private static ChangeEvents.Context contextOf(RecordCursor record) {

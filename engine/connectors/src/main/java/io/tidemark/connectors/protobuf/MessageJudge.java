@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -91,22 +90,6 @@ public final class MessageJudge {
     MessageFields fields = new MessageFields(value.type);
     fields.read(bytes, WireReader.span(value.from, value.end));
     return verdict.whyNoRow(fields);
-  }
-
-  /** Returns whether a schema's first message, which records have by default, wraps the row. */
-  public boolean beginsWithEnvelope(List<String> texts, @Nullable String expected) {
-    MessageType type;
-    try {
-      type = new ProtoSchema(texts, new MessageVersions(List.of())).outermost.getFirst();
-    } catch (RuntimeException | StackOverflowError _) {
-      // The records of such a schema were rejected.
-      return false;
-    }
-    return type.isCalled(expected)
-        && on(type).holders.keySet().stream()
-            .flatMap(index -> Stream.ofNullable(type.fields[index].message()))
-            .flatMap(inner -> Arrays.stream(inner.fields))
-            .anyMatch(field -> columnFields.isColumn(field.name()));
   }
 
   Verdict on(MessageType type) {

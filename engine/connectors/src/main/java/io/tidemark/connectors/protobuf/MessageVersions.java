@@ -7,7 +7,6 @@ import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.TypeElement;
 import io.tidemark.connectors.protobuf.FieldNumbers.Numbered;
 import io.tidemark.connectors.registry.FieldHistory;
-import io.tidemark.connectors.registry.OldReadings.OldField;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -181,30 +180,6 @@ final class MessageVersions {
             message.getValue().stream()
                 .distinct()
                 .flatMap(numbers -> fieldsOf(numbers).values().stream()));
-  }
-
-  /** Release 0.4.0 gave a field all names of its number, in the messages of the same full name. */
-  Stream<List<OldField>> oldRows() {
-    return outermost()
-        .flatMap(message -> {
-          List<FieldNumbers> namesakes = versionsNamed(message).distinct().toList();
-          return namesakes.stream().map(own -> oldRowOf(own, namesakes));
-        });
-  }
-
-  private List<OldField> oldRowOf(FieldNumbers own, List<FieldNumbers> namesakes) {
-    Map<Integer, FieldHistory> histories = fieldsOf(own);
-    return own.fields().stream()
-        .map(field ->
-            new OldField(
-                requireNonNull(histories.get(field.number())),
-                namesakes.stream()
-                    .flatMap(other -> Stream.ofNullable(other.byNumber().get(field.number())))
-                    .map(Numbered::name)
-                    .distinct()
-                    .toList(),
-                field.type().equals("float")))
-        .toList();
   }
 
   /** Returns a message's fields by number. One that no version has counts as the newest. */

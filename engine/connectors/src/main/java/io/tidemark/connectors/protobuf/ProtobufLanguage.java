@@ -1,7 +1,6 @@
 package io.tidemark.connectors.protobuf;
 
 import io.tidemark.connectors.registry.FieldHistory;
-import io.tidemark.connectors.registry.OldReadings.OldField;
 import io.tidemark.connectors.registry.SchemaLanguage;
 import java.util.HashMap;
 import java.util.List;
@@ -56,11 +55,6 @@ public final class ProtobufLanguage implements SchemaLanguage<ProtoSchema> {
       @Override
       public Stream<FieldHistory> fields(boolean ofParts) {
         return messages.allFields(ofParts);
-      }
-
-      @Override
-      public Stream<List<OldField>> oldRows() {
-        return messages.oldRows();
       }
     };
   }

@@ -2,12 +2,10 @@ package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
-import io.tidemark.plan.Defect;
 import io.tidemark.plan.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,18 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class RegistrySurvey<S> implements SchemaSurvey {
   private static final long PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** Tells what earlier releases misread. */
-  public interface OldJudge {
-    /** The last gives the values' versions with the imports that release 0.4.0 chose. */
-    List<Defect> misreadIn(Versions values, Versions keys, Supplier<Versions> byFirstImports);
-  }
-
   private final SchemaRegistry registry;
   private final String topic;
   private final SchemaLanguage<S> language;
-  private final boolean needsKeys;
   private final Clock clock;
-  private final @Nullable OldJudge oldJudge;
+  private final boolean isReviewed;
   private final FilledColumns<S> columns;
   private final Map<String, SubjectVersions> subjects = new HashMap<>();
 
@@ -41,22 +32,20 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
   /**
    * Makes a survey, which asks nothing yet.
    *
-   * @param oldJudge is null if its verdict is known already
+   * @param isReviewed whether the source has a {@link io.tidemark.plan.SchemaReview}
    */
   public RegistrySurvey(
       SchemaRegistry registry,
       String topic,
       SchemaLanguage<S> language,
       LateRenames renames,
-      boolean needsKeys,
       Clock clock,
-      @Nullable OldJudge oldJudge) {
+      boolean isReviewed) {
     this.registry = registry;
     this.topic = topic;
     this.language = language;
-    this.needsKeys = needsKeys;
     this.clock = clock;
-    this.oldJudge = oldJudge;
+    this.isReviewed = isReviewed;
     columns = new FilledColumns<>(registry, language, renames);
     askAtNanos = clock.nanos();
   }
@@ -78,22 +67,12 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
 
   private Findings ask(Set<UnfilledColumn> unfilled) {
     Round round = new Round();
-    if (oldJudge == null) {
-      return new Findings(columns.among(unfilled, round), Set.of(), List.of());
+    if (isReviewed) {
+      return new Findings(columns.among(unfilled, round), Set.of());
     }
     // A wrong login or URL must not pass for a registry without such a subject.
     var _ = registry.probe().join();
-    Versions values = round.ofTopic();
-    return new Findings(
-        Set.of(),
-        columns.allUnfilledIn(values),
-        oldJudge.misreadIn(
-            values,
-            needsKeys ? inAnyContext("-key", round::named) : Versions.NONE,
-            () ->
-                inAnyContext(
-                    "-value",
-                    name -> new SubjectVersions(registry, name, language.name(), true).ask())));
+    return new Findings(Set.of(), columns.allUnfilledIn(round.ofTopic()));
   }
 
   /** Asks for each subject once. */
@@ -115,16 +94,16 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
     @Override
     public Versions ofTopic() {
       if (values == null) {
-        values = inAnyContext("-value", this::named);
+        values = inAnyContext(this::named);
       }
       return values;
     }
   }
 
   /** Takes the first context that has the subject. */
-  private Versions inAnyContext(String suffix, Function<String, Versions> bySubject) {
+  private Versions inAnyContext(Function<String, Versions> bySubject) {
     return registry.contextPrefixes().stream()
-        .map(prefix -> bySubject.apply(prefix + topic + suffix))
+        .map(prefix -> bySubject.apply(prefix + topic + "-value"))
         .filter(versions -> !versions.texts().isEmpty())
         .findFirst()
         .orElse(Versions.NONE);

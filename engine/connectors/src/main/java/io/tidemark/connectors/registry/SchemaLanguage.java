@@ -46,8 +46,5 @@ public interface SchemaLanguage<S> {
      * @param ofParts whether to include the types that seem to be only parts of others
      */
     Stream<FieldHistory> fields(boolean ofParts);
-
-    /** Returns each version of each type of row, with what release 0.4.0 made of its fields. */
-    Stream<List<OldReadings.OldField>> oldRows();
   }
 }

@@ -24,26 +24,20 @@ final class SchemaReferences {
   private final Map<String, String> texts = new LinkedHashMap<>();
   private int followed;
 
-  private SchemaReferences(JsonNode entry, boolean takesFirst, Function<String, JsonNode> byPath) {
+  private SchemaReferences(JsonNode entry, Function<String, JsonNode> byPath) {
     this.byPath = byPath;
-    takesNewest = !takesFirst && SchemaSearch.formatOf(entry).equalsIgnoreCase("PROTOBUF");
+    takesNewest = SchemaSearch.formatOf(entry).equalsIgnoreCase("PROTOBUF");
   }
 
   /** Returns the text of a record's schema, after those of all the schemas that it refers to. */
   static List<String> ofRecord(SchemaRegistry registry, JsonNode entry, String context) {
-    return new SchemaReferences(entry, false, path -> SchemaSearch.entry(registry.get(path).join()))
+    return new SchemaReferences(entry, path -> SchemaSearch.entry(registry.get(path).join()))
         .textsOf(entry, context);
   }
 
-  /**
-   * Does the same for a version that no record needs, and leaves out those that are gone.
-   *
-   * @param takesFirst whether the first version of an import counts, as it did in release 0.4.0
-   */
-  static List<String> ofVersion(
-      SchemaRegistry registry, JsonNode entry, String context, boolean takesFirst) {
-    return new SchemaReferences(entry, takesFirst, registry::bodyIfItExists)
-        .textsOf(entry, context);
+  /** Does the same for a version that no record needs, and leaves out those that are gone. */
+  static List<String> ofVersion(SchemaRegistry registry, JsonNode entry, String context) {
+    return new SchemaReferences(entry, registry::bodyIfItExists).textsOf(entry, context);
   }
 
   private List<String> textsOf(JsonNode entry, String context) {

@@ -15,19 +15,11 @@ final class SubjectVersions {
   private final SchemaRegistry registry;
   private final String subject;
   private final String format;
-  private final boolean takesFirstImports;
   private final Map<Integer, List<String>> byNumber = new HashMap<>();
   private JsonNode latest = MissingNode.getInstance();
   private Versions known = Versions.NONE;
 
   SubjectVersions(SchemaRegistry registry, String subject, String format) {
-    this(registry, subject, format, false);
-  }
-
-  /** See {@link SchemaReferences#ofVersion}. */
-  SubjectVersions(
-      SchemaRegistry registry, String subject, String format, boolean takesFirstImports) {
-    this.takesFirstImports = takesFirstImports;
     this.registry = registry;
     this.subject = subject;
     this.format = format;
@@ -67,8 +59,7 @@ final class SubjectVersions {
   private List<String> textsOf(JsonNode version) {
     return version.path("schema").isString()
             && SchemaSearch.formatOf(version).equalsIgnoreCase(format)
-        ? SchemaReferences.ofVersion(
-            registry, version, SchemaSearch.contextOf(subject), takesFirstImports)
+        ? SchemaReferences.ofVersion(registry, version, SchemaSearch.contextOf(subject))
         : List.of();
   }
 }

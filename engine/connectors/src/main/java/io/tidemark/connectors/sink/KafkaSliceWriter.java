@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends one slice with Kafka's transactional producer, on a thread of its own. */
 final class KafkaSliceWriter implements SinkTarget.SliceWriter {
-  static final String EPOCH_HEADER = "tidemark-epoch";
+  private static final String EPOCH_HEADER = "tidemark-epoch";
   private static final long CHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final KafkaSink sink;
@@ -242,23 +242,6 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
           verifyTarget();
           SinkBrokers asked = requireNonNull(brokers);
           new ProgressTopic(sink, asked).mend(new SliceMarkers(sink, asked, slice));
-          return slice;
-        },
-        thread);
-  }
-
-  @Override
-  public CompletableFuture<?> verifyLastEpoch(long epoch) {
-    return sink.run(
-        () -> {
-          SinkBrokers asked = requireNonNull(brokers);
-          long producerId = new SliceMarkers(sink, asked, slice).producerId();
-          if (new EpochSearch(sink, asked, producerId, epoch).provesLoss()) {
-            throw new SinkFailure(
-                SinkFailure.Kind.LASTING,
-                "the brokers have lost records of epoch %d that were sent to topic %s; drop the sink and create it again"
-                    .formatted(epoch, sink.topic));
-          }
           return slice;
         },
         thread);

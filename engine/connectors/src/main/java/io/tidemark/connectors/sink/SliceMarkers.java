@@ -168,7 +168,7 @@ final class SliceMarkers {
     }
   }
 
-  long producerId() throws ExecutionException, InterruptedException {
+  private long producerId() throws ExecutionException, InterruptedException {
     return awaitEnd().map(TransactionDescription::producerId).orElse(RecordBatch.NO_PRODUCER_ID);
   }
 

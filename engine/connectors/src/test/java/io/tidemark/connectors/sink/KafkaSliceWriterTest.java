@@ -111,22 +111,6 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
   }
 
   @Test
-  void anEpochThatTheTopicLacksIsLostUnlessRetentionMayHaveRemovedIt() {
-    KafkaSink sink = newSink("searched");
-    SliceWriter writer = send(sink, "tidemark-searched-0", 1, "of epoch 1");
-    send(sink, "tidemark-searched-1", 3000, "of epoch 1");
-
-    writer.verifyLastEpoch(1).join();
-    // Its producer's id is new, as after a week without a transaction.
-    opened(sink, "tidemark-searched-2").verifyLastEpoch(1).join();
-    assertThatThrownBy(writer.verifyLastEpoch(2)::join)
-        .hasMessageContaining("have lost records of epoch 2");
-
-    kafka.expire(sink.topic, 2);
-    opened(sink, "tidemark-searched-0").verifyLastEpoch(2).join();
-  }
-
-  @Test
   void troubleWithTheProgressTopicNamesThatTopic() {
     KafkaSink sink = newSink("fine");
     kafka.createTopic("expiring", 1);

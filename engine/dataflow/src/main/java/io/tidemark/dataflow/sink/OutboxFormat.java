@@ -95,11 +95,6 @@ public final class OutboxFormat {
     return prefix(epoch, END);
   }
 
-  /** Returns whether a key is that of a chunk, which has rows. A span may add up to none. */
-  public static boolean isOfChunk(byte[] key) {
-    return key[Long.BYTES] == CHUNK;
-  }
-
   public static long epochOf(byte[] key) {
     return ByteBuffer.wrap(key).getLong();
   }
