@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -28,7 +29,14 @@ final class StoredArchives {
 
   private StoredArchives() {}
 
+  /** Returns a folder's archives: those of all releases, or of the one in {@code -Drelease}. */
   static List<Path> in(Path folder) throws IOException {
+    return filesIn(folder).stream()
+        .filter(file -> file.getFileName().toString().startsWith(System.getProperty("release", "")))
+        .toList();
+  }
+
+  private static List<Path> filesIn(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       return files.filter(Files::isRegularFile).toList();
     }
@@ -58,6 +66,24 @@ final class StoredArchives {
   static LocalCluster restore(Path dir) {
     return LocalCluster.start(
         dir.resolve("restored"), OPTIONS, Map.of(), "--restore=" + dir.resolve("backup"));
+  }
+
+  /** Starts a new cluster from the newest point of its continuous backup. */
+  static LocalCluster restorePoint(Path dir) {
+    return LocalCluster.start(
+        dir.resolve("point"), OPTIONS, Map.of(), "--restore=file://" + dir.resolve("continuous"));
+  }
+
+  /** Returns the names and queries in its file {@code views.txt}. */
+  static Map<String, String> views(Path dir) throws IOException {
+    Map<String, String> views = new LinkedHashMap<>();
+    for (String line : Files.readAllLines(dir.resolve("views.txt"))) {
+      if (!line.isBlank() && !line.startsWith("#")) {
+        String[] parts = line.split(": ", 2);
+        views.put(parts[0], parts[1]);
+      }
+    }
+    return views;
   }
 
   /** Starts a broker whose topics lie in {@code kafka/logs}, and never expire by themselves. */
@@ -123,13 +149,13 @@ final class StoredArchives {
         }
       } finally {
         List<ProcessHandle> processes = new ArrayList<>(List.of(up.toHandle()));
-        for (Path pid : in(pids)) {
+        for (Path pid : filesIn(pids)) {
           ProcessHandle.of(Long.parseLong(Files.readString(pid).strip())).ifPresent(processes::add);
         }
         processes.forEach(ProcessHandle::destroyForcibly);
         processes.forEach(process -> process.onExit().join());
       }
-      for (Path log : in(logs)) {
+      for (Path log : filesIn(logs)) {
         Files.delete(log);
       }
     }
@@ -137,7 +163,7 @@ final class StoredArchives {
   }
 
   private static boolean anyContains(Path folder, String text) throws IOException {
-    for (Path file : in(folder)) {
+    for (Path file : filesIn(folder)) {
       if (new String(Files.readAllBytes(file), UTF_8).contains(text)) {
         return true;
       }

@@ -7,7 +7,6 @@ import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -40,9 +39,7 @@ class StoredFeaturesTest {
       try (LocalCluster restored = StoredArchives.restore(dir)) {
         new StoredScript(restored, kafka, dir).run(resource("features.checks"));
       }
-      String origin = "--restore=file://" + dir.resolve("continuous");
-      try (LocalCluster restored =
-          LocalCluster.start(dir.resolve("point"), StoredArchives.OPTIONS, Map.of(), origin)) {
+      try (LocalCluster restored = StoredArchives.restorePoint(dir)) {
         new StoredScript(restored, kafka, dir).run(resource("features.checks"));
       }
     }

@@ -75,7 +75,7 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
   }
 
   /** Repeats a query until it gives the rows. Its relations may be behind, or not yet published. */
-  private static void await(Connection sql, String query, List<String> rows) throws Exception {
+  static void await(Connection sql, String query, List<String> rows) throws Exception {
     for (Instant end = Instant.now().plusSeconds(120); Instant.now().isBefore(end); ) {
       try {
         if (Rows.of(sql, query).equals(rows)) {

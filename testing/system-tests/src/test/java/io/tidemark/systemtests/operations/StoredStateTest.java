@@ -17,7 +17,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -373,13 +372,6 @@ class StoredStateTest {
   }
 
   private Map<String, String> views() throws IOException {
-    Map<String, String> views = new LinkedHashMap<>();
-    for (String line : Files.readAllLines(dir.resolve("views.txt"))) {
-      if (!line.isBlank() && !line.startsWith("#")) {
-        String[] parts = line.split(": ", 2);
-        views.put(parts[0], parts[1]);
-      }
-    }
-    return views;
+    return StoredArchives.views(dir);
   }
 }
