@@ -121,8 +121,12 @@ use_class_cache() {
   # ZGC cannot use a cache that was made for compressed pointers.
   local name=classes
   [[ ${options[*]} != *UseZGC* ]] || name=classes-zgc
-  local server=("$TIDEMARK_BUILD"/cluster/server/target/tidemark-server-*.jar)
-  local jars=${server[0]}:${CLASSPATH#*:} cache=$TIDEMARK_BUILD/cluster/server/target/$name.aot
+  # A checkout that was built at another version still has that version's jar.
+  local server='' jar
+  for jar in "$TIDEMARK_BUILD"/cluster/server/target/tidemark-server-*.jar; do
+    [[ -n $server && ! $jar -nt $server ]] || server=$jar
+  done
+  local jars=$server:${CLASSPATH#*:} cache=$TIDEMARK_BUILD/cluster/server/target/$name.aot
   if is_newer_than_jars "$cache" "$jars"; then
     [[ $1 != prepare ]] || exit 0
     # At its own address the file needs no changes, so all processes share its pages.
