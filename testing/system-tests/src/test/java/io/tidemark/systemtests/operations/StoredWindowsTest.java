@@ -27,8 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Opens what releases from 0.5.0 on have stored of window functions and as-of joins over events
- * with watermarks, after they have freed state: as a folder, and as both kinds of backup. The topics
- * lose their history, so the views can go on only from what was stored.
+ * with watermarks, after they have freed state: as a folder, and as both kinds of backup. The
+ * topics lose their history, so the views can go on only from what was stored.
  */
 @Timeout(600)
 class StoredWindowsTest {
@@ -179,7 +179,8 @@ class StoredWindowsTest {
                 : view.getKey().startsWith("closed_")
                     ? "%s AS %s EMIT ON WINDOW CLOSE"
                     : "%s WITH (late_events = 'skip') AS %s";
-        script.run("sql CREATE MATERIALIZED VIEW " + form.formatted(view.getKey(), view.getValue()));
+        script.run(
+            "sql CREATE MATERIALIZED VIEW " + form.formatted(view.getKey(), view.getValue()));
       }
       for (int sent = 600; sent <= STORED_ORDERS; sent += 600) {
         if (sent == STORED_ORDERS) {
