@@ -3,6 +3,7 @@ package io.tidemark.coordinator;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
+import io.tidemark.coordinator.cuts.CutTaker;
 import io.tidemark.coordinator.epochs.BackfillMeter;
 import io.tidemark.coordinator.epochs.Broadcast;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
@@ -97,6 +98,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final Broadcast broadcast;
   private final WorkerNotifier notifier;
   private final SourceWatch watch;
+  private final CutTaker cutTaker;
   private final BackfillMeter meter;
   private final Resumptions resumptions;
   final GapReviews gapReviews;
@@ -167,6 +169,9 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     broadcast = new Broadcast(platform, state, workers);
     notifier = new WorkerNotifier(platform, state, workers, broadcast);
     watch = new SourceWatch(clock, connectors);
+    cutTaker =
+        new CutTaker(
+            clock, state.cuts(), watch::finding, cut -> append(new CommitLogRecord.CutTaken(cut)));
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
     gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
@@ -265,6 +270,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
 
   /** Does whatever is due. */
   void step() {
+    cutTaker.look(state.history().newestCatalog(), state.history().latest());
     if (incidents.isDue()) {
       incidents.look(driver().filter(_ -> !replicas().lacksReplicas()).orElse(null));
     }
@@ -332,7 +338,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     phase =
         newGeneration
             ? new Running(
-                new EpochDriver(platform, state, workers, broadcast, watch, pacing, readers, this))
+                new EpochDriver(platform, state, workers, broadcast, watch, cutTaker.cuts(), pacing, readers, this))
             : before;
     driver().ifPresent(EpochDriver::placed);
   }

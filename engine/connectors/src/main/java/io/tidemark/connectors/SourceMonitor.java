@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps finding out, in the background, what partitions a source has. Safe from any thread. */
 public interface SourceMonitor extends AutoCloseable {
+  /**
+   * All monitors ask for their logs' ends at the multiples of this on the monotonic clock, so that
+   * the answers of different brokers fit together.
+   */
+  Duration ROUND = Duration.ofMillis(200);
+
   /** Returns the latest finding without blocking. */
   Finding latest();
 

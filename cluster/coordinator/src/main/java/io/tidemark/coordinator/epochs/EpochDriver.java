@@ -3,6 +3,7 @@ package io.tidemark.coordinator.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.cuts.Cuts;
 import io.tidemark.coordinator.placement.ReplicaIndex;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -56,6 +57,7 @@ public final class EpochDriver {
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final SourceWatch watch;
+  private final Cuts cuts;
   private final EpochSizer pacing;
   private final Commits commits;
   private final Backfills builds;
@@ -105,6 +107,7 @@ public final class EpochDriver {
       WorkerHeartbeats workers,
       Broadcast broadcast,
       SourceWatch watch,
+      Cuts cuts,
       EpochSizer pacing,
       PartitionAssigner readers,
       Commits commits) {
@@ -118,6 +121,7 @@ public final class EpochDriver {
     this.state = state;
     this.workers = workers;
     this.watch = watch;
+    this.cuts = cuts;
     this.pacing = pacing;
     this.commits = commits;
     builds = new Backfills(clock, state, watch, pacing.paced(), commits::append);

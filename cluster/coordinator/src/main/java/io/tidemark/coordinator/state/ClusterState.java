@@ -3,6 +3,9 @@ package io.tidemark.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.coordinator.cuts.Cut;
+import io.tidemark.coordinator.cuts.CutTaker;
+import io.tidemark.coordinator.cuts.Cuts;
 import io.tidemark.plan.Build;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
@@ -58,6 +61,7 @@ public final class ClusterState {
   private List<ReplicaDigest> digests;
   private StateFormat format;
   private LastDay lastDay;
+  private final Cuts cuts;
 
   /** A snapshot of the log. */
   @Stored("coordinator-snapshot")
@@ -73,7 +77,8 @@ public final class ClusterState {
       @JsonProperty("rules") LogFormat logFormat,
       StateFormat stateFormat,
       List<ReplicaDigest> digests,
-      @Nullable LastDay lastDay) {}
+      @Nullable LastDay lastDay,
+      Cuts.@Nullable Image cuts) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -87,6 +92,7 @@ public final class ClusterState {
     digests = image.digests();
     format = image.stateFormat();
     lastDay = Objects.requireNonNullElse(image.lastDay(), LastDay.EMPTY);
+    cuts = new Cuts(Objects.requireNonNullElse(image.cuts(), Cuts.Image.EMPTY));
     receipts = new ReceiptBook(image.receipts());
     stoppedSources = image.stoppedSources();
     builds = image.builds();
@@ -102,6 +108,7 @@ public final class ClusterState {
     digests = other.digests;
     format = other.format;
     lastDay = other.lastDay;
+    cuts = new Cuts(other.cuts());
     receipts = other.receipts.copy();
     stoppedSources = new TreeMap<>(other.stoppedSources);
     builds = new TreeMap<>(other.builds);
@@ -127,7 +134,8 @@ public final class ClusterState {
             LogFormat.REQUESTS_OF_0_2,
             StateFormat.UNMIGRATED,
             List.of(),
-            LastDay.EMPTY));
+            LastDay.EMPTY,
+            null));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -149,7 +157,8 @@ public final class ClusterState {
             logFormat,
             format,
             digests,
-            lastDay));
+            lastDay,
+            cuts()));
   }
 
   public ReadableEpochs history() {
@@ -162,6 +171,11 @@ public final class ClusterState {
 
   public LastDay lastDay() {
     return lastDay;
+  }
+
+  /** Returns the cuts that have been logged. */
+  public Cuts.Image cuts() {
+    return cuts.image();
   }
 
   public Placement placement() {
@@ -283,6 +297,10 @@ public final class ClusterState {
           CommitLogRecord.SuspendView _ ->
           throw new InvariantViolation(record + " was logged as it came");
       case CommitLogRecord.Observed(LastDay news, long now) -> lastDay = lastDay.plus(news, now);
+      case CommitLogRecord.CutTaken(Cut cut) -> {
+        cuts.add(cut);
+        cuts.retain(CutTaker.sourcesReadIn(history.newestCatalog()), history.latest().sources());
+      }
       case CommitLogRecord.AgePins(var seconds) -> history.age(seconds);
       case CommitLogRecord.ExpirePin expiry -> history.expire(expiry.epoch(), expiry.serial());
     }

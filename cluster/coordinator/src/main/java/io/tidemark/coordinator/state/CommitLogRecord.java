@@ -2,6 +2,7 @@ package io.tidemark.coordinator.state;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.coordinator.cuts.Cut;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.Definition;
 import io.tidemark.plan.SourceFailure;
@@ -166,6 +167,9 @@ public sealed interface CommitLogRecord {
 
   /** Adds to the incidents and the freshness of the last day. Nothing else depends on them. */
   record Observed(LastDay news, long nowMillis) implements CommitLogRecord {}
+
+  /** Tells later leaders where the sources' logs ended together. */
+  record CutTaken(Cut cut) implements CommitLogRecord {}
 
   /** Ends a pin whose time is up, unless it was renewed after {@code serial}. */
   record ExpirePin(long epoch, long serial) implements CommitLogRecord {}

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class KafkaMonitor implements SourceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaMonitor.class);
-  private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long PERIOD_NANOS = ROUND.toNanos();
 
   /** A broker that is silent for this long counts as unreachable, before its request times out. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
