@@ -475,7 +475,9 @@ public final class Coordinator {
         reviewLead();
         return;
       }
-      if (leader == null || record instanceof CommitLogRecord.Observed || record instanceof CommitLogRecord.CutTaken) {
+      if (leader == null
+          || record instanceof CommitLogRecord.Observed
+          || record instanceof CommitLogRecord.CutTaken) {
         return;
       }
       if (!(record instanceof CommitLogRecord.Commit)) {

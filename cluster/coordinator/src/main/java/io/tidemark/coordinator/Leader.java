@@ -338,7 +338,16 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     phase =
         newGeneration
             ? new Running(
-                new EpochDriver(platform, state, workers, broadcast, watch, cutTaker.cuts(), pacing, readers, this))
+                new EpochDriver(
+                    platform,
+                    state,
+                    workers,
+                    broadcast,
+                    watch,
+                    cutTaker.cuts(),
+                    pacing,
+                    readers,
+                    this))
             : before;
     driver().ifPresent(EpochDriver::placed);
   }

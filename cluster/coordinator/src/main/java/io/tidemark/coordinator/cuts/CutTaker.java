@@ -31,7 +31,9 @@ public final class CutTaker {
   /** Monitors state their times in whole milliseconds, and by another clock. */
   private static final long ROUNDING_NANOS = Duration.ofMillis(3).toNanos();
 
-  /** A power of two, so that the cuts which are logged are those that {@link Cuts} keeps longest. */
+  /**
+   * A power of two, so that the cuts which are logged are those that {@link Cuts} keeps longest.
+   */
   private static final int LOGGED_EVERY = 4;
 
   private final Clock clock;
