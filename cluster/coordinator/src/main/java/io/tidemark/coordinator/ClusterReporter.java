@@ -1,11 +1,11 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.epochs.SourceWatch;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.placement.LeavingNodes;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.reads.Announcer;
 import io.tidemark.coordinator.reads.GatewayLeases;
+import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.plan.Catalog;

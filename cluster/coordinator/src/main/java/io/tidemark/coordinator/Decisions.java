@@ -1,11 +1,11 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.epochs.EpochSizer;
-import io.tidemark.coordinator.epochs.InputQuota;
-import io.tidemark.coordinator.epochs.PartitionAssigner;
+import io.tidemark.coordinator.pacing.EpochSizer;
+import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.placement.ReliableWorkers;
 import io.tidemark.coordinator.placement.StallDetector;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.Placement;

@@ -1,10 +1,10 @@
 package io.tidemark.coordinator;
 
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.coordinator.epochs.Backpressure;
-import io.tidemark.coordinator.epochs.InputQuota;
-import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.pacing.Backpressure;
+import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.BlockedInputs;
 import io.tidemark.plan.Catalog;

@@ -3,6 +3,7 @@ package io.tidemark.plan;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,5 +39,11 @@ public record Build(
   /** Returns the relation that the statement named. */
   public RelationId id() {
     return adds.getFirst();
+  }
+
+  /** Returns its materialized views and indexes, each after those that it reads. */
+  public List<Relation.View> views(Catalog catalog) {
+    Set<RelationId> added = Set.copyOf(adds);
+    return catalog.views().filter(view -> added.contains(view.id())).toList();
   }
 }

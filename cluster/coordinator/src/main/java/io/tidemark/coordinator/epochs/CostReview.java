@@ -1,6 +1,12 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.pacing.CostlyReplays;
+import io.tidemark.coordinator.pacing.CostlyViews;
+import io.tidemark.coordinator.pacing.EpochSizer;
+import io.tidemark.coordinator.pacing.PacedViews;
+import io.tidemark.coordinator.pacing.SourceBacklogs;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.ViewCost;
 import io.tidemark.protocol.CommittedEpoch;

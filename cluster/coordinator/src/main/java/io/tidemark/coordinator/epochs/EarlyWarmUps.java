@@ -1,6 +1,8 @@
 package io.tidemark.coordinator.epochs;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.coordinator.pacing.Backpressure;
+import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.Catalog;

@@ -4,8 +4,8 @@ import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.coordinator.epochs.Resumptions;
-import io.tidemark.coordinator.epochs.SourceWatch;
+import io.tidemark.coordinator.sources.Resumptions;
+import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.SourceFailure;
 import io.tidemark.plan.Statement;

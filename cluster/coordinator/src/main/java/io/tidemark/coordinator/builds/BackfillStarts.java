@@ -1,0 +1,379 @@
+package io.tidemark.coordinator.builds;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.coordinator.builds.Coverage.Count;
+import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.plan.Build;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.Sink;
+import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Upserts;
+import io.tidemark.plan.ViewOptions;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.RelationId;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where the views of one build start in their sources, or why they cannot. A new version
+ * starts where the old one did, so that it counts the same events.
+ */
+public final class BackfillStarts {
+  private final Catalog catalog;
+  private final Build build;
+  private final Map<RelationId, SourceProgress> sources;
+  private final Function<RelationId, @Nullable Found> logs;
+
+  /** Whether any reader of a source has passed over records that compaction had removed. */
+  private final Predicate<RelationId> metCompaction;
+
+  private final Map<RelationId, SortedMap<RelationId, long[]>> starts = new HashMap<>();
+  private final Coverage coverage;
+  private final JudgedHistory judged;
+  private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
+  private final Set<RelationId> lacking = new LinkedHashSet<>();
+  private final Set<String> causes = new LinkedHashSet<>();
+
+  BackfillStarts(
+      Catalog catalog,
+      Build build,
+      Map<RelationId, SourceProgress> sources,
+      Function<RelationId, @Nullable Found> logs,
+      Predicate<RelationId> metCompaction,
+      CommittedEpoch latest) {
+    this.catalog = catalog;
+    this.build = build;
+    this.sources = sources;
+    this.logs = logs;
+    this.metCompaction = metCompaction;
+    judged = new JudgedHistory(catalog, latest);
+    coverage = new Coverage(catalog, sources, this::asPlanned);
+    build.views(catalog).forEach(this::plan);
+  }
+
+  /**
+   * Returns where a source begins that has read nothing yet. An upsert source needs every key's
+   * last record. Compaction never moves a log's start, so whatever has moved it took keys at
+   * random, whichever policy the topic has today.
+   */
+  public static long[] originsOf(Relation source, Found log) {
+    if (log.chosen() != null) {
+      return log.chosen().offsets();
+    }
+    return Upserts.feed(source) ? new long[log.starts().length] : log.starts();
+  }
+
+  /** Returns where a view of the build starts in the sources that it has to read for itself. */
+  SortedMap<RelationId, long[]> of(Relation.View view) {
+    return requireNonNull(starts.get(view.id()));
+  }
+
+  /** Returns where it begins to read them. That is earlier if it must learn their watermarks. */
+  SortedMap<RelationId, long[]> toRead(Relation.View view) {
+    SortedMap<RelationId, long[]> read = new TreeMap<>(of(view));
+    read.replaceAll(
+        (source, first) -> judged.readsFrom(view, source, progress(source).origins(), first));
+    return read;
+  }
+
+  /** Returns whether the starts are void, as no commit allows yet for what a log has just lost. */
+  boolean awaitsCommit() {
+    return !build.views(catalog).stream()
+        .allMatch(view ->
+            of(view).keySet().stream()
+                .allMatch(source ->
+                    judged.isCurrent(
+                        view, source, progress(source).origins(), logs.apply(source))));
+  }
+
+  /** Returns those of a view's starts that do not go without saying. */
+  SortedMap<RelationId, List<Long>> toRecord(Relation.View view) {
+    SortedMap<RelationId, List<Long>> recorded = new TreeMap<>();
+    of(view)
+        .forEach((source, offsets) -> {
+          if (Backfills.isReplayed(catalog, source)
+              && (ViewOptions.acceptMissingHistory(view.options())
+                  || !Arrays.equals(offsets, progress(source).origins()))) {
+            recorded.put(source, boxed(offsets));
+          }
+        });
+    return recorded;
+  }
+
+  /**
+   * Returns the records that the build lets upsert sources go on without, for all later views too.
+   */
+  SortedMap<RelationId, SourceGaps> gaps() {
+    return gaps;
+  }
+
+  /** Returns why the build must not start, if it would lack events without leave to. */
+  @Nullable String refusal() {
+    if (lacking.isEmpty()) {
+      return null;
+    }
+    String cause = String.join("; ", causes);
+    if (lacking.stream().allMatch(view -> build.predecessorOf(view).isEmpty())) {
+      return cause + "; create the view WITH (history = 'available') to use what is left";
+    }
+    return refusal(catalog, build, lacking, cause);
+  }
+
+  /** Returns why a replacement fails in which some views would lose events. */
+  static String refusal(Catalog catalog, Build build, Set<RelationId> views, String cause) {
+    if (build.transaction() != null
+        && build.transaction().steps().stream()
+            .anyMatch(step -> step.ddl() instanceof Statement.WidenColumns)) {
+      return "cannot widen the column because %s would have to count again: %s; commit other replacements apart, or else drop those views first, which loses their totals"
+          .formatted(quoted(catalog, views.stream()), cause);
+    }
+    Relation replaced = catalog.get(build.id());
+    boolean hasDiscarded =
+        replaced instanceof Relation.View view && ViewOptions.haveDiscarded(view.options());
+    Stream<RelationId> recounted =
+        build.views(catalog).stream()
+            .filter(view -> !view.isIndex())
+            .flatMap(view -> build.predecessorOf(view.id()).stream())
+            .filter(old -> !Coverage.sourcesUnder(catalog, old).isEmpty());
+    return "cannot replace \"%s\" because %s would lose events: %s; %s; %s, which loses the totals of %s"
+        .formatted(
+            replaced.name(),
+            quoted(catalog, views.stream()),
+            cause,
+            "to keep all totals, leave the view on its sources, which ALTER SOURCE can change, or create the new query under another name WITH (history = 'available')",
+            hasDiscarded
+                ? "history = 'discard' applies to one query only once, so otherwise drop the view and create it again to count only what is left"
+                : "otherwise replace it WITH (history = 'discard') to count only what is left",
+            quoted(catalog, recounted));
+  }
+
+  private static String quoted(Catalog catalog, Stream<RelationId> views) {
+    return views
+        .map(view -> '"' + catalog.get(view).name() + '"')
+        .collect(Collectors.joining(", "));
+  }
+
+  private void plan(Relation.View view) {
+    // A version that discards history owes the old one nothing, and counts what a new view would.
+    Optional<RelationId> old =
+        build
+            .predecessorOf(view.id())
+            .filter(_ -> !build.discards() && !needsNoHistory(catalog, build, view));
+    Set<Count> counted = old.map(coverage::of).orElse(Set.of());
+    SortedMap<RelationId, long[]> own = new TreeMap<>();
+    starts.put(view.id(), own);
+    for (RelationId source : view.backfills()) {
+      if (sources.containsKey(source)) {
+        if (Backfills.isReplayed(catalog, source)) {
+          own.put(source, replayStart(view, source, counted));
+        } else if (!catalog.hasPublishedReader(source)) {
+          own.put(source, upsertStart(view, source));
+        }
+      }
+    }
+    if (old.isPresent() && !view.isIndex()) {
+      coverage.losses(old.get(), view.id()).forEach(loss -> lack(view, loss));
+      refuseCompacted(view, counted);
+    }
+    if (!view.isIndex() && !Collections.disjoint(view.reads(), lacking)) {
+      lacking.add(view.id());
+    }
+  }
+
+  private long[] replayStart(Relation.View view, RelationId source, Set<Count> counted) {
+    SourceProgress progress = progress(source);
+    if (needsNoHistory(catalog, build, view)) {
+      Found log = logs.apply(source);
+      return log == null || catalog.hasPublishedReader(source)
+          ? progress.offsets()
+          : Offsets.later(progress.offsets(), log.starts());
+    }
+    // A source that is added beside those of the old version takes the place of none.
+    Set<RelationId> stillRead = Coverage.sourcesUnder(catalog, view.id());
+    List<Count> ofLog =
+        Coverage.inLog(counted, progress.identity()).stream()
+            .filter(count -> count.source().equals(source) || !stillRead.contains(count.source()))
+            .toList();
+    List<Count> direct =
+        ofLog.stream().filter(count -> count.holder().equals(view.name())).toList();
+    long[] origins = progress.origins();
+    long[] needed =
+        earliest(direct.isEmpty() ? ofLog : direct)
+            .map(offsets -> Offsets.later(origins, offsets))
+            .orElse(origins);
+    long[] start = withinLog(view, source, needed);
+    long[] known = judged.countsFrom(view, source, origins);
+    if (acceptsLoss(view)) {
+      return Offsets.later(start, known);
+    }
+    if (!lacking.contains(view.id()) && !Offsets.behind(start, known).isEmpty()) {
+      lack(view, judged.doubt(view, source));
+    }
+    return start;
+  }
+
+  /**
+   * Finds the logs that have been or will be read again for a new version, and may have lost events
+   * to compaction since the old version read them.
+   */
+  private void refuseCompacted(Relation.View view, Set<Count> counted) {
+    for (Count count : coverage.of(view.id())) {
+      List<Count> before =
+          Coverage.inLog(counted, count.log()).stream().filter(old -> !old.upserts()).toList();
+      boolean readsAgain =
+          count.holder().equals(view.name())
+              ? view.backfills().contains(count.source())
+              : !before.contains(count) && before.stream().noneMatch(old -> isOlder(count, old));
+      if (count.upserts() || before.isEmpty() || !readsAgain) {
+        continue;
+      }
+      Found log = logs.apply(count.source());
+      String source = name(count.source());
+      if (log == null) {
+        if (!count.holder().equals(view.name())) {
+          lack(view, "source %s cannot say whether its topic is compacted".formatted(source));
+        }
+      } else if (log.cleanup().compacts()
+          && !Offsets.behind(count.offsets(), log.ends()).isEmpty()) {
+        lack(
+            view,
+            log.cleanup().known()
+                ? "the topic of source %s is compacted, which removes history".formatted(source)
+                : "the topic of source %s may be compacted, and its login lacks the right DESCRIBE_CONFIGS to find out"
+                    .formatted(source));
+      } else if (!count.holder().equals(view.name()) && metCompaction.test(count.source())) {
+        lack(
+            view,
+            "the topic of source %s was compacted, so \"%s\" may lack events"
+                .formatted(source, count.holder()));
+      }
+    }
+  }
+
+  /** Returns whether one view was reading a source before any state of another one was made. */
+  private boolean isOlder(Count count, Count other) {
+    return count.source().equals(other.source())
+        && catalog.find(count.holder()).orElse(null) instanceof Relation.View view
+        && !build.replaces().contains(view.id())
+        && catalog.find(other.holder()).orElse(null) instanceof Relation.View later
+        && Stream.concat(
+                Stream.of(later.id()),
+                Stream.ofNullable(later.inheritance())
+                    .flatMap(state -> state.kept().stream())
+                    .map(kept -> kept.tables().owner()))
+            .allMatch(made -> view.id().compareTo(made) < 0)
+        && Coverage.reads(coverage.of(view.id()), count.source());
+  }
+
+  /** Its rows are stored, so it needs only the records that it has not read. */
+  private long[] upsertStart(Relation.View view, RelationId source) {
+    SourceProgress progress = progress(source);
+    Found log = logs.apply(source);
+    boolean unread = Arrays.equals(progress.offsets(), progress.origins());
+    SourceGaps known = ((Relation.Source) catalog.get(source)).gaps();
+    if (!known.all().isEmpty() && !acceptsLoss(view)) {
+      lack(view, "source %s has gone on without part of its history".formatted(name(source)));
+    }
+    long[] needed =
+        known.past(
+            log != null && log.chosen() == null && unread
+                ? originsOf(catalog.get(source), log)
+                : progress.offsets());
+    long[] start = withinLog(view, source, needed);
+    List<SourceGaps.Gap> lost = Offsets.gaps(needed, start);
+    if (!lost.isEmpty()) {
+      gaps.put(source, new SourceGaps(lost, known.acceptedMillis(), List.of()));
+    }
+    return start;
+  }
+
+  private boolean acceptsLoss(Relation.View view) {
+    return acceptsLoss(build, view);
+  }
+
+  /** Returns whether a view of a build may go without events that are gone. */
+  static boolean acceptsLoss(Build build, Relation.View view) {
+    return build.predecessorOf(view.id()).isEmpty()
+        ? ViewOptions.acceptMissingHistory(view.options())
+        : build.discards();
+  }
+
+  /**
+   * Returns whether a view is a sink that sends nothing of what its source has read so far: a new
+   * one without a snapshot, or the next version of one, which only a widened column calls for.
+   */
+  static boolean needsNoHistory(Catalog catalog, Build build, Relation.View view) {
+    return view.isSink()
+        && view.reads().stream().allMatch(input -> Backfills.isReplayed(catalog, input))
+        && (build.predecessorOf(view.id()).isPresent() || !Sink.of(view).hasSnapshot());
+  }
+
+  private long[] withinLog(Relation.View view, RelationId source, long[] needed) {
+    Found log = logs.apply(source);
+    if (log == null) {
+      // A reader that finds its offsets gone fails the build.
+      return needed;
+    }
+    List<Integer> gone = Offsets.behind(needed, log.starts());
+    if (!gone.isEmpty() && !acceptsLoss(view)) {
+      lack(
+          view,
+          "the history of source %s is gone from partitions %s".formatted(name(source), gone));
+      return needed;
+    }
+    return Offsets.later(needed, log.starts());
+  }
+
+  /** Returns a relation with the starts or gaps that the build is going to record for it. */
+  private Relation asPlanned(Relation relation) {
+    if (relation instanceof Relation.View view && starts.containsKey(view.id())) {
+      Map<RelationId, List<Long>> all = new TreeMap<>(view.starts());
+      all.keySet().removeAll(view.backfills());
+      all.putAll(toRecord(view));
+      return view.startingAt(all);
+    }
+    return relation instanceof Relation.Source source && gaps.containsKey(source.id())
+        ? source.skipping(requireNonNull(gaps.get(source.id())))
+        : relation;
+  }
+
+  private void lack(Relation.View view, String cause) {
+    lacking.add(view.id());
+    causes.add(cause);
+  }
+
+  private SourceProgress progress(RelationId source) {
+    return requireNonNull(sources.get(source));
+  }
+
+  private String name(RelationId relation) {
+    return catalog.get(relation).name();
+  }
+
+  private static Optional<long[]> earliest(List<Count> counts) {
+    return counts.stream().map(Count::offsets).reduce(Offsets::earlier);
+  }
+
+  private static List<Long> boxed(long[] offsets) {
+    return LongStream.of(offsets).boxed().toList();
+  }
+}

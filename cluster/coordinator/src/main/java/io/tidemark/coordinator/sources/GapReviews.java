@@ -1,0 +1,236 @@
+package io.tidemark.coordinator.sources;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.sources.KeyComparison.Latest;
+import io.tidemark.coordinator.sources.KeyComparison.Vanished;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.GapReport.Question;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.Upserts;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.ToCoordinator.KeyPage;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Settles the {@link OpenGaps} of upsert sources, each by a {@link KeyComparison}. It belongs to
+ * the leader's loop. The next leader begins anew, since readers repeat their questions.
+ */
+public final class GapReviews implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(GapReviews.class);
+  private static final int MOST_AT_ONCE = 4;
+
+  /** Each comparison holds a 64th of the heap in prints. */
+  private static final int HEAP_BYTES_PER_KEY = 64 * Long.BYTES;
+
+  /**
+   * Comparisons that no reader waits for take at most one in this many parts of a source's time.
+   */
+  private static final int REST_FACTOR = 20;
+
+  private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long CAUGHT_UP_MILLIS = Duration.ofSeconds(5).toMillis();
+
+  private record Review(
+      KeyComparison comparison,
+      List<Question> questions,
+      long trustCount,
+      long beganNanos,
+      CompletableFuture<SortedMap<Integer, Vanished>> vanished) {}
+
+  private final Platform platform;
+  private final ClusterState state;
+  private final SourceWatch watch;
+  private final Connectors connectors;
+  private final Executor threads;
+  private final Consumer<CommitLogRecord> log;
+  private final SortedMap<RelationId, Review> running = new TreeMap<>();
+
+  public GapReviews(
+      Platform platform,
+      ClusterState state,
+      SourceWatch watch,
+      Connectors connectors,
+      Executor threads,
+      Consumer<CommitLogRecord> log) {
+    this.platform = platform;
+    this.state = state;
+    this.watch = watch;
+    this.connectors = connectors;
+    this.threads = threads;
+    this.log = log;
+  }
+
+  public void receive(KeyPage page) {
+    Review review = running.get(page.source());
+    if (review != null) {
+      review.comparison.receive(page);
+    }
+  }
+
+  /** Does what is due, and returns whether the next epoch has news of it. */
+  public boolean step() {
+    running.values().removeIf(this::cancelIfMoot);
+    boolean settled = false;
+    for (Relation.Source source : state.history().newestCatalog().sources()) {
+      SourceProgress progress = state.history().latest().sources().get(source.id());
+      SourceMonitor.Found found = Upserts.feed(source) ? watch.found(source.id()) : null;
+      if (progress == null
+          || found == null
+          || !found.identity().equals(progress.identity())
+          || found.starts().length < progress.offsets().length
+          || !isRead(source)) {
+        continue;
+      }
+      Latest latest =
+          new Latest(state.history().latest().stamp(), state.placement(), progress, found);
+      Review review = running.get(source.id());
+      if (review == null) {
+        beginIfDue(source, latest);
+      } else if (review.vanished.isDone()) {
+        running.remove(source.id());
+        finish(review, latest);
+        settled = true;
+      } else {
+        review.comparison.inform(latest);
+      }
+    }
+    return settled;
+  }
+
+  private boolean isRead(Relation.Source source) {
+    return !source.paused() && state.whyStopped(source.id()) == null;
+  }
+
+  private boolean cancelIfMoot(Review review) {
+    Relation.Source source = review.comparison.source;
+    List<Question> open = watch.gaps(source.id()).unanswered(source);
+    boolean isMoot =
+        !source.equals(state.history().newestCatalog().find(source.id()).orElse(null))
+            || !isRead(source)
+            || watch.isDown(source.id())
+            || (review.questions.isEmpty()
+                ? !open.isEmpty()
+                : review.questions.stream().noneMatch(open::contains));
+    if (isMoot) {
+      review.comparison.cancel();
+    }
+    return isMoot;
+  }
+
+  private void beginIfDue(Relation.Source source, Latest latest) {
+    OpenGaps gaps = watch.gaps(source.id());
+    SourceProgress progress = latest.progress();
+    long[] offsets = progress.offsets();
+    List<Question> questions = gaps.unanswered(source);
+    long nowNanos = platform.clock().nanos();
+    boolean isDue =
+        questions.isEmpty()
+            ? !gaps.areChecked(progress)
+                && running.isEmpty()
+                && progress.deletesGoneMillis() != 0
+                && progress.completeMillis() > platform.clock().wallMillis() - CAUGHT_UP_MILLIS
+            : running.size() < MOST_AT_ONCE
+                && questions.stream()
+                    .allMatch(each ->
+                        each.partition() < offsets.length
+                            && offsets[each.partition()] == each.offset());
+    if (!isDue || gaps.rests(nowNanos, !questions.isEmpty())) {
+      return;
+    }
+    List<Integer> partitions =
+        (questions.isEmpty()
+                ? IntStream.range(0, offsets.length).boxed()
+                : questions.stream().map(Question::partition))
+            .filter(partition -> mustHaveAllKeys(source, latest, partition))
+            .toList();
+    KeyComparison comparison =
+        new KeyComparison(
+            new KeyComparison.Means(
+                platform.clock(), platform.network(), platform.newRandom(), connectors),
+            source,
+            !questions.isEmpty(),
+            platform.memory().heapBytes() / HEAP_BYTES_PER_KEY,
+            latest);
+    running.put(
+        source.id(),
+        new Review(
+            comparison,
+            questions,
+            gaps.trustCount(),
+            nowNanos,
+            CompletableFuture.supplyAsync(() -> comparison.compare(partitions), threads)));
+  }
+
+  /**
+   * Returns whether only a missed delete explains a row without a record. Retention does too, and
+   * so do a loss that a user has accepted and a change of how keys are read.
+   */
+  private static boolean mustHaveAllKeys(Relation.Source source, Latest latest, int partition) {
+    return latest.found().starts()[partition] <= latest.progress().origins()[partition]
+        && source.gaps().acceptedMillis() == 0
+        && latest.progress().readingChange() == null;
+  }
+
+  private void finish(Review review, Latest latest) {
+    Relation.Source source = review.comparison.source;
+    OpenGaps gaps = watch.gaps(source.id());
+    long nowNanos = platform.clock().nanos();
+    long tookNanos = nowNanos - review.beganNanos;
+    long restedNanos = nowNanos + REST_FACTOR * Math.max(RETRY_NANOS, tookNanos);
+    if (review.vanished.isCompletedExceptionally()) {
+      Throwable cause = review.vanished.exceptionNow();
+      LOG.warn("The keys of source {} could not be compared: {}", source.name(), cause.toString());
+      gaps.rest(nowNanos + Math.max(RETRY_NANOS, tookNanos), restedNanos, cause.getMessage());
+      return;
+    }
+    LOG.info(
+        "Compared the keys of source {} with its topic in {} ms",
+        source.name(),
+        tookNanos / 1_000_000);
+    // A reader that has gone on meanwhile may have read the delete of a key that seems lost.
+    List<Question> questions =
+        review.questions.stream().filter(gaps.unanswered(source)::contains).toList();
+    List<Integer> waiting = questions.stream().map(Question::partition).toList();
+    String loss =
+        review.vanished.resultNow().entrySet().stream()
+            .filter(lost -> review.questions.isEmpty() || waiting.contains(lost.getKey()))
+            .filter(lost -> mustHaveAllKeys(source, latest, lost.getKey()))
+            .map(lost -> describe(lost.getKey(), lost.getValue()))
+            .findFirst()
+            .orElse(null);
+    gaps.rest(loss == null ? nowNanos : nowNanos + RETRY_NANOS, restedNanos, null);
+    if (loss != null) {
+      log.accept(
+          new CommitLogRecord.StopSource(
+              source.id(), new SourceFailure(SourceFailure.Kind.RECORDS_GONE, loss)));
+    } else if (review.questions.isEmpty()) {
+      gaps.checked(review.trustCount);
+    } else {
+      gaps.clear(questions);
+    }
+  }
+
+  private static String describe(int partition, Vanished lost) {
+    return "partition %d lacks %d of the stored keys, such as %s, so compaction may have removed deletes that were unread for longer than delete.retention.ms; RESUME WITH (history = 'available') goes on without them"
+        .formatted(partition, lost.count, String.join(", ", lost.examples));
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(review -> review.comparison.cancel());
+  }
+}

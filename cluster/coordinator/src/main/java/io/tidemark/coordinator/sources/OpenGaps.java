@@ -1,0 +1,82 @@
+package io.tidemark.coordinator.sources;
+
+import io.tidemark.plan.GapReport;
+import io.tidemark.plan.GapReport.Question;
+import io.tidemark.plan.Relation;
+import io.tidemark.protocol.SourceProgress;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one source's readers have reported of gaps, and what {@link GapReviews} has settled. */
+public final class OpenGaps {
+  private record Rest(long awaitedNanos, long otherNanos, @Nullable String trouble) {}
+
+  private final List<Question> cleared = new ArrayList<>();
+  private List<Question> asked = List.of();
+  private @Nullable Relation askedAs;
+  private boolean surveys;
+
+  /** Counts the epochs in which a reader has passed a gap on trust. */
+  private long trustCount;
+
+  private long checkedCount = -1;
+  private @Nullable Rest rest;
+
+  /** Takes an epoch's reports, and the source as that epoch had it. */
+  public void hear(Relation source, List<GapReport> reports) {
+    askedAs = source;
+    surveys = reports.stream().anyMatch(GapReport::surveys);
+    asked = reports.stream().flatMap(report -> report.questions().stream()).toList();
+    cleared.retainAll(asked);
+    trustCount += reports.stream().anyMatch(GapReport::passedOnTrust) ? 1 : 0;
+  }
+
+  /** An epoch from before a RESUME still has the questions that this has dealt with. */
+  List<Question> unanswered(Relation source) {
+    return asked.isEmpty() || !source.equals(askedAs)
+        ? List.of()
+        : asked.stream().filter(question -> !cleared.contains(question)).toList();
+  }
+
+  void clear(List<Question> questions) {
+    cleared.addAll(questions);
+  }
+
+  public List<Question> cleared() {
+    return List.copyOf(cleared);
+  }
+
+  long trustCount() {
+    return trustCount;
+  }
+
+  /** Notes that a comparison which began at that count has found all keys. */
+  void checked(long count) {
+    checkedCount = count;
+  }
+
+  /** Returns the {@link SourceProgress#keysChecked} that follows some progress. */
+  public boolean areChecked(@Nullable SourceProgress before) {
+    return checkedCount == trustCount
+        || (trustCount == 0 && (before == null || before.keysChecked()));
+  }
+
+  /** Puts off the next comparison, if a reader waits for it and if none does. */
+  void rest(long awaitedNanos, long otherNanos, @Nullable String trouble) {
+    rest = new Rest(awaitedNanos, otherNanos, trouble);
+  }
+
+  boolean rests(long nowNanos, boolean isAwaited) {
+    return rest != null && nowNanos - (isAwaited ? rest.awaitedNanos : rest.otherNanos) < 0;
+  }
+
+  /** Returns what some of the source's partitions wait for, or null. */
+  public @Nullable String whyHeld(Relation source) {
+    if (unanswered(source).isEmpty()) {
+      return surveys ? "it waits while it looks through the rest of a compacted partition" : null;
+    }
+    return "it waits while its keys are compared with the topic's, since compaction has removed unread records"
+        + (rest == null || rest.trouble == null ? "" : ": " + rest.trouble);
+  }
+}

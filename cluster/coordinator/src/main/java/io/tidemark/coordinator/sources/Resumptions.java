@@ -1,0 +1,264 @@
+package io.tidemark.coordinator.sources;
+
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.EventOffset;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.Statement;
+import io.tidemark.plan.Transactions;
+import io.tidemark.protocol.Command;
+import io.tidemark.protocol.Outcome;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds each RESUME until the source's log has said what it still has, and then decides it. */
+public final class Resumptions {
+  private static final Verdict GO_ON = new GoOn(null);
+
+  private final Clock clock;
+  private final ClusterState state;
+  private final SourceWatch watch;
+  private final Consumer<CommitLogRecord> log;
+
+  /** When each request first came, by the wall clock. */
+  private final Map<CommitLogRecord.Submitted, Long> held = new LinkedHashMap<>();
+
+  public Resumptions(
+      Clock clock, ClusterState state, SourceWatch watch, Consumer<CommitLogRecord> log) {
+    this.clock = clock;
+    this.state = state;
+    this.watch = watch;
+    this.log = log;
+  }
+
+  /** What comes of one RESUME. */
+  private sealed interface Verdict {}
+
+  private record Wait() implements Verdict {}
+
+  private record GoOn(@Nullable SourceGaps skipping) implements Verdict {}
+
+  private record Refuse(String reason) implements Verdict {}
+
+  /** Takes a request if it has a RESUME, and returns whether it has. */
+  public boolean take(CommitLogRecord.Submitted request) {
+    if (!(request.command() instanceof Command.Define define)
+        || define.ddl().parts().stream().noneMatch(Resumptions::isResume)) {
+      return false;
+    }
+    held.putIfAbsent(request, clock.wallMillis());
+    step();
+    return true;
+  }
+
+  /** Logs the requests that can be decided. */
+  public void step() {
+    for (CommitLogRecord.Submitted request : List.copyOf(held.keySet())) {
+      Statement.Steps transaction = asTransaction(((Command.Define) request.command()).ddl());
+      CommitLogRecord decision =
+          decideAll(request, transaction, held.merge(request, clock.wallMillis(), Math::min));
+      if (decision != null) {
+        held.remove(request);
+        log.accept(decision);
+        transaction.steps().stream()
+            .flatMap(step -> resumedBy(step, transaction).stream())
+            .forEach(source -> watch.endTrial(source.id()));
+      }
+    }
+  }
+
+  /** Ties a lone RESUME to the source that it is decided for, which may yet lose its name. */
+  private Statement.Steps asTransaction(Statement.Ddl ddl) {
+    Catalog catalog = state.history().newestCatalog();
+    return ddl instanceof Statement.Steps transaction
+        ? transaction
+        : new Statement.Steps(0, List.of(Transactions.step(catalog, ddl, catalog)), false);
+  }
+
+  /** Decides each RESUME of a transaction as if it had come alone. */
+  private @Nullable CommitLogRecord decideAll(
+      CommitLogRecord.Submitted request, Statement.Steps transaction, long sinceMillis) {
+    List<Statement.Step> steps = new ArrayList<>();
+    for (Statement.Step step : transaction.steps()) {
+      Verdict verdict =
+          resumedBy(step, transaction)
+              .map(source -> decide((Statement.PauseSource) step.ddl(), source, sinceMillis))
+              .orElse(GO_ON);
+      switch (verdict) {
+        case GoOn(var gaps) -> steps.add(gaps == null ? step : step.skipping(gaps));
+        case Refuse(String reason) -> {
+          return new CommitLogRecord.Administered(
+              request.gateway(),
+              request.id(),
+              null,
+              new Outcome.Failed(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
+        }
+        case Wait _ -> {
+          return null;
+        }
+      }
+    }
+    return new CommitLogRecord.Submitted(
+        request.gateway(),
+        request.id(),
+        new Command.Define(transaction.with(steps), ((Command.Define) request.command()).author()));
+  }
+
+  /** Returns the source that a step resumes, unless its own transaction creates that. */
+  private Optional<Relation.Source> resumedBy(Statement.Step step, Statement.Steps transaction) {
+    return step.targets().values().stream()
+        .filter(id -> isResume(step.ddl()) && id.value() < transaction.steps().getFirst().firstId())
+        .flatMap(id -> state.history().newestCatalog().find(id).stream())
+        .filter(Relation.Source.class::isInstance)
+        .map(source -> asChanged((Relation.Source) source, transaction))
+        .findAny();
+  }
+
+  /**
+   * Returns a source as it will read after its transaction, which may remove the cause of a stop.
+   */
+  private static Relation.Source asChanged(Relation.Source committed, Statement.Steps transaction) {
+    Relation.Source source = committed;
+    for (Statement.Step step : transaction.steps()) {
+      Relation.Source changed =
+          switch (step.ddl()) {
+            case Statement.ReconnectSource change -> change.source();
+            case Statement.WidenColumns change -> change.source();
+            case Statement.AddColumns(Relation.Source wider, _) -> wider;
+            default -> source;
+          };
+      if (changed.id().equals(source.id())) {
+        source =
+            source
+                .with(changed.options(), source.paused())
+                .widened(changed.columns(), changed.defaults());
+      }
+    }
+    return source;
+  }
+
+  private static boolean isResume(Statement.Ddl ddl) {
+    return ddl instanceof Statement.PauseSource pause && !pause.paused();
+  }
+
+  private Verdict decide(Statement.PauseSource resume, Relation.Source source, long sinceMillis) {
+    if (resume.reject() != null) {
+      return reject(source, resume.reject());
+    }
+    SourceProgress progress = state.history().latest().sources().get(source.id());
+    if (!resume.skipsGaps() && missesRecords(state.failureOf(source.id()))) {
+      // A longer retention would let the trial pass, but brings no delete back.
+      return new Refuse(
+          "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
+    }
+    if (progress == null
+        || !(resume.skipsGaps()
+            || state.history().newestCatalog().hasPublishedReader(source.id()))) {
+      // Its first view decides where it goes on.
+      return GO_ON;
+    }
+    if (watch.isUnreachable(source.id())) {
+      return resume.skipsGaps()
+          ? new Refuse(
+              "source %s cannot be reached, so what it has lost is not known"
+                  .formatted(source.name()))
+          : GO_ON;
+    }
+    SourceMonitor.Found found = watch.found(source.id());
+    if (found == null || found.askedMillis() < sinceMillis) {
+      return new Wait();
+    }
+    if (!found.identity().equals(progress.identity())) {
+      return new Refuse(
+          "the topic of source %s was deleted and created again; create a new source"
+              .formatted(source.name()));
+    }
+    if (!source.paused() && state.whyStopped(source.id()) == null) {
+      return GO_ON;
+    }
+    long[] offsets = source.gaps().past(progress.offsets());
+    List<Integer> gone = Offsets.behind(offsets, found.starts());
+    SourceFailure stopped = state.failureOf(source.id());
+    // No gap lets a source pass a bad event.
+    if (resume.skipsGaps() && (stopped == null || stopped.event() == null || !gone.isEmpty())) {
+      return skipGaps(source, progress, found);
+    }
+    if (!gone.isEmpty()) {
+      return new Refuse(
+          "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
+              .formatted(source.name(), gone));
+    }
+    return stopped == null ? GO_ON : tryReading(resume, source, progress, found, stopped.event());
+  }
+
+  /** Makes no trial, which bad events in two partitions would each fail for the other. */
+  private Verdict reject(Relation.Source source, EventOffset event) {
+    SourceFailure failure = state.failureOf(source.id());
+    return failure != null && event.equals(failure.event())
+        ? GO_ON
+        : new Refuse(
+            "source %s has not stopped at the event %s%s"
+                .formatted(source.name(), event, failure == null ? "" : ": " + failure.message()));
+  }
+
+  /**
+   * Kafka does not say which records compaction has removed, so that gap covers all unread ones.
+   */
+  private Verdict skipGaps(
+      Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
+    boolean compacted = missesRecords(state.failureOf(source.id()));
+    if (!compacted && found.cleanup().compacts()) {
+      TrialRead trial = watch.trial(source, progress, _ -> true);
+      if (!trial.isOver(found.ends())) {
+        return new Wait();
+      }
+      compacted = missesRecords(trial.failure());
+    }
+    long[] offsets = source.gaps().past(progress.offsets());
+    SourceGaps gaps =
+        new SourceGaps(
+            Offsets.gaps(offsets, found.starts()),
+            // A loss that the trial has not reached is not accepted, so the source stops there.
+            compacted ? clock.wallMillis() : source.gaps().acceptedMillis(),
+            compacted
+                ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
+                : List.of());
+    return new GoOn(gaps);
+  }
+
+  private static boolean missesRecords(@Nullable SourceFailure failure) {
+    return failure != null && failure.kind() == SourceFailure.Kind.RECORDS_GONE;
+  }
+
+  private Verdict tryReading(
+      Statement.PauseSource resume,
+      Relation.Source source,
+      SourceProgress progress,
+      SourceMonitor.Found found,
+      @Nullable EventOffset event) {
+    // Another partition's bad event must not bar the way: only a stop at it lets it be rejected.
+    TrialRead trial = watch.trial(source, progress, p -> event == null || p == event.partition());
+    if (!trial.isOver(found.ends())) {
+      return new Wait();
+    }
+    SourceFailure failure = trial.failure();
+    if (resume.skipsGaps() && (failure == null || missesRecords(failure))) {
+      return skipGaps(source, progress, found);
+    }
+    return failure == null
+        ? GO_ON
+        : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));
+  }
+}

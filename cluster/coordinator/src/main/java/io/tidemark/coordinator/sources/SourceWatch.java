@@ -1,0 +1,313 @@
+package io.tidemark.coordinator.sources;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.TailDoubt;
+import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's view of what the sources' logs hold. */
+public final class SourceWatch implements AutoCloseable {
+  /** How long a source may take to answer at first before it counts as unreachable. */
+  private static final Duration FIRST_ANSWER = Duration.ofSeconds(3);
+
+  /** A busy machine or an election among the brokers makes a source unreachable for less long. */
+  static final Duration OUTAGE = Duration.ofSeconds(15);
+
+  /**
+   * A leader that has never had an answer waits longer, or the lead would race round in an outage.
+   */
+  private static final Duration OUTAGE_FROM_THE_START = Duration.ofMinutes(2);
+
+  /** A monitor's finding outlives the log by more than a reader takes to give up. */
+  private static final long RECENT_MILLIS = 1000;
+
+  public final TruncationChecks truncations;
+
+  private final Clock clock;
+  private final Connectors connectors;
+  private final SortedMap<RelationId, Watched> watched = new TreeMap<>();
+  private final SortedMap<RelationId, String> obstacles = new TreeMap<>();
+
+  /** Since when each of those has had one. */
+  private final SortedMap<RelationId, Long> obstructedNanos = new TreeMap<>();
+
+  private final SortedMap<RelationId, Long> unreachableNanos = new TreeMap<>();
+  private final SortedMap<RelationId, TrialRead> trials = new TreeMap<>();
+
+  private List<NodeId> betterPlaced = List.of();
+
+  /** Whether neither this node's worker nor any of its monitors reaches a source. */
+  private boolean blind;
+
+  /** The sources whose monitors have had an answer under this leader. */
+  private final Set<RelationId> seen = new HashSet<>();
+
+  /** Those of which workers have read events since their monitors had the last one. */
+  private final SortedSet<RelationId> readByOthers = new TreeSet<>();
+
+  private record Watched(
+      Map<String, String> options,
+      SourceMonitor monitor,
+      long sinceNanos,
+      LogEnds ends,
+      SettingsWatch settings,
+      WatermarkCeiling ceiling,
+      OpenGaps gaps) {}
+
+  public SourceWatch(Clock clock, Connectors connectors) {
+    this.clock = clock;
+    this.connectors = connectors;
+    truncations = new TruncationChecks(clock);
+  }
+
+  /** Returns the sources that users created. */
+  public static List<Relation.Source> sourcesOf(Catalog catalog) {
+    return catalog.sources();
+  }
+
+  /** Watches the catalog's sources and no others, and notes where their logs end. */
+  public void follow(Catalog catalog) {
+    for (RelationId source : List.copyOf(watched.keySet())) {
+      if (!(catalog.find(source).orElse(null) instanceof Relation.Source current
+          && current.options().equals(requireNonNull(watched.get(source)).options))) {
+        requireNonNull(watched.remove(source)).monitor.close();
+        unreachableNanos.remove(source);
+        seen.remove(source);
+        readByOthers.remove(source);
+        endTrial(source);
+      }
+    }
+    for (Relation.Source source : sourcesOf(catalog)) {
+      begin(source);
+      if (finding(source.id()) instanceof SourceMonitor.Found found) {
+        requireNonNull(watched.get(source.id())).ends.add(found);
+
+        seen.add(source.id());
+      }
+      if (isUnreachable(source.id())) {
+        unreachableNanos.putIfAbsent(source.id(), clock.nanos());
+      } else {
+        unreachableNanos.remove(source.id());
+      }
+    }
+    noteSettings();
+  }
+
+  /** Watches a source, unless it is watched already. */
+  public void begin(Relation.Source source) {
+    watched.computeIfAbsent(
+        source.id(),
+        _ ->
+            new Watched(
+                source.options(),
+                connectors.monitor(source),
+                clock.nanos(),
+                new LogEnds(),
+                new SettingsWatch(),
+                new WatermarkCeiling(clock),
+                new OpenGaps()));
+  }
+
+  public SourceMonitor.Finding finding(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null
+        ? new SourceMonitor.Unreachable("it is not watched yet")
+        : entry.monitor.latest();
+  }
+
+  public SourceMonitor.@Nullable Found found(RelationId source) {
+    return finding(source) instanceof SourceMonitor.Found found ? found : null;
+  }
+
+  public SourceMonitor.@Nullable Sighting sighting(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? null : entry.monitor.sighting();
+  }
+
+  /** Returns a source's {@link SourceProgress#sightedMillis}. */
+  public long sightedMillis(RelationId source, String identity, long nowMillis) {
+    SourceMonitor.Sighting last = sighting(source);
+    return last != null && last.identity().equals(identity) && last.askedMillis() <= nowMillis
+        ? last.askedMillis()
+        : 0;
+  }
+
+  /** Returns a source's {@link SourceProgress#tailDoubts}. Ask for its sighting first. */
+  public SortedMap<Integer, TailDoubt> tailDoubts(RelationId source, long[] offsets, int[] marks) {
+    Watched entry = watched.get(source);
+    return entry == null
+        ? new TreeMap<>()
+        : entry.monitor.doubtsAbout(new SourceMonitor.Places(offsets, marks));
+  }
+
+  /** See {@link SourceMonitor#marksAt}. */
+  public int[] marksAt(RelationId source, long[] offsets, int[] marks) {
+    Watched entry = watched.get(source);
+    return entry == null ? marks : entry.monitor.marksAt(new SourceMonitor.Places(offsets, marks));
+  }
+
+  /** Notes that the topics' settings are being seen, also while no epoch is planned. */
+  public void noteSettings() {
+    watched
+        .values()
+        .forEach(entry -> {
+          if (entry.monitor.latest() instanceof SourceMonitor.Found found) {
+            entry.settings.see(found);
+          }
+        });
+  }
+
+  /** Returns a source's {@link SourceProgress#deleteRetentions}. */
+  public SortedMap<Long, Long> deleteRetentions(RelationId source) {
+    return watched.containsKey(source) ? settings(source).retentions() : new TreeMap<>();
+  }
+
+  /** See {@link SourceMonitor#hasBegunAt}. */
+  public void hasBegunAt(RelationId source, long[] offsets) {
+    requireNonNull(watched.get(source)).monitor.hasBegunAt(offsets);
+  }
+
+  public SettingsWatch settings(RelationId source) {
+    return requireNonNull(watched.get(source)).settings;
+  }
+
+  public WatermarkCeiling ceiling(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? new WatermarkCeiling(clock) : entry.ceiling;
+  }
+
+  public OpenGaps gaps(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? new OpenGaps() : entry.gaps;
+  }
+
+  public @Nullable LogEnds ends(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? null : entry.ends;
+  }
+
+  /** Returns the source's trial, and begins one of these partitions if none is under way. */
+  TrialRead trial(Relation.Source source, SourceProgress progress, IntPredicate partitions) {
+    return trials.computeIfAbsent(
+        source.id(),
+        id -> {
+          long[] starts = source.gaps().past(progress.offsets());
+          NeededRecords needs =
+              ReaderNeeds.neededRecords(
+                  source, true, progress, starts, progress.completeMillis(), clock.wallMillis());
+          return new TrialRead(connectors, source, progress, starts, needs, partitions);
+        });
+  }
+
+  /**
+   * Begins a trial at another source's offsets, which needs no record. The caller has to close it.
+   */
+  public TrialRead trialAt(Relation.Source source, SourceProgress other) {
+    return new TrialRead(connectors, source, other, other.offsets(), NeededRecords.NONE, _ -> true);
+  }
+
+  void endTrial(RelationId source) {
+    TrialRead trial = trials.remove(source);
+    if (trial != null) {
+      trial.close();
+    }
+  }
+
+  /** Takes from an epoch's readings which sources wait although their logs answer. */
+  public void noteObstacles(Stream<EpochResult.Reading> readings) {
+    obstacles.clear();
+    readings.forEach(reading -> {
+      if (reading.obstacle() != null) {
+        obstacles.putIfAbsent(reading.source(), reading.obstacle());
+      }
+    });
+    obstructedNanos.keySet().retainAll(obstacles.keySet());
+    obstacles.keySet().forEach(source -> obstructedNanos.putIfAbsent(source, clock.nanos()));
+  }
+
+  /** Returns whether the source's log has not answered within the last second. */
+  boolean isSilent(RelationId source) {
+    SourceMonitor.Found found = found(source);
+    return found == null || clock.wallMillis() - found.askedMillis() > RECENT_MILLIS;
+  }
+
+  /** Notes whether this node's own worker was cut off in an epoch, and which workers read. */
+  public void noteAccess(boolean ownCutOff, Map<RelationId, List<NodeId>> advancing) {
+    List<NodeId> reaching = advancing.values().stream().flatMap(List::stream).toList();
+    blind = (blind || ownCutOff) && watched.keySet().stream().allMatch(this::isSilent);
+    readByOthers.addAll(advancing.keySet());
+    readByOthers.removeIf(source -> found(source) != null || !isUnreachable(source));
+    if (!blind || !reaching.isEmpty()) {
+      betterPlaced = blind ? reaching : List.of();
+    }
+  }
+
+  /**
+   * Returns the nodes that should rather lead, because this one reaches no source and they do. Only
+   * the leader's monitors can prove the tables fresh.
+   */
+  public List<NodeId> betterPlaced() {
+    return betterPlaced;
+  }
+
+  /** Returns whether this node has long failed to reach a source of which workers read events. */
+  public boolean seemsCutOff() {
+    return readByOthers.stream()
+        .anyMatch(
+            source -> isDownFor(source, seen.contains(source) ? OUTAGE : OUTAGE_FROM_THE_START));
+  }
+
+  /** Returns why one of the source's readers waits, if one does. */
+  public @Nullable String obstacle(RelationId source) {
+    return obstacles.get(source);
+  }
+
+  /**
+   * Returns whether the source, or one of its readers, has had time to get an answer and has none.
+   */
+  public boolean isUnreachable(RelationId source) {
+    Watched entry = watched.get(source);
+    return clock.nanos() - obstructedNanos.getOrDefault(source, clock.nanos())
+            > FIRST_ANSWER.toNanos()
+        || (entry != null
+            && found(source) == null
+            && clock.nanos() - entry.sinceNanos > FIRST_ANSWER.toNanos());
+  }
+
+  /** Returns whether the source has been unreachable, without a break, for too long to wait on. */
+  public boolean isDown(RelationId source) {
+    return isDownFor(source, OUTAGE);
+  }
+
+  private boolean isDownFor(RelationId source, Duration time) {
+    return isUnreachable(source)
+        && clock.nanos() - unreachableNanos.getOrDefault(source, clock.nanos()) > time.toNanos();
+  }
+
+  @Override
+  public void close() {
+    follow(Catalog.EMPTY);
+    truncations.retain(List.of());
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.coordinator.sources;
+
+import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.SourceFailure;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.types.Batch;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out whether a stopped source could go on, by opening a reader as a worker would. */
+public final class TrialRead implements SourceReader.Sink, AutoCloseable {
+  private final SourceReader reader;
+  private final long[] starts;
+  private final int[] partitions;
+
+  TrialRead(
+      Connectors connectors,
+      Relation.Source source,
+      SourceProgress progress,
+      long[] starts,
+      NeededRecords needs,
+      IntPredicate tried) {
+    this.starts = starts;
+    partitions = IntStream.range(0, starts.length).filter(tried).toArray();
+    reader = connectors.reader(source, new BitSet());
+    reader.needs(needs);
+    int[] marks = ReaderNeeds.marksAt(progress, starts);
+    for (int partition : partitions) {
+      reader.seek(progress.identity(), partition, starts[partition]);
+      reader.expect(partition, partition < marks.length ? marks[partition] : SourceReader.NO_MARK);
+      reader.limit(partition, starts[partition] + 1);
+    }
+  }
+
+  /**
+   * Reads a little more, and returns whether it has failed or waits, or has passed the next record
+   * of each tried partition that has one before these ends.
+   */
+  boolean isOver(long[] ends) {
+    boolean answered = reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN;
+    var _ = reader.poll(starts.length, SourceReader.UNLIMITED, this);
+    return failure() != null
+        || reader.obstacle().isPresent()
+        || (answered
+            && IntStream.of(partitions)
+                .filter(p -> p < ends.length)
+                .allMatch(p -> reader.position(p) >= Math.min(ends[p], starts[p] + 1)));
+  }
+
+  /** Returns whether every partition's log has answered a fetch. It decodes no record. */
+  boolean hasAnswers() {
+    var _ = reader.poll(0, SourceReader.UNLIMITED, this);
+    // The backlog leaves out a partition with an obstacle, which may come or go meanwhile.
+    return obstacle() == null
+        && reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN
+        && obstacle() == null;
+  }
+
+  @Nullable String obstacle() {
+    return reader.obstacle().orElse(null);
+  }
+
+  @Nullable SourceFailure failure() {
+    return reader.typedFailure();
+  }
+
+  @Override
+  public void events(Batch events) {}
+
+  @Override
+  public void rejected(int partition, long offset, String reason, byte[] payload) {}
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+}

@@ -1,0 +1,113 @@
+package io.tidemark.coordinator.pacing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.plan.Catalog;
+import io.tidemark.plan.FailureCause;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Relation;
+import io.tidemark.plan.ViewError;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ViewFailuresTest {
+  private static final RelationId VIEW = new RelationId(1000);
+  private static final String FULL =
+      "it needs over 90 MB in one epoch, which a worker's heap of 256 MB has no room for";
+
+  private final ViewFailures failures = new ViewFailures();
+  private Catalog catalog =
+      new Catalog(
+          1,
+          1001,
+          List.of(
+              new Relation.View(
+                  VIEW,
+                  "v",
+                  List.of(),
+                  "",
+                  new Rel.Values(List.of(), List.of()),
+                  Map.of(),
+                  false)));
+  private long generation;
+  private long nanos;
+
+  private Optional<CommitLogRecord> fail(String reason) {
+    ToCoordinator.ViewFailed report =
+        new ToCoordinator.ViewFailed(
+            ++generation,
+            VIEW,
+            reason,
+            1,
+            reason.equals(FULL) ? FailureCause.MEMORY : FailureCause.OTHER);
+    Optional<CommitLogRecord> verdict = failures.judge(report, catalog, nanos);
+    assertThat(failures.judge(report, catalog, nanos)).isEmpty();
+    return verdict;
+  }
+
+  private List<RelationId> haltedAfter(long millis) {
+    nanos += Duration.ofMillis(millis).toNanos();
+    return failures.caution(catalog, List.of(), _ -> false, List.of(), nanos).halted();
+  }
+
+  private List<RelationId> slowedAfter(int seconds, ViewError... errors) {
+    nanos += Duration.ofSeconds(seconds).toNanos();
+    return failures.caution(catalog, List.of(errors), _ -> false, List.of(), nanos).slowed();
+  }
+
+  @Test
+  void aViewIsSlowedUntilItHasKeptUpForAMinute() {
+    assertThat(fail(FULL)).isEmpty();
+    assertThat(slowedAfter(100, ViewError.bursts(VIEW, 1))).containsExactly(VIEW);
+    assertThat(slowedAfter(59)).containsExactly(VIEW);
+    assertThat(slowedAfter(2)).isEmpty();
+    assertThat(fail("it is broken")).isEmpty();
+  }
+
+  @Test
+  void anOperatorIsHeldAndItsInputWaitsEverLongerIfThatDoesNotHelp() {
+    assertThat(fail("it is broken")).isEmpty();
+    assertThat(fail("it is broken"))
+        .contains(new CommitLogRecord.SuspendView(VIEW, "it is broken", 1, true));
+    catalog = catalog.suspending(VIEW, "it is broken", 1, true);
+    assertThat(fail("it is broken")).isEmpty();
+    assertThat(haltedAfter(0)).isEmpty();
+
+    for (int seconds : List.of(1, 2, 4, 8, 16, 32, 60, 60)) {
+      assertThat(fail("it is broken")).isEmpty();
+      assertThat(haltedAfter(1000L * seconds - 1)).containsExactly(VIEW);
+      assertThat(haltedAfter(1)).isEmpty();
+    }
+  }
+
+  @Test
+  void aFullHeapSuspendsAViewOnlyTheFourthTime() {
+    assertThat(List.of(fail(FULL), fail(FULL), fail(FULL))).allMatch(Optional::isEmpty);
+    assertThat(fail(FULL)).isPresent();
+  }
+
+  @Test
+  void aViewThatIsSuspendedForMemoryStaysSlowedUntilItsOtherOperatorsHaveCaughtUp() {
+    assertThat(List.of(fail(FULL), fail(FULL), fail(FULL), fail(FULL)).getLast()).isPresent();
+    catalog = catalog.suspending(VIEW, FULL, 1, true);
+    ViewError backlog = ViewError.bursts(VIEW, 1);
+    assertThat(slowedAfter(100, backlog.at(VIEW, 2, false))).containsExactly(VIEW);
+    assertThat(slowedAfter(100, backlog.at(VIEW, 1, false))).isEmpty();
+  }
+
+  @Test
+  void aHeldOperatorOutlastsAHeapThatStaysFull() {
+    assertThat(List.of(fail(FULL), fail(FULL), fail(FULL), fail(FULL)).getLast()).isPresent();
+    catalog = catalog.suspending(VIEW, FULL, 1, true);
+    for (int shortage = 0; shortage < 100; shortage++) {
+      assertThat(fail(FULL)).isEmpty();
+    }
+    assertThat(haltedAfter(0)).containsExactly(VIEW);
+  }
+}
