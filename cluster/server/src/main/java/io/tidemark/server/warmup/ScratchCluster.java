@@ -3,7 +3,7 @@ package io.tidemark.server.warmup;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.io.Resources;
-import io.tidemark.connectors.kafka.LoopbackBroker;
+import io.tidemark.connectors.kafka.client.LoopbackBroker;
 import io.tidemark.consensus.restart.Loss;
 import io.tidemark.protocol.Role;
 import io.tidemark.runtime.system.SystemClock;

@@ -2,7 +2,17 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.FetchedBatches;
+import io.tidemark.connectors.kafka.batch.Marks;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.kafka.client.TopicLink.Layout;
+import io.tidemark.connectors.kafka.gaps.Clearance;
+import io.tidemark.connectors.kafka.gaps.GapRule;
+import io.tidemark.connectors.kafka.gaps.GapSurvey;
+import io.tidemark.connectors.kafka.gaps.HoleFinder;
+import io.tidemark.connectors.kafka.gaps.Moment;
 import io.tidemark.plan.SourceFailure;
 import java.util.HashMap;
 import java.util.Map;
@@ -43,7 +53,17 @@ final class FetchAnswers {
       int leaderEpoch,
       @Nullable Moment deletesKnown,
       boolean looksBack,
-      long searchOffset) {
+      long searchOffset) implements GapRule.Fetch {
+    @Override
+    public int index() {
+      return partition.index;
+    }
+
+    @Override
+    public long firstUnread() {
+      return partition.continuity.firstUnread(offset);
+    }
+
     static Asked forSearch(PartitionBuffer partition) {
       return new Asked(
           partition,

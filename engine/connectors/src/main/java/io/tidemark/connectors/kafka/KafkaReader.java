@@ -4,6 +4,12 @@ import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.records.ErrorPolicy;
+import io.tidemark.connectors.records.RecordDecoder;
+import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.GapReport;
@@ -33,19 +39,7 @@ final class KafkaReader implements SourceReader {
   /** A poll ends once it has unpacked this much, however few events that is. */
   private static final int BYTES_PER_POLL = 1 << 20;
 
-  /**
-   * What comes of the widths that columns have, or have had, and what else the decoders note.
-   *
-   * @param cutSpaces see {@link io.tidemark.plan.FormerLengths}
-   * @param droppedLargeValues see {@link LogHoles#droppedLargeValues}
-   */
-  record Widths(
-      UnaryOperator<Batch> cutSpaces,
-      BooleanSupplier droppedLargeValues,
-      Supplier<DecodingNotes> notes,
-      Supplier<List<UnfilledColumn>> unfilled) {}
-
-  private final Widths widths;
+  private final SourceFormat.Widths widths;
   private final String topic;
   private final Partitions partitions;
   private final Fetcher fetcher;
@@ -63,7 +57,7 @@ final class KafkaReader implements SourceReader {
       TopicLink link,
       Supplier<RecordDecoder> decoders,
       ErrorPolicy errors,
-      Widths widths,
+      SourceFormat.Widths widths,
       FetchBudget budget,
       SourceType.Surroundings surroundings) {
     this.decoders = decoders;
@@ -115,13 +109,13 @@ final class KafkaReader implements SourceReader {
 
   @Override
   public LogHoles holes() {
-    LogHoles found = fetcher.holes().all().noting(widths.notes.get());
-    return widths.droppedLargeValues.getAsBoolean() ? found.plus(LogHoles.OF_LARGE_VALUES) : found;
+    LogHoles found = fetcher.holes().all().noting(widths.notes().get());
+    return widths.droppedLargeValues().getAsBoolean() ? found.plus(LogHoles.OF_LARGE_VALUES) : found;
   }
 
   @Override
   public List<UnfilledColumn> takeUnfilled() {
-    return widths.unfilled.get();
+    return widths.unfilled().get();
   }
 
   @Override
@@ -155,7 +149,7 @@ final class KafkaReader implements SourceReader {
     try {
       slicer.positions.begin(sink);
       int count = decode(slicer, maxEvents, sink);
-      slicer.decoder().flush(rows -> slicer.positions.events(widths.cutSpaces.apply(rows)));
+      slicer.decoder().flush(rows -> slicer.positions.events(widths.cutSpaces().apply(rows)));
       return count;
     } finally {
       if (slicer.release()) {

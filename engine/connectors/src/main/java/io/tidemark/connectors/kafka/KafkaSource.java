@@ -5,6 +5,13 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.client.BrokerLogin;
+import io.tidemark.connectors.kafka.client.LinkThreads;
+import io.tidemark.connectors.kafka.client.TopicAddress;
+import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.records.RecordDecoder;
+import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.Relation;
@@ -73,7 +80,7 @@ public record KafkaSource(
   public SourceMonitor monitor(Surroundings surroundings) {
     return format.watching(
         KafkaMonitor.start(
-            new TopicLink(this, LinkThreads.Job.MONITOR, surroundings),
+            new TopicLink(address(), LinkThreads.Job.MONITOR, surroundings),
             startAt,
             surroundings.clock()),
         surroundings.clock());
@@ -85,7 +92,7 @@ public record KafkaSource(
     Supplier<RecordDecoder> decoders = format.decoders(wanted, unfilled, surroundings.clock());
     SourceReader reader =
         new KafkaReader(
-            new TopicLink(this, LinkThreads.Job.FETCH, surroundings),
+            new TopicLink(address(), LinkThreads.Job.FETCH, surroundings),
             decoders,
             format.errors,
             format.widths(wanted, unfilled),
@@ -95,6 +102,10 @@ public record KafkaSource(
     // within the epoch of the first event. Any failure is left for the lanes to meet.
     var _ = CompletableFuture.supplyAsync(decoders, surroundings.starterLoop());
     return reader;
+  }
+
+  TopicAddress address() {
+    return new TopicAddress(seeds, topic, login);
   }
 
   public SchemaSurvey survey(Clock clock) {

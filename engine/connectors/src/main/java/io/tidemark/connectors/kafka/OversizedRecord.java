@@ -1,5 +1,9 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.kafka.batch.OpenBatch;
+import io.tidemark.connectors.kafka.batch.RecordCursor;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.records.RewritingDecoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;

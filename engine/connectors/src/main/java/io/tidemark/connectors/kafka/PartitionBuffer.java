@@ -2,6 +2,17 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.FetchedBatches;
+import io.tidemark.connectors.kafka.batch.Marks;
+import io.tidemark.connectors.kafka.batch.OpenBatch;
+import io.tidemark.connectors.kafka.batch.TransactionEnds;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.gaps.Clearance;
+import io.tidemark.connectors.kafka.gaps.Continuity;
+import io.tidemark.connectors.kafka.gaps.FenceSearch;
+import io.tidemark.connectors.kafka.gaps.GapSurvey;
+import io.tidemark.connectors.kafka.gaps.Moment;
 import io.tidemark.plan.GapReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One partition from a seek on: the batches that are fetched but not yet delivered, still
  * compressed, and how far delivery has come. It is guarded by the lock of its {@link Partitions}.
  */
-final class PartitionBuffer {
+public final class PartitionBuffer {
   private static final long NO_ANSWER = -1;
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
@@ -102,7 +113,7 @@ final class PartitionBuffer {
 
   private int deliveredMark = SourceReader.NO_MARK;
 
-  PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
+  public PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
     this.lock = lock;
     this.budget = budget;
     this.identity = identity;

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.plan.GapReport;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;

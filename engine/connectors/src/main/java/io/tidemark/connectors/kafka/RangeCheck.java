@@ -1,7 +1,10 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.kafka.FetchAnswers.Asked;
-import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.kafka.client.TopicLink.Layout;
+import io.tidemark.connectors.kafka.client.TopicQuestions;
 import io.tidemark.plan.SourceFailure;
 import java.util.HashMap;
 import java.util.List;

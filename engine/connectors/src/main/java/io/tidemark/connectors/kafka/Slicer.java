@@ -1,6 +1,15 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.OpenBatch;
+import io.tidemark.connectors.kafka.batch.RecordCursor;
+import io.tidemark.connectors.kafka.batch.RecordRun;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.records.ErrorPolicy;
+import io.tidemark.connectors.records.RecordDecoder;
+import io.tidemark.connectors.records.RowPositions;
+import io.tidemark.connectors.records.TrialDecoder;
 import io.tidemark.plan.EventOffset;
 import io.tidemark.plan.LogHoles;
 import io.tidemark.plan.RejectedOffsets.Verdict;
@@ -17,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * One lane's window on batches. It first cuts a slice: the next records of a partition that may be
  * read now, which are unpacked into the window. Then it decodes them, which cannot fail.
  */
-final class Slicer {
+public final class Slicer {
   /** Small enough to stay in a core's second-level cache. */
   private static final int WINDOW_BYTES = 128 << 10;
 
@@ -46,7 +55,7 @@ final class Slicer {
    * @param resting the batch as the last slice left it, if there was one
    * @param writtenAfterMillis when the log was last seen to end before the batch, or 0
    */
-  record Order(
+  public record Order(
       PartitionBuffer partition,
       DefaultRecordBatch batch,
       @Nullable OpenBatch resting,
@@ -57,19 +66,19 @@ final class Slicer {
 
   // What the last cut gave.
   End end = End.BATCH;
-  int count;
+  public int count;
   int bytes;
   long lastOffset;
   long lastMillis;
   long lastButOneMillis;
-  @Nullable OpenBatch resting;
+  public @Nullable OpenBatch resting;
 
   /** The offset and the time of the record at which a slice of no records ended. */
   long nextOffset;
 
   long nextMillis;
 
-  final RowPositions positions = new RowPositions();
+  public final RowPositions positions = new RowPositions();
 
   private final FetchBudget budget;
   private final RecordDecoder decoder;
@@ -93,19 +102,19 @@ final class Slicer {
   /** The part of those that the record at the window's start has. */
   private long grantedToFirst;
 
-  Slicer(FetchBudget budget, Supplier<RecordDecoder> decoders, ErrorPolicy errors) {
+  public Slicer(FetchBudget budget, Supplier<RecordDecoder> decoders, ErrorPolicy errors) {
     this.budget = budget;
     this.errors = errors;
     decoder = decoders.get();
     trial = new TrialDecoder(decoders);
   }
 
-  RecordDecoder decoder() {
+  public RecordDecoder decoder() {
     return decoder;
   }
 
   /** Cuts a slice of up to this many records, which ends once it has so many bytes. */
-  void cut(Order order, int maxEvents, int enoughBytes) throws UnreadableLog {
+  public void cut(Order order, int maxEvents, int enoughBytes) throws UnreadableLog {
     maxBytes = enoughBytes;
     count = 0;
     run.size = 0;
@@ -148,7 +157,7 @@ final class Slicer {
   }
 
   /** Adds the last slice's records to the decoder's rows. */
-  void decode(Order order, LogHoles holes, SourceReader.Sink sink) throws UnreadableLog {
+  public void decode(Order order, LogHoles holes, SourceReader.Sink sink) throws UnreadableLog {
     int partition = order.partition().index;
     record.writtenAfterMillis = order.writtenAfterMillis();
     if (oversizedBytes > 0) {
@@ -209,7 +218,7 @@ final class Slicer {
         return End.LIMIT;
       }
       if (record.timeMillis > order.horizonMillis()) {
-        nextMillis = order.partition().dueMillis(record.timeMillis, record.timesAfter(size));
+        nextMillis = order.partition().dueMillis(record.timeMillis, record.timesAfter(size, TimeVotes.MOST_VOTES));
         if (nextMillis > order.horizonMillis()) {
           return End.HORIZON;
         }

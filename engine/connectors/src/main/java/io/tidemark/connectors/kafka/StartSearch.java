@@ -3,7 +3,10 @@ package io.tidemark.connectors.kafka;
 import static java.util.stream.Collectors.toSet;
 
 import io.tidemark.connectors.SourceMonitor.Places;
-import io.tidemark.connectors.kafka.TopicLink.Layout;
+import io.tidemark.connectors.kafka.batch.FetchedBatches;
+import io.tidemark.connectors.kafka.batch.Marks;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.client.TopicLink.Layout;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

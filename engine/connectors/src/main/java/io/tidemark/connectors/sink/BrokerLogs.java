@@ -1,6 +1,6 @@
 package io.tidemark.connectors.sink;
 
-import io.tidemark.connectors.kafka.BlockingRequests;
+import io.tidemark.connectors.kafka.client.BlockingRequests;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -23,7 +23,7 @@ import org.apache.kafka.common.requests.ResponseHeader;
 public final class BrokerFront implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final int brokerPort;
-  volatile BiConsumer<ApiMessage, ApiMessage> change = (_, _) -> {};
+  public volatile BiConsumer<ApiMessage, ApiMessage> change = (_, _) -> {};
 
   private volatile boolean hidesTruncation;
 

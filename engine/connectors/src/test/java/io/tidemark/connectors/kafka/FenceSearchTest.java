@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.connectors.RealSurroundings;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.connectors.kafka.client.LoopbackBroker;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.SourceGaps;
 import io.tidemark.plan.WantedColumns;

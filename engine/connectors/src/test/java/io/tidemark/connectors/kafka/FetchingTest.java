@@ -9,6 +9,14 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.ReceiveBuffers;
+import io.tidemark.connectors.kafka.client.Addresses;
+import io.tidemark.connectors.kafka.client.Connections;
+import io.tidemark.connectors.kafka.client.LinkThreads;
+import io.tidemark.connectors.kafka.client.LoopbackBroker;
+import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.DecodingNotes;
 import io.tidemark.plan.Relation;
@@ -113,7 +121,7 @@ class FetchingTest implements SourceReader.Sink {
     WantedColumns wanted = new WantedColumns(Sources.allColumns(relation));
     SourceReader reader =
         new KafkaReader(
-            new TopicLink(source, LinkThreads.Job.FETCH, surroundings),
+            new TopicLink(source.address(), LinkThreads.Job.FETCH, surroundings),
             () -> {
               decoders.incrementAndGet();
               return source
@@ -122,7 +130,7 @@ class FetchingTest implements SourceReader.Sink {
                   .get();
             },
             source.format().errors,
-            new KafkaReader.Widths(rows -> rows, () -> false, () -> DecodingNotes.NONE, List::of),
+            new SourceFormat.Widths(rows -> rows, () -> false, () -> DecodingNotes.NONE, List::of),
             budget,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {

@@ -3,6 +3,7 @@ package io.tidemark.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.types.MemoryPool;
 import java.lang.management.ManagementFactory;
 import java.util.List;

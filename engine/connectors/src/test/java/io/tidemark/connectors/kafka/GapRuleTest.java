@@ -3,6 +3,12 @@ package io.tidemark.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.FetchedBatches;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.gaps.Clearance;
+import io.tidemark.connectors.kafka.gaps.GapRule;
+import io.tidemark.connectors.kafka.gaps.Moment;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.GapReport;
 import io.tidemark.plan.NeededRecords;

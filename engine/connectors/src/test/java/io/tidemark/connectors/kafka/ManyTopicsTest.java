@@ -6,6 +6,7 @@ import io.tidemark.connectors.RealSurroundings;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.connectors.kafka.client.LoopbackBroker;
 import io.tidemark.plan.WantedColumns;
 import io.tidemark.types.Batch;
 import java.io.IOException;

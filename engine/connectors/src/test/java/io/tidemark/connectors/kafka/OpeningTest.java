@@ -6,6 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sun.management.ThreadMXBean;
 import io.tidemark.connectors.RealSurroundings;
+import io.tidemark.connectors.kafka.batch.ReceiveBuffers;
+import io.tidemark.connectors.kafka.client.Addresses;
+import io.tidemark.connectors.kafka.client.Connections;
+import io.tidemark.connectors.kafka.client.LoopbackBroker;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.WantedColumns;
 import java.io.IOException;

@@ -3,6 +3,10 @@ package io.tidemark.connectors.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.FetchedBatches;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.gaps.Moment;
 import io.tidemark.types.MemoryPool;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -25,8 +25,8 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * A log for a {@link BrokerFront} to serve. A dot is an offset that is not served, a dash is a
  * delete, a small letter is a producer's event, and its capital is the commit.
  */
-record ScriptedLog(String offsets, int stableEnd, int batchesPerFetch) {
-  static String identityOf(KafkaSource source, RealSurroundings surroundings) {
+public record ScriptedLog(String offsets, int stableEnd, int batchesPerFetch) {
+  public static String identityOf(KafkaSource source, RealSurroundings surroundings) {
     try (SourceMonitor monitor = source.monitor(surroundings)) {
       TestTopic.await(() -> monitor.latest() instanceof SourceMonitor.Found);
       return ((SourceMonitor.Found) monitor.latest()).identity();
@@ -46,7 +46,7 @@ record ScriptedLog(String offsets, int stableEnd, int batchesPerFetch) {
     return new DescribeConfigsResourceResult().setName(name).setValue(value);
   }
 
-  void serveCompacted(ApiMessage request, ApiMessage answer, long retentionMillis) {
+  public void serveCompacted(ApiMessage request, ApiMessage answer, long retentionMillis) {
     if (answer instanceof DescribeConfigsResponseData described) {
       described.results().add(settings("compact", retentionMillis));
     } else {
@@ -54,7 +54,7 @@ record ScriptedLog(String offsets, int stableEnd, int batchesPerFetch) {
     }
   }
 
-  void serve(ApiMessage request, ApiMessage answer) {
+  public void serve(ApiMessage request, ApiMessage answer) {
     var policy = setting("cleanup.policy", "delete");
     switch (answer) {
       case MetadataResponseData metadata -> metadata.setClusterId("redpanda.1f0c");
@@ -74,7 +74,7 @@ record ScriptedLog(String offsets, int stableEnd, int batchesPerFetch) {
     }
   }
 
-  static int offsetOf(FetchRequestData fetch) {
+  public static int offsetOf(FetchRequestData fetch) {
     return (int) fetch.topics().getFirst().partitions().getFirst().fetchOffset();
   }
 

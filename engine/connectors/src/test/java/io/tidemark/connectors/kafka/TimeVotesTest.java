@@ -4,6 +4,14 @@ import static io.tidemark.connectors.SourceReader.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.FetchedBatches;
+import io.tidemark.connectors.kafka.batch.RecordCursor;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.gaps.Clearance;
+import io.tidemark.connectors.kafka.gaps.Moment;
+import io.tidemark.connectors.records.ErrorPolicy;
+import io.tidemark.connectors.records.RecordDecoder;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.GapReport;
 import io.tidemark.types.Batch;

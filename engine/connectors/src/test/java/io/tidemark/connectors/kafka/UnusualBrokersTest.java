@@ -9,6 +9,7 @@ import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
+import io.tidemark.connectors.kafka.client.LoopbackBroker;
 import io.tidemark.plan.NeededRecords;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.WantedColumns;
@@ -43,7 +44,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Answers that Redpanda or tiered storage give, and a plain Kafka broker does not. */
-class UnusualBrokersTest implements SourceReader.Sink {
+public class UnusualBrokersTest implements SourceReader.Sink {
   private final RealSurroundings surroundings = new RealSurroundings();
   private final LoopbackBroker broker =
       new LoopbackBroker(surroundings.clock(), _ -> "{}".getBytes(UTF_8));
@@ -158,7 +159,7 @@ class UnusualBrokersTest implements SourceReader.Sink {
     assertThat(awaitFound(source(front, " start_at=2020-01-01")).chosen()).isNotNull();
   }
 
-  static KafkaSource source(BrokerFront front, String options) {
+  public static KafkaSource source(BrokerFront front, String options) {
     Relation.Source relation =
         Sources.source(
             List.of(new Column("n", SqlType.INTEGER)),

@@ -12,7 +12,7 @@ import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
-import io.tidemark.connectors.kafka.LoopbackBroker;
+import io.tidemark.connectors.kafka.client.LoopbackBroker;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SecretOptions;

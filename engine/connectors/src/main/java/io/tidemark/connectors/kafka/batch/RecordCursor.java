@@ -1,0 +1,251 @@
+package io.tidemark.connectors.kafka.batch;
+
+import io.tidemark.connectors.decoding.ArrayFields;
+import io.tidemark.types.codec.Hashing;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Walks, in place, the records in a piece of a decompressed batch. */
+public final class RecordCursor {
+  /** The size of a record without key and value. */
+  private static final int LEAST_BYTES = 7;
+
+  public byte[] bytes = new byte[0];
+  public long offset;
+  public long timeMillis;
+  public int keyStart;
+
+  /** Negative if the record has no key. */
+  public int keyLength;
+
+  public int valueStart;
+
+  /** Negative if the record has no value. */
+  public int valueLength;
+
+  /** Whether the source is known to have accepted the record before. */
+  public boolean wasCounted;
+
+  /** See {@link io.tidemark.plan.Upserts#WHOLE_SINCE_MILLIS}. */
+  public long wholeSinceMillis = Long.MIN_VALUE;
+
+  /** See {@link io.tidemark.plan.Upserts#WRITTEN_AFTER_MILLIS}. */
+  public long writtenAfterMillis;
+
+  /** The record in the log, if this is a rewritten copy of it. */
+  public @Nullable RecordCursor original;
+
+  /** The arrays in that record's schema. */
+  public @Nullable ArrayFields arrays;
+
+  /** Where the next record begins. */
+  public int at;
+
+  /** Where the piece ends, which may be inside a record. */
+  public int end;
+
+  private long baseOffset;
+  private long baseMillis;
+  private boolean appendTime;
+
+  /** Stands before the first record of a piece of the batch. */
+  public void begin(DefaultRecordBatch batch, byte[] piece, int length) {
+    baseOffset = batch.baseOffset();
+    appendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
+    baseMillis = appendTime ? batch.maxTimestamp() : batch.baseTimestamp();
+    bytes = piece;
+    at = 0;
+    end = length;
+  }
+
+  /** Reads the offset and the time of the next record without moving, and returns its size. */
+  public int peek() throws UnreadableLog {
+    int start = at;
+    long size = varint() + at - start;
+    if (size < LEAST_BYTES || size > Integer.MAX_VALUE) {
+      throw malformed();
+    }
+    readHead();
+    at = start;
+    return (int) size;
+  }
+
+  /** Moves to the next record, and returns false if the piece does not have all of it. */
+  public boolean next() throws UnreadableLog {
+    if (end - at < LEAST_BYTES) {
+      return false;
+    }
+    int start = at;
+    long length = varint();
+    if (length > end - at) {
+      at = start;
+      return false;
+    }
+    int recordEnd = endOf(length, end);
+    readHead();
+    keyLength = lengthWithin(recordEnd);
+    keyStart = at;
+    at += Math.max(0, keyLength);
+    valueLength = lengthWithin(recordEnd);
+    valueStart = at;
+    at = recordEnd;
+    return true;
+  }
+
+  /** Returns the times of a few records after the next one, which has this size. */
+  public long[] timesAfter(int size, int most) throws UnreadableLog {
+    int start = at;
+    long[] times = new long[most];
+    int count = 0;
+    at = (int) Math.min(end, (long) at + size);
+    while (count < times.length && next()) {
+      times[count++] = timeMillis;
+    }
+    at = start;
+    var _ = peek();
+    return Arrays.copyOf(times, count);
+  }
+
+  /** Returns whether the value has these two bytes in a row. */
+  public boolean valueHas(int first, int second) {
+    for (int i = valueStart + 1; i < valueStart + valueLength; i++) {
+      if (bytes[i] == second && bytes[i - 1] == first) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The headers lie between the record's value and the next record, after their number. */
+  public int headerBytes() {
+    return at - valueStart - Math.max(0, valueLength);
+  }
+
+  boolean hasHeaders() {
+    return headerBytes() > 1;
+  }
+
+  /** Returns the value of the last header of a name, or null if there is none. */
+  public @Nullable ByteBuffer header(ByteBuffer name) {
+    if (!hasHeaders()) {
+      return null;
+    }
+    @Nullable ByteBuffer[] last = new ByteBuffer[1];
+    boolean isWhole = forEachHeader((each, value) -> last[0] = name.equals(each) ? value : last[0]);
+    // Brokers refuse damaged headers. An empty value gets the record rejected.
+    return isWhole ? last[0] : ByteBuffer.allocate(0);
+  }
+
+  /** Visits the headers' names and values, and returns false if they are damaged. */
+  public boolean forEachHeader(BiConsumer<ByteBuffer, @Nullable ByteBuffer> visitor) {
+    if (!hasHeaders()) {
+      return true;
+    }
+    int start = valueStart + Math.max(0, valueLength);
+    ByteBuffer in = ByteBuffer.wrap(bytes, start, at - start);
+    try {
+      for (int left = ByteUtils.readVarint(in); left > 0; left--) {
+        ByteBuffer name = sized(in);
+        ByteBuffer value = sized(in);
+        if (name != null) {
+          visitor.accept(name, value);
+        }
+      }
+      return true;
+    } catch (BufferUnderflowException | IllegalArgumentException | IndexOutOfBoundsException _) {
+      return false;
+    }
+  }
+
+  private static @Nullable ByteBuffer sized(ByteBuffer in) {
+    int length = ByteUtils.readVarint(in);
+    if (length < 0) {
+      return null;
+    }
+    ByteBuffer part = in.slice(in.position(), length);
+    in.position(in.position() + length);
+    return part;
+  }
+
+  /** Returns the record as it is in the log, which alone has headers. */
+  public RecordCursor inLog() {
+    return original == null ? this : original;
+  }
+
+  /** Returns a hash of the key's bytes as they are in the log. */
+  public int keyHash() {
+    return original != null
+        ? original.keyHash()
+        : (int) Hashing.hash(bytes, keyStart, Math.max(0, keyLength));
+  }
+
+  public byte[] copyOfValue() {
+    return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
+  }
+
+  /** Returns the time of a record that has stored this distance from its batch's first. */
+  long timeAfter(long deltaMillis) {
+    return appendTime ? baseMillis : baseMillis + deltaMillis;
+  }
+
+  long offsetInBatch() {
+    return offset - baseOffset;
+  }
+
+  static long signed(long zigzag) {
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  private void readHead() throws UnreadableLog {
+    at++; // The attributes, which no version of Kafka uses.
+    timeMillis = timeAfter(varint());
+    offset = baseOffset + varint();
+  }
+
+  private int lengthWithin(int bound) throws UnreadableLog {
+    long length = varint();
+    return length < 0 ? -1 : endOf(length, bound) - at;
+  }
+
+  private int endOf(long length, int bound) throws UnreadableLog {
+    if (length < 0 || length > bound - at) {
+      throw malformed();
+    }
+    return at + (int) length;
+  }
+
+  private long varint() throws UnreadableLog {
+    if (at < end - 1) {
+      // Nearly all have one byte or two, and offsets and times change between those.
+      int first = bytes[at];
+      int second = bytes[at + 1] & (first >> 7);
+      if (second >= 0) {
+        at += 1 - (first >> 7);
+        return signed((first & 0x7F) | (second << 7));
+      }
+    }
+    return longVarint();
+  }
+
+  private long longVarint() throws UnreadableLog {
+    long zigzag = 0;
+    for (int shift = 0; at < end; shift += 7) {
+      byte next = bytes[at++];
+      zigzag |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return signed(zigzag);
+      }
+    }
+    throw malformed();
+  }
+
+  public UnreadableLog malformed() {
+    return new UnreadableLog("the batch at offset " + baseOffset + " is malformed");
+  }
+}

@@ -1,0 +1,276 @@
+package io.tidemark.connectors.kafka.gaps;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.connectors.SourceMonitor.Cleanup;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.kafka.batch.FetchedBatches;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.kafka.client.TopicQuestions;
+import io.tidemark.plan.GapReport;
+import io.tidemark.plan.NeededRecords;
+import io.tidemark.plan.SourceFailure;
+import io.tidemark.runtime.Clock;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the offsets that a fetch has passed without a record. Such a gap stops the reader, unless
+ * it is known to have held nothing that is needed.
+ *
+ * <p>That is known of the offsets that transactions take for themselves. An upsert source needs
+ * only deletes, since a record that compaction removed has a successor. Kafka keeps a delete for at
+ * least {@code delete.retention.ms}, so only a reader that trails by more can miss one. But that
+ * setting may change unseen, so a gap also needs a {@link Clearance}.
+ */
+public final class GapRule {
+  /** What was asked of one partition. */
+  public interface Fetch {
+    /** Returns the partition's number. */
+    int index();
+
+    long offset();
+
+    /** See {@link Continuity#firstUnread}. */
+    long firstUnread();
+
+    @Nullable Moment deletesKnown();
+  }
+
+  private static final long SETTING_LASTS_NANOS = Cleanup.LASTS.toNanos();
+  private static final String NEVER_COMPACTED =
+      "the topic was never seen compacted, so the broker may also have lost them";
+
+  /** For how long a gap that the settings excuse may hold its partition up. */
+  private static final long LONGEST_WAIT_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /** What becomes of a fetch. */
+  public sealed interface Verdict permits Plain, Clearance.Request {}
+
+  public enum Plain implements Verdict {
+    PASS,
+    /** The topic's settings have to be asked for first. */
+    FETCH_AGAIN
+  }
+
+  /** What the leader has said, and when that was heard. */
+  private record Needed(NeededRecords deletes, Moment heard) {}
+
+  private final TopicLink link;
+  private final Clock clock;
+  private volatile Needed needed;
+
+  private @Nullable Cleanup cleanup;
+  private boolean hasRedpandasSettings;
+  private boolean wanted;
+
+  /** Whether a fetch waits for the setting, and whether that has been asked for since. */
+  private boolean awaited;
+
+  private boolean rechecked;
+
+  private long outdatedNanos;
+  private boolean asking;
+  private boolean metTransactions;
+
+  public GapRule(TopicLink link, Clock clock) {
+    this.link = link;
+    this.clock = clock;
+    needed = new Needed(NeededRecords.NONE, Moment.now(clock));
+    outdatedNanos = clock.nanos();
+  }
+
+  /** See {@link SourceReader#needs}. */
+  public void needs(NeededRecords deletes) {
+    if (!deletes.equals(needed.deletes)) {
+      needed = new Needed(deletes, Moment.now(clock));
+    }
+  }
+
+  /** Returns whether nothing was read from the partition before this fetch. */
+  public boolean isFirst(Fetch asked) {
+    return needed.deletes.beginsAt(asked.index(), asked.offset());
+  }
+
+  /** Returns whether the topic's setting is to be asked for before the next fetch. */
+  public boolean wantsSetting() {
+    return wanted && !asking;
+  }
+
+  /**
+   * Returns the batches, without their gaps if those are {@linkplain FetchedBatches#gapsFitFences
+   * fences}. Compaction can leave the same gaps, so the topic must never have been seen compacted.
+   * No other broker than Redpanda hides an offset, so elsewhere no gap is a fence. It returns null
+   * if the settings are not known yet, and the batches have to be fetched again.
+   *
+   * @param hasRedpandasId a proxy may replace the cluster's id, so the topic's settings count too
+   */
+  public @Nullable FetchedBatches withoutFences(
+      int partition, long offset, FetchedBatches fetched, long logEnd, boolean hasRedpandasId) {
+    metTransactions = metTransactions || fetched.hasTransactions();
+    if (!metTransactions
+        || needed.deletes.wasEverCompacted()
+        || !fetched.hasGapFrom(offset)
+        || !fetched.gapsFitFences(offset, logEnd)) {
+      return fetched;
+    }
+    Cleanup settings = settings();
+    if (settings == null) {
+      return null;
+    }
+    return (hasRedpandasId || hasRedpandasSettings) && !settings.compacts()
+        ? fetched.asGapless()
+        : fetched;
+  }
+
+  /**
+   * Ends a fetch where the waived offsets end. A loss among those would otherwise keep the later
+   * gaps from passing for fences.
+   */
+  public FetchedBatches upToEndOfWaiver(int partition, long offset, FetchedBatches fetched) {
+    long end = needed.deletes.firstNeeded(partition, offset);
+    return end > offset && fetched.hasTransactions() && fetched.all().getFirst().baseOffset() < end
+        ? fetched.before(end)
+        : fetched;
+  }
+
+  /** Returns the topic's settings as last seen, and has them asked for if that is due. */
+  private @Nullable Cleanup settings() {
+    wanted = clock.nanos() - outdatedNanos >= 0;
+    awaited |= cleanup == null;
+    return cleanup;
+  }
+
+  /** Returns the questions that the leader has answered. */
+  public List<GapReport.Question> cleared() {
+    return requireNonNullElse(needed.deletes.cleared(), List.of());
+  }
+
+  /** See {@link NeededRecords#unwatchedMillis}. */
+  public long unwatchedMillis() {
+    return needed.deletes.unwatchedMillis();
+  }
+
+  /** Returns whether the batches lack a record that may be needed. */
+  public boolean hasGap(Fetch asked, FetchedBatches fetched) {
+    NeededRecords deletes = needed.deletes;
+    return deletes.isAnyNeeded()
+        && !isFirst(asked)
+        && fetched.hasGapFrom(
+            deletes.firstNeeded(
+                asked.index(), asked.firstUnread()));
+  }
+
+  /** Judges the batches by the topic's settings, and throws unless those excuse their gaps. */
+  public Verdict judge(Fetch asked, FetchedBatches fetched, @Nullable Clearance clearance)
+      throws UnreadableLog {
+    Needed latest = needed;
+    NeededRecords deletes = latest.deletes;
+    if (!hasGap(asked, fetched)) {
+      return Plain.PASS;
+    }
+    if (deletes.allEvents()) {
+      throw loss(
+          asked,
+          "events that views count" + (deletes.wasEverCompacted() ? "" : ": " + NEVER_COMPACTED));
+    }
+    Cleanup settings = settings();
+    if (settings == null) {
+      return Plain.FETCH_AGAIN;
+    }
+    long leaderMillis = deletes.nowMillis() + latest.heard.ageMillis(clock);
+    long sinceMillis = deletes.sinceMillis();
+    // The leader's word may have been long on its way, which only this node's clock can show.
+    long nowMillis = Math.max(leaderMillis, clock.wallMillis());
+    long behindMillis = nowMillis - sinceMillis;
+    Moment surveyed = clearance == null ? null : clearance.deletesKnown(asked.offset());
+    for (Moment known : Arrays.asList(asked.deletesKnown(), surveyed)) {
+      if (known != null) {
+        long ageMillis = known.ageMillis(clock);
+        behindMillis = Math.min(behindMillis, ageMillis);
+        sinceMillis = Math.max(sinceMillis, leaderMillis - ageMillis);
+      }
+    }
+    boolean trails = behindMillis >= settings.deleteRetentionMillis();
+    boolean compacted = settings.compacts() || deletes.wasEverCompacted();
+    boolean isExcused =
+        compacted
+            && !trails
+            && sinceMillis > deletes.goneBeforeMillis()
+            && sinceMillis >= deletes.unwatchedMillis();
+    if (!isExcused && wanted && !rechecked) {
+      // A setting that is outdated may let a fetch pass, but may not stop the source.
+      awaited = true;
+      return Plain.FETCH_AGAIN;
+    }
+    awaited = false;
+    rechecked = false;
+    if (!isExcused) {
+      throw loss(asked, "deletes: " + doubt(settings, compacted, trails));
+    }
+    long leftMillis = settings.deleteRetentionMillis() - Math.max(0, behindMillis);
+    return deletes.cleared() == null
+        ? Plain.PASS
+        : new Clearance.Request(
+            new GapReport.Question(clock.nanos(), asked.index(), asked.offset()),
+            Math.min(LONGEST_WAIT_MILLIS, leftMillis / 2),
+            deletes.unwatchedMillis());
+  }
+
+  private static String doubt(Cleanup settings, boolean compacted, boolean trails) {
+    if (!settings.known()) {
+      return "the login lacks the right DESCRIBE_CONFIGS to see delete.retention.ms";
+    } else if (!compacted) {
+      return NEVER_COMPACTED;
+    }
+    return trails
+        ? "reading trails by more than the topic's delete.retention.ms of "
+            + settings.deleteRetentionMillis()
+        : "reading trailed by more than the topic's delete.retention.ms before that was raised, or while nobody could watch that setting";
+  }
+
+  private static UnreadableLog loss(Fetch asked, String what) {
+    return new UnreadableLog(
+        SourceFailure.Kind.RECORDS_GONE,
+        "compaction has removed records after offset %d, and may have removed %s; RESUME WITH (history = 'available') goes on without them"
+            .formatted(asked.offset(), what));
+  }
+
+  /** Asks a broker that is ready. */
+  public void ask(Node broker) {
+    link.brokers()
+        .send(broker, TopicQuestions.CLEANUP.request(List.of(link.topic())), asked()::accept);
+  }
+
+  /** Notes that the setting is being asked for, and returns what takes the answer. */
+  public Consumer<ClientResponse> asked() {
+    asking = true;
+    boolean forWaitingFetch = awaited;
+    long askedNanos = clock.nanos();
+    return response -> onAnswer(response, forWaitingFetch, askedNanos);
+  }
+
+  private void onAnswer(ClientResponse response, boolean forWaitingFetch, long askedNanos) {
+    asking = false;
+    if (response.responseBody() instanceof DescribeConfigsResponse answer) {
+      for (var result : answer.data().results()) {
+        if (!(Errors.forCode(result.errorCode()).exception() instanceof RetriableException)) {
+          cleanup = TopicQuestions.cleanupIn(result);
+          hasRedpandasSettings = TopicQuestions.areRedpandas(result);
+          rechecked = forWaitingFetch;
+          wanted = false;
+          outdatedNanos = askedNanos + SETTING_LASTS_NANOS;
+        }
+      }
+    }
+  }
+}

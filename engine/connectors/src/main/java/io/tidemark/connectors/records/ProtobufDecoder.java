@@ -1,0 +1,71 @@
+package io.tidemark.connectors.records;
+
+import io.tidemark.connectors.kafka.batch.RecordCursor;
+import io.tidemark.connectors.protobuf.Message;
+import io.tidemark.connectors.protobuf.MessageJudge;
+import io.tidemark.connectors.protobuf.ProtoSchema;
+import io.tidemark.connectors.protobuf.ProtobufToJson;
+import io.tidemark.connectors.registry.Framed;
+import io.tidemark.connectors.registry.Schemas;
+import io.tidemark.connectors.registry.UnreadableRecord;
+import io.tidemark.types.SqlType;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites Protobuf records as JSON. */
+final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
+  private final ProtobufToJson text;
+  private final MessageJudge judge;
+  private final @Nullable String messageName;
+  private @Nullable String whyNoRow;
+
+  ProtobufDecoder(
+      Schemas<ProtoSchema> schemas,
+      ProtobufToJson text,
+      MessageJudge judge,
+      @Nullable String messageName,
+      boolean framedKeys,
+      @Nullable SqlType keyType,
+      RecordDecoder json) {
+    super(schemas, text, framedKeys, keyType, json);
+    this.text = text;
+    this.judge = judge;
+    this.messageName = messageName;
+  }
+
+  @Override
+  void writeKey(RecordCursor record, Framed key) throws UnreadableRecord {
+    text.addKey(Message.of(schemas.of(key), record.bytes, key, null), record.bytes);
+  }
+
+  @Override
+  public @Nullable String reasonToStop(RecordCursor record) {
+    Framed value = valueOf(record);
+    try {
+      return value == null
+          ? null
+          : judge.reasonToStop(Message.of(schemas.of(value), record.bytes, value, messageName));
+    } catch (UnreadableRecord _) {
+      // It is rejected when it is added.
+      return null;
+    }
+  }
+
+  @Override
+  void writeValue(RecordCursor record, Framed value) throws UnreadableRecord {
+    Message message = Message.of(schemas.of(value), record.bytes, value, messageName);
+    int start = text.size();
+    text.addValue(message, record.bytes, record.keyLength >= 0);
+    schemas.noteRead(value, message.typeName());
+    whyNoRow = judge.whyNoRow(message, record.bytes, text, start);
+  }
+
+  @Override
+  @Nullable String ambiguity() {
+    return whyNoRow;
+  }
+
+  @Override
+  int weigh(RecordCursor record, Framed part) throws UnreadableRecord {
+    return text.weigh(Message.of(schemas.of(part), record.bytes, part, null), record.bytes);
+  }
+}

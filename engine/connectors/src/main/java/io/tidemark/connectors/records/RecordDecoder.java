@@ -1,0 +1,139 @@
+package io.tidemark.connectors.records;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.decoding.ArrayFields;
+import io.tidemark.connectors.json.Events;
+import io.tidemark.connectors.json.JsonDecoder;
+import io.tidemark.connectors.json.RegistryHeader;
+import io.tidemark.connectors.kafka.batch.RecordCursor;
+import io.tidemark.connectors.kafka.batch.RecordRun;
+import io.tidemark.types.Batch;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Collects records as rows. A record is added whole or not at all. */
+public interface RecordDecoder {
+  /** Returns whether the record can be added now. If not, its partition waits, and asks again. */
+  default boolean isReadyFor(RecordCursor record) {
+    return true;
+  }
+
+  /** Returns why a record is not ready, if that is more than a moment's wait. */
+  default Optional<String> obstacle() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns why the source must stop before a record that is ready, or else null. The reason
+   * completes "the event at offset 7 …".
+   */
+  default @Nullable String reasonToStop(RecordCursor record) {
+    return null;
+  }
+
+  /** Returns whether a null may stop the source, in a row whose schema has these arrays. */
+  default boolean mayStopAtNull(ArrayFields arrays) {
+    return false;
+  }
+
+  /**
+   * Returns how many bytes a record that is ready takes once it is spelled out, if that is more.
+   */
+  default int spelledBytes(RecordCursor record) {
+    return 0;
+  }
+
+  /** Takes note of the key of a record that the caller has rejected. */
+  default void addUnread(int partition, RecordCursor record) {}
+
+  /** Adds or rejects the record, at the latest in the next {@link #settle}. */
+  void add(int partition, RecordCursor record, SourceReader.Sink sink);
+
+  /** Finishes with the records that were added, before their batch is given up. */
+  default void settle(int partition, RecordCursor record, SourceReader.Sink sink) {}
+
+  /** Lends out the rows, if there are any, and then forgets them. */
+  void flush(Consumer<Batch> receiver);
+
+  /** A decoder that can take many records at once. */
+  interface OfRuns extends RecordDecoder {
+    /**
+     * Returns how many of a run's records, from the first, it can take so. None of them waits or
+     * stops the source.
+     */
+    int countPlain(byte[] bytes, RecordRun run);
+
+    /** Adds or rejects the records of the run that was counted last, which has only plain ones. */
+    void addAll(
+        int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink);
+  }
+
+  /** Makes a row of each record's value. */
+  final class Appending implements OfRuns {
+    private final JsonDecoder values;
+    private final Events waiting = new Events();
+    private final long[] offsets = new long[Events.CAPACITY];
+
+    Appending(JsonDecoder values) {
+      this.values = values;
+    }
+
+    @Override
+    public @Nullable String reasonToStop(RecordCursor record) {
+      return values.reasonToStop(
+          record.bytes, record.valueStart, record.valueStart + record.valueLength);
+    }
+
+    @Override
+    public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+      if (record.valueLength < 0) {
+        settle(partition, record, sink);
+        sink.rejected(partition, record.offset, "the record has no value", new byte[0]);
+        return;
+      }
+      int end = record.valueStart + record.valueLength;
+      int start = RegistryHeader.skipBeforeObject(record.bytes, record.valueStart, end);
+      offsets[waiting.add(start, end, record.wasCounted)] = record.offset;
+      if (waiting.isFull()) {
+        settle(partition, record, sink);
+      }
+    }
+
+    @Override
+    public int countPlain(byte[] bytes, RecordRun run) {
+      return JsonDecoder.countPlain(bytes, run.valueStarts, run.valueEnds, run.size);
+    }
+
+    @Override
+    public void addAll(
+        int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
+      for (int from = 0; from < run.size; from += Events.CAPACITY) {
+        long firstOffset = run.firstOffset + from;
+        waiting.set(
+            run.valueStarts,
+            run.valueEnds,
+            from,
+            Math.min(Events.CAPACITY, run.size - from),
+            wereCounted);
+        values.addAll(
+            waiting.in(bytes),
+            (event, reason) ->
+                sink.rejected(partition, firstOffset + event, reason, waiting.copyOf(event)));
+      }
+    }
+
+    @Override
+    public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
+      values.addAll(
+          waiting.in(record.bytes),
+          (event, reason) ->
+              sink.rejected(partition, offsets[event], reason, waiting.copyOf(event)));
+    }
+
+    @Override
+    public void flush(Consumer<Batch> receiver) {
+      values.flush(receiver);
+    }
+  }
+}

@@ -1,0 +1,366 @@
+package io.tidemark.connectors.records;
+
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.decoding.ArrayFields;
+import io.tidemark.connectors.decoding.OnDoubt;
+import io.tidemark.connectors.json.ChangeEvents;
+import io.tidemark.connectors.json.FlattenedPosition;
+import io.tidemark.connectors.json.FlattenedUpdates;
+import io.tidemark.connectors.json.JsonDecoder;
+import io.tidemark.connectors.json.KeyDecoder;
+import io.tidemark.connectors.json.UnreadableEvent;
+import io.tidemark.connectors.json.ValueParser;
+import io.tidemark.connectors.kafka.batch.RecordCursor;
+import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.IdType;
+import io.tidemark.plan.OtherFields;
+import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.Upserts;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Column;
+import io.tidemark.types.LongVector;
+import io.tidemark.types.Vector;
+import io.tidemark.types.codec.RowOrder;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes of each record an event as {@link Upserts} describes. */
+final class UpsertDecoder implements RecordDecoder {
+  /** Marks the insert with which Debezium ends a change of the primary key. */
+  private static final ByteBuffer OLD_KEY_HEADER =
+      StandardCharsets.US_ASCII.encode("__debezium.oldkey");
+
+  private static final ByteBuffer OPERATION_HEADER =
+      StandardCharsets.US_ASCII.encode(FlattenedUpdates.OPERATION_FIELD);
+
+  private static final ByteBuffer CONNECTOR_HEADER =
+      StandardCharsets.US_ASCII.encode(FlattenedUpdates.CONNECTOR_HEADER);
+
+  private final List<Column> columns;
+  private final int[] keyColumns;
+  private final int addedColumns;
+  private final KeyDecoder keys;
+  private final JsonDecoder values;
+  private final FlattenedUpdates flattened;
+
+  /** Null if each value is the row itself. */
+  private final @Nullable ChangeEvents changes;
+
+  private final Vector[] positions = Batch.vectorsOf(Upserts.RECORD_TYPES);
+
+  UpsertDecoder(
+      List<Column> columns,
+      List<Integer> primaryKey,
+      KeyDecoder.Style keyStyle,
+      ValueParser parser,
+      @Nullable ChangeEvents changes) {
+    this.columns = columns;
+    this.changes = changes;
+    keyColumns = primaryKey.stream().mapToInt(Integer::intValue).toArray();
+    addedColumns = parser.added().size();
+    BitSet all = new BitSet();
+    all.set(0, columns.size());
+    keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
+    values = new JsonDecoder(columns, all, primaryKey, parser);
+    flattened = new FlattenedUpdates(columns, parser.rules());
+  }
+
+  @Override
+  public @Nullable String reasonToStop(RecordCursor record) {
+    int end = record.valueStart + record.valueLength;
+    if (record.valueLength < 0) {
+      return null;
+    }
+    if (changes != null) {
+      return changes.reasonToStop(record.bytes, record.valueStart, end, contextOf(record));
+    }
+    String doubt = doubtAboutRow(OnDoubt.STOP, record);
+    return doubt != null
+        ? OnDoubt.reasonToStop(doubt)
+        : values.reasonToStop(record.bytes, record.valueStart, end);
+  }
+
+  private @Nullable String doubtAboutRow(OnDoubt answer, RecordCursor record) {
+    return flattened.doubtThatCallsFor(
+        answer,
+        record.bytes,
+        record.valueStart,
+        record.valueStart + record.valueLength,
+        contextOf(record),
+        headersOf(record));
+  }
+
+  @Override
+  public boolean mayStopAtNull(ArrayFields arrays) {
+    return changes == null ? flattened.mayStopAtNull(arrays) : changes.mayStopAtNull(arrays);
+  }
+
+  private static ChangeEvents.Context contextOf(RecordCursor record) {
+    return new ChangeEvents.Context(record.arrays, changesKey(record));
+  }
+
+  private static FlattenedUpdates.ChangeHeaders headersOf(RecordCursor record) {
+    return new FlattenedUpdates.ChangeHeaders(
+        record.inLog().header(OPERATION_HEADER), record.inLog().header(CONNECTOR_HEADER));
+  }
+
+  private static boolean changesKey(RecordCursor record) {
+    return record.inLog().header(OLD_KEY_HEADER) != null;
+  }
+
+  @Override
+  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+    String reason = add(partition, record);
+    if (reason != null) {
+      sink.rejected(partition, record.offset, reason, record.copyOfValue());
+      addKeyAlone(partition, record);
+    }
+  }
+
+  @Override
+  public void addUnread(int partition, RecordCursor record) {
+    values.beginUpsert();
+    addKeyAlone(partition, record);
+  }
+
+  /** The key's row is outdated by the record, so the key is told of it. */
+  private void addKeyAlone(int partition, RecordCursor record) {
+    int row = positions[Upserts.OFFSET].size;
+    if (!isKey(RecordColumns.addKey(record, keys), row) && !isKey(addKeyOfValue(record), row)) {
+      return;
+    }
+    values.addNulls();
+    for (int position = 0; position < keyColumns.length; position++) {
+      Vector inValue = values.column(keyColumns[position]);
+      inValue.nulls[row] = false;
+      inValue.setFrom(row, keys.column(position), row);
+    }
+    addPosition(partition, record, false, true);
+  }
+
+  /** Returns whether a whole key has been added, and otherwise takes back what has. */
+  private boolean isKey(@Nullable String problem, int row) {
+    boolean isWhole =
+        problem == null
+            && IntStream.range(0, keyColumns.length).noneMatch(key -> keys.column(key).isNull(row));
+    if (!isWhole) {
+      keys.keepFirst(row);
+    }
+    return isWhole;
+  }
+
+  /** Adds the key that a record's value names, or returns why it cannot. */
+  private @Nullable String addKeyOfValue(RecordCursor record) {
+    if (record.valueLength < 0) {
+      return "the record is empty";
+    } else if (changes == null) {
+      return keys.addFromEvent(record.bytes, record.valueStart, record.valueLength);
+    }
+    try {
+      var _ = changes.open(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+      return changes.addKeyOfChangedRow(keys);
+    } catch (UnreadableEvent e) {
+      return e.reason();
+    }
+  }
+
+  /** Adds the record and returns null, or returns why it cannot be read. */
+  @Nullable String add(int partition, RecordCursor record) {
+    int row = positions[Upserts.OFFSET].size;
+    values.beginUpsert();
+    try {
+      check(RecordColumns.addKey(record, keys));
+      String surplus = keys.surplusField();
+      boolean deletes = addValue(record, row);
+      for (int position = 0; position < keyColumns.length; position++) {
+        check(completeKey(position, row, record.keyLength >= 0));
+      }
+      if (surplus != null) {
+        throw new UnreadableEvent(
+            "the record's key also has the field %s, so different keys would share a row: create the source with that field in its PRIMARY KEY"
+                .formatted(surplus));
+      }
+      if (!deletes && record.keyLength < 0) {
+        checkKeyIsKept(row);
+      }
+      addPosition(partition, record, deletes, false);
+      if (keys.addFormerReading(record.bytes, record.keyStart, record.keyLength)) {
+        values.addNulls();
+        var _ = completeKey(0, row + 1, true);
+        addPosition(partition, record, true, false);
+      }
+      return null;
+    } catch (UnreadableEvent e) {
+      keys.keepFirst(row);
+      values.keepFirst(row);
+      return e.reason();
+    }
+  }
+
+  private void addPosition(int partition, RecordCursor record, boolean deletes, boolean unread) {
+    addNumber(Upserts.PARTITION, partition);
+    addNumber(Upserts.TIME_MILLIS, record.timeMillis);
+    addNumber(Upserts.OFFSET, record.offset);
+    addNumber(Upserts.TOMBSTONE, deletes ? 1 : 0);
+    addNumber(Upserts.UNREAD, unread ? 1 : 0);
+    addNumber(Upserts.WRITTEN_AFTER_MILLIS, record.writtenAfterMillis);
+    if (deletes || values.leftOut().isEmpty()) {
+      positions[Upserts.LEFT_OUT].addNull();
+      addNumber(Upserts.WHOLE_SINCE_MILLIS, record.wholeSinceMillis);
+    } else {
+      ((BytesVector) positions[Upserts.LEFT_OUT]).add(values.leftOut().toByteArray());
+      // A new row has no earlier values. It leaves some out if it comes from a change of the key.
+      boolean isNew = changes != null && !changes.isUpdate();
+      addNumber(Upserts.WHOLE_SINCE_MILLIS, isNew ? Long.MAX_VALUE : record.wholeSinceMillis);
+    }
+    RecordNote note =
+        new RecordNote(
+            record.keyHash(),
+            addedColumns,
+            unread ? OtherFields.ANY : deletes ? OtherFields.NONE : otherFields(record),
+            positionOf(record, unread));
+    ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes(idTypeOf(record)));
+  }
+
+  private IdType idTypeOf(RecordCursor record) {
+    if (changes == null && record.valueHas('"', '_')) {
+      return keys.idTypeInEvent(record.bytes, record.valueStart, record.valueLength);
+    }
+    return keys.idType() == IdType.NONE && changes != null && record.valueLength >= 0
+        ? changes.idType()
+        : keys.idType();
+  }
+
+  private OtherFields otherFields(RecordCursor record) {
+    OtherFields fields = values.otherFields();
+    return changes == null
+        ? fields.ofChange(() ->
+            flattened.unsentValues(
+                record.bytes,
+                record.valueStart,
+                record.valueStart + record.valueLength,
+                changesKey(record),
+                headersOf(record)))
+        : fields.ofChange(() -> changes.unsentValues(changesKey(record)));
+  }
+
+  private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {
+    if (changes == null) {
+      return flattenedPositionOf(record);
+    } else if (record.valueLength < 0) {
+      return null;
+    }
+    try {
+      if (unread) {
+        // It may have been rejected before its value was looked at.
+        var _ =
+            changes.open(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+      }
+    } catch (UnreadableEvent _) {
+      // Without its position, the key would forget which changes it has had.
+    }
+    return changes.position();
+  }
+
+  private static @Nullable ChangePosition flattenedPositionOf(RecordCursor record) {
+    FlattenedPosition flattened = new FlattenedPosition();
+    var _ = record.inLog().forEachHeader(flattened::addHeader);
+    if (record.valueLength >= 0 && (flattened.hasFields() || record.valueHas('_', '_'))) {
+      flattened.addValue(record.bytes, record.valueStart, record.valueStart + record.valueLength);
+    }
+    return flattened.position();
+  }
+
+  private void addNumber(int position, long value) {
+    ((LongVector) positions[position]).add(value);
+  }
+
+  /** Adds the new row, or else adds NULLs and returns true for a delete. */
+  private boolean addValue(RecordCursor record, int row) throws UnreadableEvent {
+    int end = record.valueStart + record.valueLength;
+    if (record.valueLength >= 0 && changes == null) {
+      check(record.wasCounted ? null : doubtAboutRow(OnDoubt.REJECT, record));
+      String problem = values.add(record.bytes, record.valueStart, end);
+      if (!JsonDecoder.NULL_EVENT.equals(problem)) {
+        check(problem);
+        return false;
+      }
+      check(record.keyLength < 0 ? values.addKeyOfDelete(keys) : null);
+    } else if (record.valueLength >= 0 && changes != null) {
+      if (!changes.open(record.bytes, record.valueStart, end)) {
+        check(changes.addAfter(values, contextOf(record), record.wasCounted));
+        return false;
+      } else if (record.keyLength < 0 && changes.hasBefore()) {
+        keys.keepFirst(row);
+        check(changes.addKeyBefore(keys));
+      }
+    }
+    values.addNulls();
+    return true;
+  }
+
+  /** Debezium sends a change of the key as one update only if the records have no key. */
+  private void checkKeyIsKept(int row) throws UnreadableEvent {
+    if (changes == null || !changes.hasBefore()) {
+      return;
+    }
+    keys.keepFirst(row);
+    check(changes.addKeyBefore(keys));
+    for (int position = 0; position < keyColumns.length; position++) {
+      Vector old = keys.column(position);
+      int column = keyColumns[position];
+      if (!old.isNull(row) && RowOrder.compareValues(old, row, values.column(column), row) != 0) {
+        throw new UnreadableEvent(
+            "the update changes \"%s\", and the record has no key: set Debezium's message.key.columns"
+                .formatted(columns.get(column).name()));
+      }
+    }
+  }
+
+  private static void check(@Nullable String problem) throws UnreadableEvent {
+    if (problem != null) {
+      throw new UnreadableEvent(problem);
+    }
+  }
+
+  /** A value that names another key means that the topic is not keyed by this primary key. */
+  private @Nullable String completeKey(int position, int row, boolean hasKey) {
+    Vector inKey = keys.column(position);
+    Vector inValue = values.column(keyColumns[position]);
+    String name = columns.get(keyColumns[position]).name();
+    if (inKey.isNull(row)) {
+      return hasKey || inValue.isNull(row) ? "the record's key has no \"" + name + "\"" : null;
+    }
+    if (inValue.isNull(row)) {
+      inValue.nulls[row] = false;
+      inValue.setFrom(row, inKey, row);
+    }
+    return RowOrder.compareValues(inKey, row, inValue, row) == 0
+        ? null
+        : "the record's key and its value differ in \"" + name + "\"";
+  }
+
+  @Override
+  public void flush(Consumer<Batch> receiver) {
+    try {
+      values.flush(rows ->
+          receiver.accept(
+              new Batch(
+                  Stream.of(rows.columns(), positions)
+                      .flatMap(Arrays::stream)
+                      .toArray(Vector[]::new),
+                  rows.size())));
+    } finally {
+      keys.clear();
+      Arrays.stream(positions).forEach(Vector::clear);
+    }
+  }
+}
