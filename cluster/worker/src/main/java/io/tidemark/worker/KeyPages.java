@@ -1,6 +1,6 @@
 package io.tidemark.worker;
 
-import io.tidemark.dataflow.lane.UpsertKeys;
+import io.tidemark.dataflow.upsert.UpsertKeys;
 import io.tidemark.protocol.ToCoordinator.KeyPage;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.storage.ShardReader;

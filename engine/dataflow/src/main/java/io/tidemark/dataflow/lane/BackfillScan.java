@@ -6,6 +6,8 @@ import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.runner.NodeRunner;
+import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.plan.ViewError;
 import io.tidemark.storage.ShardWriter;
@@ -40,7 +42,7 @@ record BackfillScan(
     ShardWriter state) {
 
   /** Lets the views listen that have any of the rows. */
-  void tuneIn(ActiveRoutes activeRoutes) {
+  void tuneIn(WiredRoutes activeRoutes) {
     SortedMap<RelationId, byte[]> unfinished = new TreeMap<>();
     for (RelationId view : viewsIn(Phase.CONTINUING)) {
       lastLoaded(view).ifPresent(key -> unfinished.put(view, key));
@@ -131,8 +133,8 @@ record BackfillScan(
     return views;
   }
 
-  private ActiveRoutes activeRoutesOf(RelationId view) {
-    ActiveRoutes activeRoutes = new ActiveRoutes(wiring);
+  private WiredRoutes activeRoutesOf(RelationId view) {
+    WiredRoutes activeRoutes = new WiredRoutes(wiring);
     activeRoutes.tuneIn(routes, view::equals);
     return activeRoutes;
   }

@@ -10,6 +10,7 @@ import io.tidemark.dataflow.join.JoinReplay;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;

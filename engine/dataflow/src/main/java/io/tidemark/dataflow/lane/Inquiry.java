@@ -2,6 +2,7 @@ package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;

@@ -9,9 +9,16 @@ import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.RowCost;
+import io.tidemark.dataflow.rejections.RejectionSweep;
+import io.tidemark.dataflow.runner.BlockReceiver;
+import io.tidemark.dataflow.runner.GroupingRunner;
+import io.tidemark.dataflow.runner.NodeRunner;
+import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
+import io.tidemark.dataflow.waiting.InputQueue;
+import io.tidemark.dataflow.waiting.Passes;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
 import io.tidemark.plan.RejectedOffsets;
@@ -53,8 +60,8 @@ public final class LocalDataflow implements Dataflow {
 
   private final BitSet zonesChecked = new BitSet();
   private final Wiring wiring;
-  private final ActiveRoutes activeRoutes;
-  private final Map<Integer, ActiveRoutes.Follower> followers = new HashMap<>();
+  private final WiredRoutes activeRoutes;
+  private final Map<Integer, WiredRoutes.WiredFollower> followers = new HashMap<>();
   private final RejectionSweep rejectionSweep;
   private final Feeding feeding;
   private final Inquiry inquiry;
@@ -73,7 +80,7 @@ public final class LocalDataflow implements Dataflow {
     this.schedule = schedule;
     evidenceEpoch = Defect.evidenceEpochOf(catalog);
     wiring = new Wiring(catalog, schedule, index.commonFilters, shardCount, limits);
-    activeRoutes = new ActiveRoutes(wiring);
+    activeRoutes = new WiredRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
     inquiry = new Inquiry(catalog, schedule, wiring.errors, limits.scheduler()::nanos);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
@@ -277,14 +284,14 @@ public final class LocalDataflow implements Dataflow {
     }
   }
 
-  private ActiveRoutes.Follower followerOf(StageSchedule.Task task) {
+  private WiredRoutes.WiredFollower followerOf(StageSchedule.Task task) {
     return followers.computeIfAbsent(
         task.number(),
-        _ -> new ActiveRoutes.Follower(task, NodeRunners.rowsOf(task), new ActiveRoutes(wiring)));
+        _ -> new WiredRoutes.WiredFollower(task, NodeRunners.rowsOf(task), new WiredRoutes(wiring)));
   }
 
   /** Tunes in the views over rejected events, and perhaps fails those that can only add rows. */
-  private ActiveRoutes hearersOfDeletions(
+  private WiredRoutes hearersOfDeletions(
       StageSchedule.Task task, int shard, ShardWriter state, EpochContext epoch, boolean mustHear) {
     List<Route> routes = new ArrayList<>();
     for (Route route : schedule.routesFrom(task)) {
@@ -346,7 +353,7 @@ public final class LocalDataflow implements Dataflow {
 
     for (StageSchedule.Task other : schedule.followersOf(task)) {
       if (!schedule.routesFrom(other).isEmpty()) {
-        ActiveRoutes.Follower follower = followerOf(other);
+        WiredRoutes.WiredFollower follower = followerOf(other);
         loaderOf(other, shard, state, epoch).tuneIn(follower.activeRoutes());
         activeRoutes.add(follower);
       }

@@ -4,6 +4,7 @@ import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.pipeline.RowPicker;
+import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;

@@ -14,6 +14,8 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
+import io.tidemark.dataflow.waiting.InputChunks;
+import io.tidemark.dataflow.waiting.InputLog;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.CatchUp;
 import io.tidemark.plan.ViewPriority;

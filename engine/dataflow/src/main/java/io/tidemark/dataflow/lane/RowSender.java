@@ -9,6 +9,7 @@ import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.topn.CandidateScreen;
 import io.tidemark.dataflow.topn.TopNPrefilter;

@@ -7,6 +7,7 @@ import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
 import io.tidemark.dataflow.pipeline.RowPicker;
 import io.tidemark.dataflow.pipeline.SharedFilter;
+import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -5,6 +5,8 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.join.JoinOperator;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
+import io.tidemark.dataflow.runner.NodeRunner;
+import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.storage.KeyRange;

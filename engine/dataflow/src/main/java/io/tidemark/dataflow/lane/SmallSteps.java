@@ -4,6 +4,8 @@ import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.PendingWork;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.waiting.InputQueue;
+import io.tidemark.dataflow.waiting.Passes;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;

@@ -6,6 +6,7 @@ import io.tidemark.dataflow.graph.Panes;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.pipeline.RowFailure;
+import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;

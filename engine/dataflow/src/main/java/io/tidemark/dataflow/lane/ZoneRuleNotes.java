@@ -8,6 +8,7 @@ import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.pipeline.ZoneUses;
+import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Defect;
