@@ -2,8 +2,8 @@ package io.tidemark.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;

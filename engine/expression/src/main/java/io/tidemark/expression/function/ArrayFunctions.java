@@ -4,6 +4,12 @@ import static io.tidemark.types.SqlType.BOOLEAN;
 import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.TEXT;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.ByteSlice;
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.ObjectVector;

@@ -1,5 +1,6 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.expression.function.kernel.Arguments;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.RowOrder;
 import java.util.stream.IntStream;

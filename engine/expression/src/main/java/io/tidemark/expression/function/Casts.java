@@ -2,6 +2,15 @@ package io.tidemark.expression.function;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.kernel.Category;
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.function.kernel.RowLimits;
+import io.tidemark.expression.function.number.FloatArithmetic;
+import io.tidemark.expression.function.number.IntegerRange;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Decimals;
@@ -63,7 +72,7 @@ public final class Casts {
   }
 
   static Kernel kernel(SqlType from, SqlType to, Zone zone) {
-    if (isText(from) || isText(to) || JsonValues.isJson(to)) {
+    if (isText(from) || isText(to) || Coercions.isJson(to)) {
       return throughText(from.isPadded() && isText(to) ? SqlType.TEXT : from, to, zone);
     }
     if (from.kind() == Kind.JSONB) {

@@ -4,6 +4,11 @@ import static io.tidemark.types.SqlType.INTEGER;
 import static io.tidemark.types.SqlType.TEXT;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.function.number.Percentiles;
+import io.tidemark.expression.function.text.ObjectNames;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

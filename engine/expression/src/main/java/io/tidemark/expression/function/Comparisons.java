@@ -2,6 +2,11 @@ package io.tidemark.expression.function;
 
 import static io.tidemark.types.SqlType.BOOLEAN;
 
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.function.number.FloatArithmetic;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;

@@ -3,6 +3,12 @@ package io.tidemark.expression.function;
 import static io.tidemark.types.SqlType.BYTEA;
 import static io.tidemark.types.SqlType.TEXT;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.ByteSlice;
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;

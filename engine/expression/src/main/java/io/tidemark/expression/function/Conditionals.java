@@ -2,6 +2,13 @@ package io.tidemark.expression.function;
 
 import static io.tidemark.types.SqlType.BOOLEAN;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.kernel.Category;
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -1,5 +1,8 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;

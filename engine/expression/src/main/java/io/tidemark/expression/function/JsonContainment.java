@@ -6,6 +6,9 @@ import static io.tidemark.types.SqlType.JSONB;
 import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.RowLimits;
 import io.tidemark.types.Json;
 import io.tidemark.types.SqlType;
 import java.util.HashMap;

@@ -7,6 +7,8 @@ import static io.tidemark.types.SqlType.JSONB;
 import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
 import io.tidemark.types.Json;
 import io.tidemark.types.Json.Member;
 import io.tidemark.types.JsonParser;
@@ -42,9 +44,9 @@ final class JsonEdits {
         JSONB,
         a -> setPath(a, a.json(2), a.integer(3) != 0));
     registry.add(
-        Revisions.name("#-", true), List.of(JSONB, TEXTS), JSONB, a -> editPath(a, null, false));
+        FunctionRegistry.revision("#-", true), List.of(JSONB, TEXTS), JSONB, a -> editPath(a, null, false));
     registry.add(
-        Revisions.name("jsonb_set", true),
+        FunctionRegistry.revision("jsonb_set", true),
         List.of(JSONB, TEXTS, JSONB, BOOLEAN),
         JSONB,
         a -> editPath(a, a.json(2), a.integer(3) != 0));

@@ -6,6 +6,13 @@ import static io.tidemark.types.SqlType.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.Category;
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.function.kernel.RowLimits;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Json;
@@ -64,17 +71,6 @@ final class JsonValues {
                         types.getFirst(), a.vector(0), a.row(), Zone.ofArgument(a.text(1)), out)));
   }
 
-  static boolean isJson(SqlType type) {
-    return type.kind() == Kind.JSON || type.kind() == Kind.JSONB;
-  }
-
-  /** Returns a json or a jsonb, which lasts as long as the vector's contents. */
-  static Json at(Vector vector, int row) {
-    return vector instanceof BytesVector texts
-        ? Json.of(texts.data, texts.starts[row], texts.starts[row] + texts.lengths[row])
-        : (Json) ((ObjectVector) vector).values[row];
-  }
-
   static void add(Json value, Vector into) {
     if (into instanceof BytesVector texts) {
       texts.add(value.bytes, value.from, value.length());
@@ -91,7 +87,7 @@ final class JsonValues {
     return (arguments, rows, count, result, limits) -> {
       numbers.reset(result.size);
       for (int i = 0; i < count; i++) {
-        Json value = at(arguments[0], rows[i]);
+        Json value = Arguments.jsonAt(arguments[0], rows[i]);
         if (value.type() != (truth ? Json.Type.BOOLEAN : Json.Type.NUMBER)) {
           throw JsonAccess.invalid(
               "cannot cast jsonb %s to type %s"
@@ -156,7 +152,7 @@ final class JsonValues {
     Vector objects = a.array(0);
     out.raw("{ ");
     for (int i = 0; i < objects.size; i++) {
-      Json object = at(objects, i);
+      Json object = Arguments.jsonAt(objects, i);
       out.raw(i > 0 ? ", " : "").raw(object.bytes, object.from + 1, object.to - 1);
     }
     out.raw(" }");
@@ -183,8 +179,8 @@ final class JsonValues {
   private static void write(SqlType type, Vector vector, int row, Zone zone, JsonWriter out) {
     if (vector.isNull(row)) {
       out.raw(Json.NULL);
-    } else if (isJson(type)) {
-      out.raw(at(vector, row));
+    } else if (Coercions.isJson(type)) {
+      out.raw(Arguments.jsonAt(vector, row));
     } else if (type.element() != null) {
       writeArray(type.element(), (Vector) ((ObjectVector) vector).values[row], ",", zone, out);
     } else {

@@ -1,5 +1,8 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.kernel.Category;
+import io.tidemark.expression.function.kernel.Coercions;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
 import java.util.ArrayList;

@@ -1,5 +1,9 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.text.AsciiCase;
+import io.tidemark.expression.function.text.RegularExpressions;
+import io.tidemark.expression.function.time.TimeReader;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -12,7 +16,6 @@ import java.util.regex.Pattern;
  * call that means the same either way keeps the plain name, so that a replacement keeps its state.
  */
 public final class Revisions {
-  private static final String PREFIX = "revised ";
   private static final Pattern ERA_WITH_POINTS = Pattern.compile(TimeReader.ERAS_WITH_POINTS);
 
   private Revisions() {}
@@ -20,17 +23,13 @@ public final class Revisions {
   /** Returns a resolved call as new plans have it. */
   public static Expr.Call latest(Expr.Call call) {
     return mayDiffer(call.function(), call.arguments())
-        ? new Expr.Call(name(call.function(), true), call.arguments(), call.type())
+        ? new Expr.Call(FunctionRegistry.revision(call.function(), true), call.arguments(), call.type())
         : call;
   }
 
   /** Returns a function's name as SQL has it. */
   public static String plainName(String function) {
-    return function.startsWith(PREFIX) ? function.substring(PREFIX.length()) : function;
-  }
-
-  static String name(String function, boolean revised) {
-    return revised ? PREFIX + function : function;
+    return function.startsWith(FunctionRegistry.REVISED) ? function.substring(FunctionRegistry.REVISED.length()) : function;
   }
 
   private static boolean mayDiffer(String function, List<Expr> arguments) {

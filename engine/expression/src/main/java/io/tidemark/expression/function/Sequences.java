@@ -8,6 +8,11 @@ import static io.tidemark.types.SqlType.TEXT;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.function.time.TimeArithmetic;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Interval;

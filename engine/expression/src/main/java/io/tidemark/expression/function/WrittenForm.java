@@ -1,5 +1,7 @@
 package io.tidemark.expression.function;
 
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;

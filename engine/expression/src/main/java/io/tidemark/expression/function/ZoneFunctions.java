@@ -9,6 +9,17 @@ import static io.tidemark.types.SqlType.TIME;
 import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 
+import io.tidemark.expression.function.kernel.Arguments;
+import io.tidemark.expression.function.kernel.FunctionRegistry;
+import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.function.kernel.RowLimits;
+import io.tidemark.expression.function.time.DateTrunc;
+import io.tidemark.expression.function.time.Extract;
+import io.tidemark.expression.function.time.TimeArithmetic;
+import io.tidemark.expression.function.time.TimeFunctions;
+import io.tidemark.expression.function.time.TimePatterns;
+import io.tidemark.expression.function.time.TimeReader;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Interval;
 import io.tidemark.types.SqlException;
@@ -71,7 +82,7 @@ final class ZoneFunctions {
     for (boolean revised : List.of(false, true)) {
       add(
           registry,
-          Revisions.name("to_timestamp" + Zoning.IN_ZONE, revised),
+          FunctionRegistry.revision("to_timestamp" + Zoning.IN_ZONE, revised),
           List.of(TEXT, TEXT, TEXT),
           2,
           TIMESTAMPTZ,

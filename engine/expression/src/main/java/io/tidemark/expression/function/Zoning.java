@@ -6,6 +6,7 @@ import static io.tidemark.types.SqlType.TIMESTAMP;
 import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.expression.function.kernel.Coercions;
 import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Interval;

@@ -1,4 +1,4 @@
-/** The built-in functions, operators and casts, each with its types and its loop over rows. */
+/** Finds the function, operator or cast that a call means. Those of arrays, JSON and time zones are here too. */
 @NullMarked
 package io.tidemark.expression.function;
 

@@ -1,10 +1,10 @@
 package io.tidemark.expression.program;
 
 import io.tidemark.expression.function.Casts;
-import io.tidemark.expression.function.Coercions;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Library;
-import io.tidemark.expression.function.Overload;
+import io.tidemark.expression.function.kernel.Coercions;
+import io.tidemark.expression.function.kernel.Overload;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;

@@ -1,8 +1,8 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.expression.function.Kernel;
-import io.tidemark.expression.function.Overload;
-import io.tidemark.expression.function.RowLimits;
+import io.tidemark.expression.function.kernel.Kernel;
+import io.tidemark.expression.function.kernel.Overload;
+import io.tidemark.expression.function.kernel.RowLimits;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.SqlException;

@@ -1,6 +1,6 @@
 package io.tidemark.expression.program;
 
-import io.tidemark.expression.function.RowLimits;
+import io.tidemark.expression.function.kernel.RowLimits;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
-import io.tidemark.expression.function.Percentiles;
+import io.tidemark.expression.function.number.Percentiles;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.DoubleVector;

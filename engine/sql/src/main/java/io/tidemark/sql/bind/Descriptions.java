@@ -2,7 +2,7 @@ package io.tidemark.sql.bind;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import io.tidemark.expression.function.Quoting;
+import io.tidemark.expression.function.text.Quoting;
 import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;

@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.ObjectVector;

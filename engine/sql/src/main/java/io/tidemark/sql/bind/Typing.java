@@ -3,11 +3,11 @@ package io.tidemark.sql.bind;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Streams;
-import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Revisions;
 import io.tidemark.expression.function.Signature;
 import io.tidemark.expression.function.Zoning;
+import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;

@@ -1,8 +1,8 @@
 package io.tidemark.sql.logical;
 
-import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Zoning;
+import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.SqlType;
 import java.util.List;

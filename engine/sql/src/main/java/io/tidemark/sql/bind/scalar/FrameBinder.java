@@ -2,8 +2,8 @@ package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall.Bound;
 import io.tidemark.plan.WindowCall.Exclusion;

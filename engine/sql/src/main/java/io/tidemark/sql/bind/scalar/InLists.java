@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind.scalar;
 
-import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
+import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Typing;

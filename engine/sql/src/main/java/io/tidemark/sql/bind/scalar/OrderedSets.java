@@ -2,9 +2,9 @@ package io.tidemark.sql.bind.scalar;
 
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.function.CastContext;
 import io.tidemark.expression.function.Functions;
-import io.tidemark.expression.function.Percentiles;
+import io.tidemark.expression.function.kernel.CastContext;
+import io.tidemark.expression.function.number.Percentiles;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;

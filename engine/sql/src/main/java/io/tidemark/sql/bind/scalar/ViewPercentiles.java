@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind.scalar;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.expression.function.Percentiles;
+import io.tidemark.expression.function.number.Percentiles;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.plan.Expr;
 import io.tidemark.sql.bind.Binding;
