@@ -8,7 +8,7 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.ReadableEpochs;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.ClusterReport.NodeReport;
 import io.tidemark.protocol.CostReport;

@@ -17,7 +17,7 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.Membership;
 import io.tidemark.coordinator.state.Migration;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.protocol.ToCoordinator;

@@ -2,7 +2,7 @@ package io.tidemark.coordinator;
 
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.ReplicaDigest;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;

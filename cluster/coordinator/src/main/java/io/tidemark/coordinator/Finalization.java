@@ -1,6 +1,6 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.ClusterReport.NodeReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.NodeRelease;

@@ -3,9 +3,9 @@ package io.tidemark.coordinator;
 import io.tidemark.coordinator.epochs.EpochDriver;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Incident;
@@ -187,7 +187,7 @@ final class IncidentRecorder {
     }
     Catalog catalog = state.history().newestCatalog();
     for (ViewError error : state.history().latest().errors()) {
-      if (error.holdsSources(catalog)
+      if (error.holdsSources(catalog::mayLeaveBehind)
           && catalog.withDependents(source.id()).stream()
               .anyMatch(reader -> reader.id().equals(error.view()))) {
         return new Cause(
@@ -214,7 +214,7 @@ final class IncidentRecorder {
     Catalog catalog = state.history().newestCatalog();
     Map<RelationId, Long> since = new HashMap<>();
     Map<String, Finding> behind = new TreeMap<>();
-    for (ViewError error : ViewError.withSuspensions(state.history().latest().errors(), catalog)) {
+    for (ViewError error : ViewError.withSuspensions(state.history().latest().errors(), catalog.suspended())) {
       Relation relation = catalog.find(error.view()).orElse(null);
       if (error.passes() && relation != null && !relation.building()) {
         long began = behindSinceNanos.getOrDefault(error.view(), lookedNanos);

@@ -1,10 +1,10 @@
 package io.tidemark.coordinator;
 
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.ViewWork;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CostReport;
 import io.tidemark.protocol.ToCoordinator;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.LoggedDdl;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.ClusterReport.NodeReport;
 import io.tidemark.protocol.NodeRelease;
 import io.tidemark.types.NodeId;

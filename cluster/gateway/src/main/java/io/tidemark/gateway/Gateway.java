@@ -31,7 +31,7 @@ import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
-import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.router.Cluster;
 import io.tidemark.runtime.Affinity;

@@ -3,9 +3,9 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.types.RelationId;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package io.tidemark.gateway;
 
 import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;

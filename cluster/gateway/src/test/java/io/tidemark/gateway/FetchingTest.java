@@ -2,8 +2,8 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.rights.SessionRow;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 

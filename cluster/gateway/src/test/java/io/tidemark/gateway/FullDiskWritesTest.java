@@ -3,7 +3,7 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.plan.CatalogChanges;
+import io.tidemark.plan.ddl.CatalogChanges;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

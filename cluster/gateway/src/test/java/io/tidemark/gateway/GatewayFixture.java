@@ -3,7 +3,7 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.session.SourceChecks;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.NodeMemory;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -2,11 +2,11 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.PriorVersion;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.PriorVersion;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.NodeMemory;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

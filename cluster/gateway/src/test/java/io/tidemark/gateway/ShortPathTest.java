@@ -3,7 +3,7 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

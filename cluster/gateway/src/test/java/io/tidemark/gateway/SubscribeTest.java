@@ -3,11 +3,11 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.NodeMemory;

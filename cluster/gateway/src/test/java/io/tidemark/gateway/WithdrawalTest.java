@@ -2,7 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

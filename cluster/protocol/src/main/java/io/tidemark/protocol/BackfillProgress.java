@@ -1,6 +1,6 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.types.RelationId;
 import java.util.SortedMap;
 

@@ -1,7 +1,7 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.SecretOptions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStore.Listed;
 import io.tidemark.runtime.ObjectStoreFailure;

@@ -1,9 +1,9 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Principal;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

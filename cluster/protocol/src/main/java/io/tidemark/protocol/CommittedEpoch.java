@@ -1,14 +1,14 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.PriorVersion;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.RelationStates;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.SinkProgress;
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewOptions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationStates;
+import io.tidemark.plan.catalog.SinkProgress;
+import io.tidemark.plan.catalog.ViewOptions;
+import io.tidemark.plan.state.PriorVersion;
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.time.Instant;
@@ -95,7 +95,7 @@ public record CommittedEpoch(
         Stream.of(errors.stream(), unclosedRows(catalog), viewsAheadOfTime(catalog))
             .flatMap(some -> some)
             .toList(),
-        catalog);
+        catalog.suspended());
   }
 
   private Stream<ViewError> viewsAheadOfTime(Catalog catalog) {

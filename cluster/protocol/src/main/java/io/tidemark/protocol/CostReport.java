@@ -1,6 +1,6 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.ViewWork;
+import io.tidemark.plan.state.ViewWork;
 import java.util.List;
 
 /** What the views have cost over all workers, as the leading coordinator has last heard. */

@@ -1,11 +1,11 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.NeededRecords;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.ThrottledViews;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ThrottledViews;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.GapReport;
-import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.SourceFailure;
-import io.tidemark.plan.UnfilledColumn;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.source.GapReport;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.source.UnfilledColumn;
+import io.tidemark.plan.state.ViewCost;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;

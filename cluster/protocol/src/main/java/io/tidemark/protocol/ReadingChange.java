@@ -1,6 +1,6 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.ReadingOption;
+import io.tidemark.plan.source.ReadingOption;
 import java.util.List;
 
 /**

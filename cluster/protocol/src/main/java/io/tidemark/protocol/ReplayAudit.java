@@ -1,6 +1,6 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets;
 
 /**
  * How a replay's rejections compare with those of its source.

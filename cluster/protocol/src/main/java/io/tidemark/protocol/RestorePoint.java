@@ -1,9 +1,9 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;

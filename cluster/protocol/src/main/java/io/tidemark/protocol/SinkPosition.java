@@ -1,6 +1,6 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.types.Stamp;
 import java.util.Base64;
 import java.util.Optional;

@@ -1,10 +1,10 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.DecodingNotes;
-import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.TailDoubt;
-import io.tidemark.plan.UnfilledReads;
+import io.tidemark.plan.catalog.UnfilledReads;
+import io.tidemark.plan.source.DecodingNotes;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.TailDoubt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.plan.FailureCause;
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewWork;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.state.FailureCause;
+import io.tidemark.plan.state.ViewCost;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
@@ -94,7 +94,7 @@ public sealed interface ToCoordinator {
   /**
    * The answer to {@link ToWorker.ListKeys}.
    *
-   * @param prints see {@link io.tidemark.plan.KeyPrints}
+   * @param prints see {@link io.tidemark.plan.source.KeyPrints}
    * @param names one for each print, if they were asked for
    * @param last the key to go on after, or null at the shard's end
    */

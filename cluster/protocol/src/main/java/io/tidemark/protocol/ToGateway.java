@@ -1,9 +1,9 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.runtime.codec.Stored;
 import io.tidemark.types.NodeId;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.tidemark.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.plan.BackupDefinition;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Sink;
-import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;

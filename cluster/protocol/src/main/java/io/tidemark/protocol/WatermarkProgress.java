@@ -1,6 +1,6 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.types.RelationId;
 import java.util.Collections;
 import java.util.List;

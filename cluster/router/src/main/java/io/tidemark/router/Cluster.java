@@ -1,8 +1,8 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -2,9 +2,9 @@ package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;

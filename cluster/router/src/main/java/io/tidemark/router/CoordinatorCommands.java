@@ -1,7 +1,7 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.Principal;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.Outcome;

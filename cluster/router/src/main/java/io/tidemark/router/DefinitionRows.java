@@ -2,12 +2,12 @@ package io.tidemark.router;
 
 import static io.tidemark.router.SystemRows.row;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.RelationStates;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.User;
-import io.tidemark.plan.ViewPriority;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationStates;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.ViewPriority;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Interval;
 import java.time.Duration;

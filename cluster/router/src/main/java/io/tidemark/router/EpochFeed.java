@@ -1,6 +1,6 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.Placement;

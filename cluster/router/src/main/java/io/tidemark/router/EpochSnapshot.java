@@ -1,12 +1,12 @@
 package io.tidemark.router;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogSchema;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ServingReplicas;

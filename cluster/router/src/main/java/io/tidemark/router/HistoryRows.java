@@ -2,13 +2,13 @@ package io.tidemark.router;
 
 import static io.tidemark.router.SystemRows.row;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.Upserts;
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;

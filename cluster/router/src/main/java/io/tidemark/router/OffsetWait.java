@@ -3,9 +3,9 @@ package io.tidemark.router;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SourceFailure;
-import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.WatermarkProgress;
 import io.tidemark.runtime.Clock;

@@ -1,8 +1,8 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
-import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;

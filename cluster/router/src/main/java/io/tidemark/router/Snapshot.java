@@ -1,8 +1,8 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;

@@ -2,11 +2,11 @@ package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.ViewWork;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;

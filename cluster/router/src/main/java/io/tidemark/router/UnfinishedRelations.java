@@ -1,9 +1,9 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.PriorVersion;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.PriorVersion;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;

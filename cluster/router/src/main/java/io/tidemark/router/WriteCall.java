@@ -1,6 +1,6 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.WriteDoubt;
+import io.tidemark.plan.state.WriteDoubt;
 import io.tidemark.query.WriteResult;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;

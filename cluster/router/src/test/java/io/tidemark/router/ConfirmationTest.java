@@ -3,7 +3,7 @@ package io.tidemark.router;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.Placement;

@@ -2,9 +2,9 @@ package io.tidemark.router;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;

@@ -1,8 +1,8 @@
 package io.tidemark.upgrade;
 
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.compiler.ViewGraphs;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import java.util.List;
 import java.util.stream.Stream;

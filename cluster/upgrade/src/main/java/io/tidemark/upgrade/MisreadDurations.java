@@ -2,10 +2,10 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;

@@ -2,12 +2,12 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.reuse.FittedPlans;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.sql.bind.statement.StoredTexts;
 import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.types.RelationId;

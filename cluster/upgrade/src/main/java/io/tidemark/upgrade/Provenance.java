@@ -2,9 +2,9 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.PhysicalGraph;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;

@@ -2,11 +2,11 @@ package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.PhysicalGraph;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;

@@ -1,12 +1,12 @@
 package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.compiler.ViewGraphs;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ColumnDefault;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.pipeline.ZoneUses;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.sql.ParsedStatement;
 import java.util.List;
 import org.junit.jupiter.api.Test;

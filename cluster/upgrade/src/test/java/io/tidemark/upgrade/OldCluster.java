@@ -1,15 +1,15 @@
 package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.reuse.StateReuse;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.CatalogChanges;
+import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.SourceProgress;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.PhysicalGraph;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.runtime.codec.Codec;
 import java.io.IOException;

@@ -3,10 +3,10 @@ package io.tidemark.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.Definition;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.types.SqlType;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.tidemark.worker;
 
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;

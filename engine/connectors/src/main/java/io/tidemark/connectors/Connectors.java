@@ -1,8 +1,8 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Sink;
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.SqlException;
 import java.util.BitSet;
 

@@ -1,6 +1,8 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.source.UnfilledColumn;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ public interface SchemaSurvey {
    *
    * @param filled those of the columns asked about that are filled otherwise by now
    * @param unfilled all that events of these schemas have no field for. It is empty once the source
-   *     has a {@link io.tidemark.plan.SchemaReview}.
+   *     has a {@link io.tidemark.plan.catalog.SchemaReview}.
    */
   record Findings(Set<UnfilledColumn> filled, Set<UnfilledColumn> unfilled) {}
 }

@@ -1,6 +1,6 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.source.TailDoubt;
 import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;

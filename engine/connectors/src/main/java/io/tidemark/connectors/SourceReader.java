@@ -1,12 +1,12 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.EventOffset;
-import io.tidemark.plan.GapReport;
-import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.NeededRecords;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.SourceFailure;
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.source.EventOffset;
+import io.tidemark.plan.source.GapReport;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.types.Batch;
 import java.util.List;
 import java.util.Optional;
@@ -195,7 +195,7 @@ public interface SourceReader extends AutoCloseable {
   interface Sink {
     /**
      * Takes events of any partitions, with one vector for each of the source's columns. Those of an
-     * upsert source have more; see {@link io.tidemark.plan.Upserts}.
+     * upsert source have more; see {@link io.tidemark.plan.catalog.Upserts}.
      */
     void events(Batch events);
 

@@ -1,6 +1,6 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
 import io.tidemark.types.MemoryPool;

@@ -1,6 +1,6 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.standard.StandardConnectors;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.BrokerFront;
-import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.testkit.KafkaBroker;
 import java.io.IOException;
 import java.nio.file.Files;

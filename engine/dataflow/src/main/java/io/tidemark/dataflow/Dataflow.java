@@ -1,13 +1,13 @@
 package io.tidemark.dataflow;
 
 import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.SinkProgress;
-import io.tidemark.plan.ThrottledViews;
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewWork;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.SinkProgress;
+import io.tidemark.plan.catalog.ThrottledViews;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;

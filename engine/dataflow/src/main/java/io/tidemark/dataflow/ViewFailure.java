@@ -2,8 +2,8 @@ package io.tidemark.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.FailureCause;
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.state.FailureCause;
 import io.tidemark.storage.StorageFailure;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;

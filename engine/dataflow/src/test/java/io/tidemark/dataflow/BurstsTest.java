@@ -3,7 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

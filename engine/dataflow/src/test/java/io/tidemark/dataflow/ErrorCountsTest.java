@@ -4,8 +4,8 @@ import static io.tidemark.types.SqlState.DIVISION_BY_ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewErrors;
+import io.tidemark.plan.catalog.ViewErrors;
+import io.tidemark.plan.state.ViewError;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

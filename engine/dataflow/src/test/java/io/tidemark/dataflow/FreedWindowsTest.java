@@ -12,7 +12,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.window.WindowOperator;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;

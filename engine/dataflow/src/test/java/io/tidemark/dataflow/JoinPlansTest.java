@@ -2,7 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;

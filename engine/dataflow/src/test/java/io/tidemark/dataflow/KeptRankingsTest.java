@@ -2,10 +2,10 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.IdType;
-import io.tidemark.plan.OtherFields;
-import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.source.IdType;
+import io.tidemark.plan.source.OtherFields;
+import io.tidemark.plan.source.RecordNote;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -2,7 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.CatchUp;
+import io.tidemark.plan.state.CatchUp;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.Collections;

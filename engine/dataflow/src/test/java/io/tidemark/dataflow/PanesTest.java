@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import java.time.Instant;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

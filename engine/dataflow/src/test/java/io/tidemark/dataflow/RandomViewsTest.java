@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatchUp;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.CatchUp;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;
 import java.util.Collections;

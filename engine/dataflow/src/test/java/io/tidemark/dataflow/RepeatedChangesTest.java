@@ -3,11 +3,11 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.plan.ChangePosition;
-import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.OtherFields;
-import io.tidemark.plan.RecordNote;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.ChangePosition;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.OtherFields;
+import io.tidemark.plan.source.RecordNote;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

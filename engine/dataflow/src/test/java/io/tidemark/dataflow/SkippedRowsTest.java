@@ -2,7 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.SkippedRows;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

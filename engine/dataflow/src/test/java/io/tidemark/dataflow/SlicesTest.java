@@ -3,7 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.dataflow.compiler.StoredLayouts;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.TableId;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.RelationId;
 import java.time.Instant;
 import java.util.Collections;

@@ -2,9 +2,9 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.ChangePosition;
-import io.tidemark.plan.OtherFields;
-import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.source.ChangePosition;
+import io.tidemark.plan.source.OtherFields;
+import io.tidemark.plan.source.RecordNote;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.source.LogHoles;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

@@ -70,16 +70,6 @@ public final class Rels {
     return rebuilt(operator, inputs, UnaryOperator.identity(), fit);
   }
 
-  /**
-   * Returns whether the sources' columns that a plan scans still have the types that it expects.
-   */
-  static boolean scansAsDeclared(Rel plan, Catalog catalog) {
-    return plan instanceof Rel.Scan(var id, var types)
-        ? !(catalog.find(id).orElse(null) instanceof Relation.Source source)
-            || source.types().stream().limit(types.size()).toList().equals(types)
-        : plan.inputs().stream().allMatch(input -> scansAsDeclared(input, catalog));
-  }
-
   private static Rel rebuilt(
       Rel plan, List<Rel> inputs, UnaryOperator<RelationId> ids, UnaryOperator<Expr> change) {
     return switch (plan) {

@@ -39,7 +39,7 @@ public record StoredGraph(
     encoded = Compaction.of(encoded);
   }
 
-  StoredGraph renumbered(UnaryOperator<RelationId> ids) {
+  public StoredGraph renumbered(UnaryOperator<RelationId> ids) {
     SortedMap<RelationId, RelationId> moved = new TreeMap<>(inputs);
     moved.replaceAll((_, id) -> ids.apply(id));
     return new StoredGraph(encoded, compiledAs, moved, tables);

@@ -1,4 +1,4 @@
-/** Expressions, relational plans, statements and the catalog. */
+/** Expressions and relational plans. */
 @NullMarked
 package io.tidemark.plan;
 

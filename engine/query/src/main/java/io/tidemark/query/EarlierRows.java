@@ -1,7 +1,7 @@
 package io.tidemark.query;
 
 import io.tidemark.dataflow.compiler.StoredLayouts;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;

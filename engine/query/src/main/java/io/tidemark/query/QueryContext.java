@@ -1,7 +1,7 @@
 package io.tidemark.query;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import java.util.List;

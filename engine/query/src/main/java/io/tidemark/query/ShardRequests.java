@@ -1,6 +1,6 @@
 package io.tidemark.query;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.RelationId;

@@ -1,8 +1,8 @@
 package io.tidemark.query;
 
 import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;

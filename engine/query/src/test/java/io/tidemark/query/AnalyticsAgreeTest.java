@@ -2,7 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.testkit.PostgresServer;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

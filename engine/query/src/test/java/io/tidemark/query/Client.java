@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.operator.Futures;
 import io.tidemark.query.planning.Explanations;
 import io.tidemark.query.planning.PlannedQuery;

@@ -2,8 +2,8 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,7 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.read.JointRun;
 import io.tidemark.query.read.RemoteKeys;
 import io.tidemark.types.Batch;

@@ -2,7 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import java.lang.ref.WeakReference;
 import java.util.List;
 import java.util.stream.Stream;

@@ -3,11 +3,11 @@ package io.tidemark.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.query.spill.SpillDisk;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;

@@ -2,7 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

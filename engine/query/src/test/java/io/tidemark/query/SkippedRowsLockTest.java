@@ -2,7 +2,7 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.SqlState;
 import java.util.List;
 import org.junit.jupiter.api.Test;

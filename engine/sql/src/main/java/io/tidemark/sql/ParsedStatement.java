@@ -1,6 +1,6 @@
 package io.tidemark.sql;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Parameters;

@@ -1,9 +1,9 @@
 package io.tidemark.sql;
 
 import com.google.common.collect.Iterables;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;

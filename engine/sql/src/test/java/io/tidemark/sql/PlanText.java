@@ -1,10 +1,10 @@
 package io.tidemark.sql;
 
 import io.tidemark.plan.AggregateCall;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.types.TypeNames;
 import java.util.List;
 import java.util.stream.Collectors;

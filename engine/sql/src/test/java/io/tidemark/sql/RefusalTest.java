@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.base.Splitter;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;

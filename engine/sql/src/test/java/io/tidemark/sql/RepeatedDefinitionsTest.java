@@ -2,11 +2,11 @@ package io.tidemark.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.junit.jupiter.api.Test;

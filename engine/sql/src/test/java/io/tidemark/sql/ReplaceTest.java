@@ -3,9 +3,9 @@ package io.tidemark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;

@@ -3,10 +3,10 @@ package io.tidemark.fuzz;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tidemark.dataflow.heap.HeapShard;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.write.Requests;
 import io.tidemark.router.Cluster;

@@ -20,7 +20,7 @@ import io.tidemark.gateway.wire.Connection;
 import io.tidemark.gateway.wire.LoopState;
 import io.tidemark.gateway.wire.OpenSessions;
 import io.tidemark.gateway.wire.Readers;
-import io.tidemark.plan.Password;
+import io.tidemark.plan.rights.Password;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.MemoryPool;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fakes.SimulatedNetwork.Envelope;
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.write.Transaction;

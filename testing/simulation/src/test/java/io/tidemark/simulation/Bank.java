@@ -1,6 +1,6 @@
 package io.tidemark.simulation;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

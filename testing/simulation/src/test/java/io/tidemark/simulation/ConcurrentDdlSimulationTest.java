@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.router.Snapshot;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlException;

@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -1,6 +1,6 @@
 package io.tidemark.simulation;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.types.Column;
 import java.util.HashMap;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.FailureCause;
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.FailureCause;
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToCoordinator;

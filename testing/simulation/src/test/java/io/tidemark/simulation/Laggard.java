@@ -4,7 +4,7 @@ import static io.tidemark.types.SqlState.CANNOT_CONNECT_NOW;
 import static io.tidemark.types.SqlState.STATEMENT_COMPLETION_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.RelationState;
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.protocol.Command;
 import io.tidemark.router.Snapshot;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.Build;
+import io.tidemark.plan.catalog.Build;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -8,7 +8,7 @@ import static io.tidemark.types.SqlState.UNIQUE_VIOLATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;

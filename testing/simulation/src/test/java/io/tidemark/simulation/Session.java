@@ -1,9 +1,9 @@
 package io.tidemark.simulation;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.CatalogChanges;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.protocol.Command;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;

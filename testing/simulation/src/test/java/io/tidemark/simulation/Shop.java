@@ -2,8 +2,8 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.LateEvents;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.LateEvents;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;

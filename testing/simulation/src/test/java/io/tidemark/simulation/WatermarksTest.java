@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
-import io.tidemark.plan.RelationState;
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.ToWorker;

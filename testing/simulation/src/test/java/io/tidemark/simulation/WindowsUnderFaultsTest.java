@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.RelationState;
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlState;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.marketplace.EventStream;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Batch;
 import java.util.EnumMap;
 import java.util.Map;

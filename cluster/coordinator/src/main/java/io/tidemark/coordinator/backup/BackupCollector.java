@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.backup;
 
-import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupManifest.Point;
 import io.tidemark.protocol.BackupPrefix;

@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.backup;
 
-import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;

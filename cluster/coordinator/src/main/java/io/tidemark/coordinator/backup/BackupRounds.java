@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.backup;
 
-import io.tidemark.plan.BackupDefinition;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupManifest.Contents;

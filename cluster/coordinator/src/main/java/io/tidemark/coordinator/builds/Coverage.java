@@ -3,11 +3,11 @@ package io.tidemark.coordinator.builds;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.sources.Offsets;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SourceGaps;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;

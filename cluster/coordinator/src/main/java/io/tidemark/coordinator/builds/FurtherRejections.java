@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.builds;
 
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.RejectedOffsets.Cut;
-import io.tidemark.plan.RejectedOffsets.Span;
-import io.tidemark.plan.RejectedOffsets.Tally;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets.Cut;
+import io.tidemark.plan.source.RejectedOffsets.Span;
+import io.tidemark.plan.source.RejectedOffsets.Tally;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

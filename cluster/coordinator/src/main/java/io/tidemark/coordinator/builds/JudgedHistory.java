@@ -2,10 +2,10 @@ package io.tidemark.coordinator.builds;
 
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.Offsets;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.LateEvents;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Lookback;
 import io.tidemark.protocol.SourceProgress;

@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.builds;
 
 import io.tidemark.coordinator.sources.Offsets;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.WatermarkProgress;
 import java.util.Arrays;

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.builds.Coverage.Move;
 import io.tidemark.coordinator.sources.Offsets;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;

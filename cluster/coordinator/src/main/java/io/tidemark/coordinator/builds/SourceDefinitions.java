@@ -2,10 +2,10 @@ package io.tidemark.coordinator.builds;
 
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.ReadingChanges;
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.ReadingOption;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.protocol.ReadingChange;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;

@@ -1,12 +1,12 @@
 package io.tidemark.coordinator.builds;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ColumnUses;
-import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewOptions;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ColumnUses;
+import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.ViewOptions;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import java.util.HashSet;

@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.builds;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.types.RelationId;

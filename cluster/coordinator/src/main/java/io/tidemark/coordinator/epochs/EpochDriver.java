@@ -472,7 +472,7 @@ public final class EpochDriver {
     cadence.committed(proposedNanos - epoch.closedNanos, timings(), pacing);
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
         || WatermarkPlanner.isAnyRising(next, clock.wallMillis())
-        || ViewError.withSuspensions(next.errors(), epoch.planned.catalog()).stream()
+        || ViewError.withSuspensions(next.errors(), epoch.planned.catalog().suspended()).stream()
             .anyMatch(ViewError::passes)
         || epoch.results.stream()
             .anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {

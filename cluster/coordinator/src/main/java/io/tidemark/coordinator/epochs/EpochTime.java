@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import org.jspecify.annotations.Nullable;
 

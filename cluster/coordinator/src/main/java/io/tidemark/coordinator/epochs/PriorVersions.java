@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.PriorVersion;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.PriorVersion;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.List;

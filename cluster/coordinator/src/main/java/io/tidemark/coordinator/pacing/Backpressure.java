@@ -1,10 +1,10 @@
 package io.tidemark.coordinator.pacing;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.SharedInputs;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SharedInputs;
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -41,7 +41,7 @@ public record Backpressure(Set<RelationId> held) {
       if (view == null || catalog.suspended().containsKey(view.id())) {
         continue;
       }
-      if (error.holdsSources(catalog)) {
+      if (error.holdsSources(catalog::mayLeaveBehind)) {
         all.hold(view, catalog, latest);
       } else if (view.building() && error.kind() == RelationState.BEHIND) {
         // Its history can wait where it is.

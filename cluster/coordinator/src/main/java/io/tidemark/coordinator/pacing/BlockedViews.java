@@ -1,12 +1,12 @@
 package io.tidemark.coordinator.pacing;
 
-import io.tidemark.plan.BlockedInputs;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.FailureCause;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.BlockedInputs;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.FailureCause;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;

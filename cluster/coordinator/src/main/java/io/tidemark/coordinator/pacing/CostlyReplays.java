@@ -1,10 +1,10 @@
 package io.tidemark.coordinator.pacing;
 
 import io.tidemark.coordinator.placement.PlacementLimits;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.state.ViewCost;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;

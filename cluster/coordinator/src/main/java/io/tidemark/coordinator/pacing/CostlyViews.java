@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.pacing;
 
 import io.tidemark.coordinator.placement.PlacementLimits;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewPriority;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ViewPriority;
+import io.tidemark.plan.state.ViewCost;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;

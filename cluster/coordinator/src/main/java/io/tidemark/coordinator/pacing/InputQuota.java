@@ -2,8 +2,8 @@ package io.tidemark.coordinator.pacing;
 
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.tidemark.coordinator.pacing;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.BlockedInputs;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.FailureCause;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SourceFailure;
-import io.tidemark.plan.ThrottledViews;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.BlockedInputs;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.ThrottledViews;
+import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.state.FailureCause;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.RelationId;
 import java.time.Duration;

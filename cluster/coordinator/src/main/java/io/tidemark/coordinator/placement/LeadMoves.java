@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.placement;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Placement.Member;
 import io.tidemark.protocol.ShardPlacement;

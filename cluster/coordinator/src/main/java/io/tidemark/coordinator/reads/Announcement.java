@@ -3,7 +3,7 @@ package io.tidemark.coordinator.reads;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.Placements;
 import io.tidemark.coordinator.state.ReadableEpochs;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.Placement;

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.reads;
 
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;

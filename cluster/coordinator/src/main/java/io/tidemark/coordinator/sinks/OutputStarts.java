@@ -1,12 +1,12 @@
 package io.tidemark.coordinator.sinks;
 
-import io.tidemark.plan.BackupDefinition;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Sink;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Statement.ChangeBackup.Operation;
+import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Statement.ChangeBackup.Operation;
+import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.sinks;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Sink;
-import io.tidemark.plan.SinkProgress;
-import io.tidemark.plan.SinkProgress.Dropped;
-import io.tidemark.plan.SinkProgress.Span;
-import io.tidemark.plan.SinkProgress.Stop;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SinkProgress;
+import io.tidemark.plan.catalog.SinkProgress.Dropped;
+import io.tidemark.plan.catalog.SinkProgress.Span;
+import io.tidemark.plan.catalog.SinkProgress.Stop;
 import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;

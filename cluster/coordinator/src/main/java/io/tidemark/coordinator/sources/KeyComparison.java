@@ -3,7 +3,7 @@ package io.tidemark.coordinator.sources;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator.KeyPage;

@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.SourceGaps;
+import io.tidemark.plan.source.SourceGaps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.GapReport;
-import io.tidemark.plan.GapReport.Question;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.GapReport;
+import io.tidemark.plan.source.GapReport.Question;
 import io.tidemark.protocol.SourceProgress;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.plan.NeededRecords;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.protocol.SourceProgress;
 import java.util.Arrays;
 

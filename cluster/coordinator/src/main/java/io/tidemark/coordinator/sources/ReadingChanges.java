@@ -1,13 +1,13 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ColumnUses;
-import io.tidemark.plan.DecodingNotes;
-import io.tidemark.plan.LateEvents;
-import io.tidemark.plan.ReadingOption;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ColumnUses;
+import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.DecodingNotes;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.protocol.ReadingChange;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Column;

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.NeededRecords;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;

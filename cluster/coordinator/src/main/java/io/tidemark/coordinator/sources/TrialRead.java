@@ -2,9 +2,9 @@ package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.plan.NeededRecords;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
 import java.util.BitSet;

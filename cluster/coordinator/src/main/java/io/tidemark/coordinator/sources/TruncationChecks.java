@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.coordinator.builds.Coverage.Move;
-import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;

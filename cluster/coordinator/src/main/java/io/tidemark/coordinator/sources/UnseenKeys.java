@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.plan.KeyPrints;
-import io.tidemark.plan.RecordNote;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.KeyPrints;
+import io.tidemark.plan.source.RecordNote;
+import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;

@@ -2,10 +2,10 @@ package io.tidemark.coordinator.sources;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.RejectedOffsets.Cut;
-import io.tidemark.plan.RejectedOffsets.Tally;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets.Cut;
+import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.SourceMonitor.Sighting;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.runtime.Clock;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -1,9 +1,9 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,8 +2,8 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.types.NodeId;

@@ -2,15 +2,15 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogChanges;
-import io.tidemark.plan.CatalogGuard;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SourceGaps;
-import io.tidemark.plan.StagedTransaction;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.StagedTransaction;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.CatalogChanges;
+import io.tidemark.plan.ddl.CatalogGuard;
+import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;

@@ -3,11 +3,11 @@ package io.tidemark.coordinator.state;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.StoredGraph.TableCount;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.protocol.Placement;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.Compaction;

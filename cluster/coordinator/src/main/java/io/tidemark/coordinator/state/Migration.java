@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Defect;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -36,7 +36,7 @@ public interface Migration {
   /**
    * Returns a catalog in which the state that a source's misread events have reached is marked.
    *
-   * @param hasCounted tells that of each {@linkplain io.tidemark.plan.KeptState.Tables#owner owner}
+   * @param hasCounted tells that of each {@linkplain io.tidemark.plan.catalog.KeptState.Tables#owner owner}
    */
   Catalog mark(
       Relation.Source source,

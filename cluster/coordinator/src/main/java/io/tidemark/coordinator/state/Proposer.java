@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;

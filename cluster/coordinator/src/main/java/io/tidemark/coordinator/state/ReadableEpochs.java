@@ -2,10 +2,10 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.Timings;

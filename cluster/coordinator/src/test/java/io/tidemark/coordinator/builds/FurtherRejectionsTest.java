@@ -2,7 +2,7 @@ package io.tidemark.coordinator.builds;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

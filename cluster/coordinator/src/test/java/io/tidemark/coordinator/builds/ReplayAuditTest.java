@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.sources.RejectionLists;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.RejectedOffsets.Tally;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;

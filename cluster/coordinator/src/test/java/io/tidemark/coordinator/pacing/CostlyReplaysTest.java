@@ -3,7 +3,7 @@ package io.tidemark.coordinator.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.LoggedDdl;
-import io.tidemark.plan.ViewCost;
+import io.tidemark.plan.state.ViewCost;
 import io.tidemark.protocol.EpochPlan;
 import java.util.List;
 import java.util.Map;

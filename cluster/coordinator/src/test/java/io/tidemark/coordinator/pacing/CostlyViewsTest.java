@@ -2,12 +2,12 @@ package io.tidemark.coordinator.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewOptions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.ViewOptions;
+import io.tidemark.plan.state.ViewCost;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -3,11 +3,11 @@ package io.tidemark.coordinator.pacing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.FailureCause;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.FailureCause;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.RelationId;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package io.tidemark.coordinator.sinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SinkProgress;
-import io.tidemark.plan.SinkProgress.Span;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SinkProgress;
+import io.tidemark.plan.catalog.SinkProgress.Span;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,10 @@ package io.tidemark.coordinator.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.RejectedOffsets.Tally;
-import io.tidemark.plan.RejectedOffsets.Verdict;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets.Tally;
+import io.tidemark.plan.source.RejectedOffsets.Verdict;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;

@@ -2,9 +2,9 @@ package io.tidemark.coordinator.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.RejectedOffsets.Cut;
-import io.tidemark.plan.RejectedOffsets.Tally;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets.Cut;
+import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.protocol.SourceProgress;
 import java.util.List;
 import java.util.TreeMap;

@@ -6,9 +6,9 @@ import static io.tidemark.coordinator.state.LoggedDdl.table;
 import static io.tidemark.coordinator.state.LoggedDdl.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
 import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.SqlState;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.tidemark.coordinator.state;
 
-import static io.tidemark.plan.Statement.ObjectKind.TABLE;
+import static io.tidemark.plan.catalog.Statement.ObjectKind.TABLE;
 
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;

@@ -2,14 +2,14 @@ package io.tidemark.coordinator.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.RelationState;
-import io.tidemark.plan.RelationStates;
-import io.tidemark.plan.SourceFailure;
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewErrors;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationStates;
+import io.tidemark.plan.catalog.ViewErrors;
+import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;

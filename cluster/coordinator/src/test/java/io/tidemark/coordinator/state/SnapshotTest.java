@@ -4,11 +4,11 @@ import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.table;
 import static io.tidemark.coordinator.state.LoggedDdl.view;
-import static io.tidemark.plan.Statement.ObjectKind.TABLE;
+import static io.tidemark.plan.catalog.Statement.ObjectKind.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.runtime.codec.Codec;
 import java.util.List;

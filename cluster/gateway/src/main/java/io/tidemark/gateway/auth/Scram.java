@@ -5,7 +5,7 @@ import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256_PLUS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
-import io.tidemark.plan.Password;
+import io.tidemark.plan.rights.Password;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.nio.ByteBuffer;

@@ -3,7 +3,7 @@ package io.tidemark.gateway.auth;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.tidemark.plan.Password;
+import io.tidemark.plan.rights.Password;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;

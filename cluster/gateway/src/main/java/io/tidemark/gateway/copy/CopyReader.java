@@ -1,6 +1,6 @@
 package io.tidemark.gateway.copy;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

@@ -3,10 +3,10 @@ package io.tidemark.gateway.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;

@@ -2,7 +2,7 @@ package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 
 /** Runs CREATE, ALTER and DROP. Among other statements, they are put off until the commit. */
 final class Definitions {

@@ -2,11 +2,11 @@ package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Principal;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.User;
 import io.tidemark.router.Cluster;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -1,6 +1,6 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.write.Reservation;
 import io.tidemark.router.Cluster;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.planning.Plan;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogSchema;
-import io.tidemark.plan.Grants;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.postgres.CatalogRows;
+import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.rights.User;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.SharedResult;

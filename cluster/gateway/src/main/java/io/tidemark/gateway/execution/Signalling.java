@@ -1,7 +1,7 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.query.Step;
 import io.tidemark.router.Cluster;
 import io.tidemark.types.Batch;

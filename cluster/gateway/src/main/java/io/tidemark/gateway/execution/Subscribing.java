@@ -10,7 +10,7 @@ import io.tidemark.gateway.subscribe.Subscription;
 import io.tidemark.gateway.subscribe.SubscriptionRequest;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.Step;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;

@@ -1,13 +1,13 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Grants;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.rights.Grants;
 import io.tidemark.query.planning.Explanations;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.bind.BoundStatement;

@@ -2,8 +2,8 @@ package io.tidemark.gateway.planning;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.SharedWork;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.sql.bind.BoundStatement;

@@ -1,6 +1,6 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.SessionRow;
+import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.sql.syntax.Secrets;
 import java.net.InetSocketAddress;
 import java.time.Instant;

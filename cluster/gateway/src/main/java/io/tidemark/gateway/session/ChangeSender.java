@@ -1,7 +1,7 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.Principal;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

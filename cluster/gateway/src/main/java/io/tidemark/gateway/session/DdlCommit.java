@@ -1,8 +1,8 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.plan.Principal;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import java.time.Duration;

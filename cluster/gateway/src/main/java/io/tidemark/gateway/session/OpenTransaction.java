@@ -3,8 +3,8 @@ package io.tidemark.gateway.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;

@@ -1,14 +1,14 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.planning.Plan;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Principal;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
-import io.tidemark.plan.Upserts;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.plan.rights.User;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -67,7 +67,7 @@ public final class PendingDdl {
             .flatMap(step -> step.ddl().userNames().stream())
             .distinct()
             .flatMap(name -> committed.user(name).stream())
-            .map(User::principal)
+            .map(Principal::of)
             .toList();
     return new Statement.Steps(token, steps, writes, null, users);
   }

@@ -3,7 +3,7 @@ package io.tidemark.gateway.session;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.subscribe.Subscriptions;
-import io.tidemark.plan.Principal;
+import io.tidemark.plan.catalog.Principal;
 import io.tidemark.protocol.Command;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.write.WaitingPins;

@@ -7,7 +7,7 @@ import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.gateway.planning.TransactionTexts;
-import io.tidemark.plan.Principal;
+import io.tidemark.plan.catalog.Principal;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;

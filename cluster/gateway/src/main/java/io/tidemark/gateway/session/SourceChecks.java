@@ -2,8 +2,8 @@ package io.tidemark.gateway.session;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;

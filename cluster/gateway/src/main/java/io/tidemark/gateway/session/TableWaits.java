@@ -2,11 +2,11 @@ package io.tidemark.gateway.session;
 
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.RelationState;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -112,7 +112,7 @@ public final class TableWaits {
     return table != null
         && snapshot.errors().stream()
             .anyMatch(error ->
-                error.holdsSources(snapshot.catalog())
+                error.holdsSources(snapshot.catalog()::mayLeaveBehind)
                     && feeds(table, List.of(error.view()), snapshot.catalog()));
   }
 

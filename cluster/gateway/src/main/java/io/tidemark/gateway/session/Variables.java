@@ -1,6 +1,6 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -3,8 +3,8 @@ package io.tidemark.gateway.subscribe;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 import io.tidemark.query.write.WaitingPins;

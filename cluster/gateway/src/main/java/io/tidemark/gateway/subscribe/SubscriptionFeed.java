@@ -2,8 +2,8 @@ package io.tidemark.gateway.subscribe;
 
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -7,7 +7,7 @@ import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.RecentValues;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;

@@ -8,7 +8,7 @@ import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.Step;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.types.SqlException;

@@ -11,8 +11,8 @@ import io.tidemark.gateway.auth.WrongPasswords;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
-import io.tidemark.plan.Principal;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.rights.User;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
@@ -113,7 +113,7 @@ final class Login {
 
   /** Returns the user whose password was checked, once the session is granted. */
   Principal principal() {
-    return ClientFutures.result(requireNonNull(user)).orElseThrow().principal();
+    return Principal.of(ClientFutures.result(requireNonNull(user)).orElseThrow());
   }
 
   private void encrypt(boolean tls) {

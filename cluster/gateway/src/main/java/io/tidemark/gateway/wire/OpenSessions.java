@@ -1,8 +1,8 @@
 package io.tidemark.gateway.wire;
 
 import io.netty.channel.EventLoop;
-import io.tidemark.plan.SessionOrder;
-import io.tidemark.plan.SessionRow;
+import io.tidemark.plan.rights.SessionOrder;
+import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.router.Cluster;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

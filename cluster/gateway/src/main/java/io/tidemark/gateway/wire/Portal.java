@@ -6,7 +6,7 @@ import io.tidemark.gateway.session.Activity;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;

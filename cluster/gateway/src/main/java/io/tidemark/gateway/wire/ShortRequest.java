@@ -8,7 +8,7 @@ import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
 import io.tidemark.gateway.session.Prepared;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
 import java.util.List;

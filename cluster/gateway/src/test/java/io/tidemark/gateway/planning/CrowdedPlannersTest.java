@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Planners;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,7 +3,7 @@ package io.tidemark.gateway.planning;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Capacity;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.sql.Fingerprint;
 import io.tidemark.sql.Literals;
 import io.tidemark.types.MemoryPool;

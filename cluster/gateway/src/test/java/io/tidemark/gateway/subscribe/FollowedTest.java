@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.runtime.CpuBudget;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.sql.ParsedStatement;

@@ -2,7 +2,7 @@ package io.tidemark.gateway.subscribe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Map;

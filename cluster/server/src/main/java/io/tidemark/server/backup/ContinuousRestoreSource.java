@@ -2,7 +2,7 @@ package io.tidemark.server.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupManifest.Point;

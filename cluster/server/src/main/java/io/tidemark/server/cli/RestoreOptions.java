@@ -2,7 +2,7 @@ package io.tidemark.server.cli;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.BackupFolder;

@@ -6,7 +6,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.tidemark.gateway.auth.Security;
-import io.tidemark.plan.Password;
+import io.tidemark.plan.rights.Password;
 import io.tidemark.runtime.net.PeerTls;
 import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.server.CommandFailure;

@@ -2,7 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.consensus.wire.Envelope;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CostReport;

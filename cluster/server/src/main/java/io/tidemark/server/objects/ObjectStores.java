@@ -2,7 +2,7 @@ package io.tidemark.server.objects;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.runtime.ObjectStore;
 import java.nio.file.Path;
 import java.util.List;

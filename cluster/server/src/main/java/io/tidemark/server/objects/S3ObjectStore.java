@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
-import io.tidemark.plan.BackupDefinition;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import java.io.ByteArrayInputStream;

@@ -3,7 +3,7 @@ package io.tidemark.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.restart.Loss;
-import io.tidemark.plan.SessionOrder;
+import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;

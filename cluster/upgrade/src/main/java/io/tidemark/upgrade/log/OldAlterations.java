@@ -1,9 +1,9 @@
 package io.tidemark.upgrade.log;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import java.util.stream.Stream;
 
 /** Adds columns. Relations keep their ids, and so their rows and their state. */

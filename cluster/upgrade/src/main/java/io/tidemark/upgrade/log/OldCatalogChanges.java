@@ -1,12 +1,12 @@
 package io.tidemark.upgrade.log;
 
 import io.tidemark.coordinator.state.LogFormat;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Statement.ObjectKind;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Statement.ObjectKind;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -112,7 +112,7 @@ final class OldCatalogChanges {
     // Only a new build revives a view that has stopped.
     if (replace.repeats()
         && catalog.find(old).isPresent()
-        && ViewError.withSuspensions(errors, catalog).stream()
+        && ViewError.withSuspensions(errors, catalog.suspended()).stream()
             .noneMatch(
                 error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
       return catalog;

@@ -3,10 +3,10 @@ package io.tidemark.upgrade.log;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.state.LogFormat;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Footprint;
-import io.tidemark.plan.StagedTransaction;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

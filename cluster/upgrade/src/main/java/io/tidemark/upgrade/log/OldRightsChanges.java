@@ -1,13 +1,13 @@
 package io.tidemark.upgrade.log;
 
 import io.tidemark.coordinator.state.LogFormat;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Grants;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement.ChangeRights;
-import io.tidemark.plan.Statement.ObjectKind;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement.ChangeRights;
+import io.tidemark.plan.catalog.Statement.ObjectKind;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -1,17 +1,17 @@
 package io.tidemark.upgrade.log;
 
-import static io.tidemark.plan.Statement.Step.ABSENT;
+import static io.tidemark.plan.catalog.Statement.Step.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.state.LogFormat;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Definition;
-import io.tidemark.plan.Footprint;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.StagedTransaction;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.StagedTransaction;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -2,10 +2,10 @@ package io.tidemark.upgrade.log;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Statement.ChangeUser.Verb;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Statement.ChangeUser.Verb;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 

@@ -1,6 +1,6 @@
 package io.tidemark.worker.context;
 
-import io.tidemark.plan.ViewWork;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;

@@ -3,7 +3,7 @@ package io.tidemark.worker.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
-import io.tidemark.plan.Catalog;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;

@@ -2,8 +2,8 @@ package io.tidemark.worker.epochs;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.ViewWork;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.storage.Delta;
 import io.tidemark.storage.Shard;

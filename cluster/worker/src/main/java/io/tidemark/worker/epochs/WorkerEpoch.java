@@ -1,11 +1,11 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SinkProgress;
-import io.tidemark.plan.ViewCost;
-import io.tidemark.plan.ViewError;
-import io.tidemark.plan.ViewWork;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SinkProgress;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.ViewCost;
+import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.ToCoordinator;

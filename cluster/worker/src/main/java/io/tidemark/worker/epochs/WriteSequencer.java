@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.pipeline.RowCost;
-import io.tidemark.plan.BlockedInputs;
-import io.tidemark.plan.Build;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.BlockedInputs;
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;

@@ -1,7 +1,7 @@
 package io.tidemark.worker.sources;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.plan.LateEvents;
+import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;

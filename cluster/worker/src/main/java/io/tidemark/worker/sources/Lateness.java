@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.pipeline.RowPicker;
-import io.tidemark.plan.LateEvents;
-import io.tidemark.plan.RejectedOffsets;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.WantedColumns;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.Lookback;
 import io.tidemark.protocol.TimedVerdicts;

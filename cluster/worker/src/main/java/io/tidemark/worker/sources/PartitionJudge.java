@@ -1,6 +1,6 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.protocol.Lookback;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.WatermarkPlan;

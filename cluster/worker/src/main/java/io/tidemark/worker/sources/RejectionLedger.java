@@ -1,6 +1,6 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ReplayAudit;
 import io.tidemark.types.RelationId;

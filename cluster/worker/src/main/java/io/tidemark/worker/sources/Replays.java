@@ -1,7 +1,7 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.RelationId;
 import java.nio.LongBuffer;

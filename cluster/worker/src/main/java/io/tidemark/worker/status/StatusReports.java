@@ -1,6 +1,6 @@
 package io.tidemark.worker.status;
 
-import io.tidemark.plan.ViewWork;
+import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.KnownHistory;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReplicaDigest;

@@ -3,10 +3,10 @@ package io.tidemark.worker.sources;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.ManualClock;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.NeededRecords;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.types.Column;

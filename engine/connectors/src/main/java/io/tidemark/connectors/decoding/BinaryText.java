@@ -1,7 +1,7 @@
 package io.tidemark.connectors.decoding;
 
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.plan.ReadingOption;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Base64;

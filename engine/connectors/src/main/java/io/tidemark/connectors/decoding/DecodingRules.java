@@ -1,10 +1,10 @@
 package io.tidemark.connectors.decoding;
 
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.plan.ColumnDefault;
-import io.tidemark.plan.ReadingOption;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.decoding;
 
-import io.tidemark.plan.FieldNames;
+import io.tidemark.plan.source.FieldNames;
 import io.tidemark.types.Column;
 import java.util.HashMap;
 import java.util.List;

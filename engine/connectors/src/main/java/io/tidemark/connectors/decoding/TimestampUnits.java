@@ -3,7 +3,7 @@ package io.tidemark.connectors.decoding;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.plan.ReadingOption;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.json;
 
-import static io.tidemark.plan.ChangePosition.UNKNOWN;
+import static io.tidemark.plan.source.ChangePosition.UNKNOWN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.source.ChangePosition;
 import io.tidemark.types.codec.Hashing;
 import java.util.HashMap;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.json.JsonValue.Envelope;
-import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.source.ChangePosition;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;

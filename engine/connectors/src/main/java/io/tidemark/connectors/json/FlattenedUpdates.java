@@ -4,7 +4,7 @@ import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.JsonValue.Envelope;
-import io.tidemark.plan.UnsentValues;
+import io.tidemark.plan.source.UnsentValues;
 import io.tidemark.types.Column;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import io.tidemark.connectors.json.JsonValue.Envelope;
-import io.tidemark.plan.OtherFields;
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.source.OtherFields;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;

@@ -3,7 +3,7 @@ package io.tidemark.connectors.json;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.json.JsonValue.Envelope;
-import io.tidemark.plan.IdType;
+import io.tidemark.plan.source.IdType;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Utf8;

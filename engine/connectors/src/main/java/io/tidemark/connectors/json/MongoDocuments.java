@@ -3,7 +3,7 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.decoding.DecodingRules;
-import io.tidemark.plan.IdType;
+import io.tidemark.plan.source.IdType;
 import io.tidemark.types.Column;
 import io.tidemark.types.JsonParser;
 import io.tidemark.types.SqlType;

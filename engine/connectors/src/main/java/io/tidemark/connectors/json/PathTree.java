@@ -1,6 +1,6 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.OnDoubt;
-import io.tidemark.plan.UnsentValues;
+import io.tidemark.plan.source.UnsentValues;
 import io.tidemark.types.Column;
 import java.util.BitSet;
 import java.util.List;

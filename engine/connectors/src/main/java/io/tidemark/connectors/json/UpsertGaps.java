@@ -1,6 +1,6 @@
 package io.tidemark.connectors.json;
 
-import io.tidemark.plan.OtherFields;
+import io.tidemark.plan.source.OtherFields;
 import java.util.BitSet;
 import java.util.List;
 

@@ -6,7 +6,7 @@ import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.TimestampCounts;
 import io.tidemark.connectors.decoding.TimestampUnits;
-import io.tidemark.plan.ReadingOption;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Decimals;
 import io.tidemark.types.InputLimit;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param decimalsAreText whether Debezium is said to send decimals as text, and not in base64
  * @param knowsAnyEnvelope whether an event may be rejected for the columns in an unknown field
  * @param droppedLargeValue set once {@link #noteDefaultFor} has met one, by any decoder of a reader
- * @param readNumberAsDate set likewise; see {@link io.tidemark.plan.DecodingNotes}
+ * @param readNumberAsDate set likewise; see {@link io.tidemark.plan.source.DecodingNotes}
  * @param counts how the column at hand reads such a count, or null if the source does not say
  * @param isLenient whether the column at hand takes each value as it stands, as older releases did
  */

@@ -13,7 +13,7 @@ import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.kafka.gaps.GapSurvey;
 import io.tidemark.connectors.kafka.gaps.HoleFinder;
 import io.tidemark.connectors.kafka.gaps.Moment;
-import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.source.SourceFailure;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;

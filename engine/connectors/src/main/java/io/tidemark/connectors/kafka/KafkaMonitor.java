@@ -13,7 +13,7 @@ import io.tidemark.connectors.kafka.client.TopicLink.Layout;
 import io.tidemark.connectors.kafka.client.TopicQuestions;
 import io.tidemark.connectors.kafka.client.TopicQuestions.Offsets;
 import io.tidemark.connectors.kafka.gaps.TailWatch;
-import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -13,7 +13,7 @@ import io.tidemark.connectors.kafka.gaps.Continuity;
 import io.tidemark.connectors.kafka.gaps.FenceSearch;
 import io.tidemark.connectors.kafka.gaps.GapSurvey;
 import io.tidemark.connectors.kafka.gaps.Moment;
-import io.tidemark.plan.GapReport;
+import io.tidemark.plan.source.GapReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
-import io.tidemark.plan.GapReport;
+import io.tidemark.plan.source.GapReport;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;

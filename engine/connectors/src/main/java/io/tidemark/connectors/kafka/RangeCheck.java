@@ -5,7 +5,7 @@ import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.client.TopicLink;
 import io.tidemark.connectors.kafka.client.TopicLink.Layout;
 import io.tidemark.connectors.kafka.client.TopicQuestions;
-import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.source.SourceFailure;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -6,7 +6,7 @@ import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.protobuf.MessageType.Field;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.UnreadableRecord;
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.records;
 
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.plan.EventOffset;
+import io.tidemark.plan.source.EventOffset;
 import java.util.Set;
 
 /**

@@ -9,7 +9,7 @@ import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.kafka.batch.RecordRun;
-import io.tidemark.plan.RejectedOffsets;
+import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.types.Batch;
 import java.util.Arrays;
 import java.util.HashSet;

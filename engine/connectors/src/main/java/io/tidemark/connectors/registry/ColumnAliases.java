@@ -1,8 +1,8 @@
 package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.plan.ColumnDefault;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;

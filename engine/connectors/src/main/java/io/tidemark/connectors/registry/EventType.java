@@ -2,7 +2,7 @@ package io.tidemark.connectors.registry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.source.UnfilledColumn;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.connectors.registry.SchemaLanguage.Subject;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.source.UnfilledColumn;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

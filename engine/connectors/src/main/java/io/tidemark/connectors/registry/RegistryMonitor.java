@@ -1,7 +1,7 @@
 package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.SortedMap;

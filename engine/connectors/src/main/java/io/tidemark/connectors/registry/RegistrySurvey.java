@@ -2,7 +2,8 @@ package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ public final class RegistrySurvey<S> implements SchemaSurvey {
   /**
    * Makes a survey, which asks nothing yet.
    *
-   * @param isReviewed whether the source has a {@link io.tidemark.plan.SchemaReview}
+   * @param isReviewed whether the source has a {@link io.tidemark.plan.catalog.SchemaReview}
    */
   public RegistrySurvey(
       SchemaRegistry registry,

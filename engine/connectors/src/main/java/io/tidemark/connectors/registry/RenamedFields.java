@@ -1,8 +1,8 @@
 package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.plan.OtherFields;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.OtherFields;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;

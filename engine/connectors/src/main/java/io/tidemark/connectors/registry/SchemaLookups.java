@@ -1,7 +1,7 @@
 package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.registry.Framed.SchemaId;
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.registry;
 
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.source.UnfilledColumn;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -3,7 +3,7 @@ package io.tidemark.connectors.sink;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.avro.AvroRows;
 import io.tidemark.connectors.registry.SchemaRegistry;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.Vector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

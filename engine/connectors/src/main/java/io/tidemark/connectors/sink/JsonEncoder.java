@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.avro.AvroToJson;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.DecimalVector;

@@ -7,7 +7,7 @@ import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.kafka.client.BlockingRequests;
 import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.registry.SchemaRegistry;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
-import io.tidemark.plan.SinkProgress.Identity;
+import io.tidemark.plan.catalog.SinkProgress.Identity;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;

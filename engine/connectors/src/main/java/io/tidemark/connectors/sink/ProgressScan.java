@@ -1,6 +1,6 @@
 package io.tidemark.connectors.sink;
 
-import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.catalog.SinkProgress;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

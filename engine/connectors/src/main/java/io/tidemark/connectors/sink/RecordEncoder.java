@@ -1,7 +1,7 @@
 package io.tidemark.connectors.sink;
 
 import io.tidemark.connectors.SinkTarget.Changes;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.Vector;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.sink;
 
 import io.tidemark.connectors.SinkFailure;
-import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.catalog.SinkProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

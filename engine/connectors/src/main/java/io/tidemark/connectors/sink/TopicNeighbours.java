@@ -1,7 +1,7 @@
 package io.tidemark.connectors.sink;
 
-import io.tidemark.plan.Sink;
-import io.tidemark.plan.SinkProgress.Identity;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SinkProgress.Identity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

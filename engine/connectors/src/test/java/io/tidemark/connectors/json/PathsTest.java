@@ -3,8 +3,8 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.WantedColumns;
-import io.tidemark.plan.WantedColumns.Path;
+import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.plan.source.WantedColumns.Path;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.Json;

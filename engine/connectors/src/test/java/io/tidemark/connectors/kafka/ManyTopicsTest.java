@@ -7,7 +7,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.TestTopic;
 import io.tidemark.connectors.kafka.client.LoopbackBroker;
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Batch;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -11,7 +11,7 @@ import io.tidemark.connectors.kafka.client.Addresses;
 import io.tidemark.connectors.kafka.client.Connections;
 import io.tidemark.connectors.kafka.client.LoopbackBroker;
 import io.tidemark.connectors.registry.UnfilledNotes;
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.source.WantedColumns;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

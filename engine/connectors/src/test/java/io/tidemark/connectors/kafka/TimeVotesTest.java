@@ -13,7 +13,7 @@ import io.tidemark.connectors.kafka.gaps.Moment;
 import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.connectors.records.RecordDecoder;
 import io.tidemark.fakes.ManualClock;
-import io.tidemark.plan.GapReport;
+import io.tidemark.plan.source.GapReport;
 import io.tidemark.types.Batch;
 import io.tidemark.types.MemoryPool;
 import java.nio.ByteBuffer;

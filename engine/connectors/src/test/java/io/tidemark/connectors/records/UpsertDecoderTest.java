@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlType;

@@ -7,7 +7,7 @@ import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.protobuf.ProtobufLanguage;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
-import io.tidemark.plan.UnfilledColumn;
+import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.SliceWriter;
 import io.tidemark.connectors.TestTopic;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.TcpProxy;

@@ -3,7 +3,7 @@ package io.tidemark.connectors.sink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.MockProducer;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.SinkTarget.SliceWriter;
 import io.tidemark.connectors.TestTopic;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.testkit.TcpProxy;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

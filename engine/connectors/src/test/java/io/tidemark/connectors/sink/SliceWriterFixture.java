@@ -4,7 +4,7 @@ import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.SinkTarget.SliceWriter;
 import io.tidemark.connectors.TestTopic;
-import io.tidemark.plan.Sink;
+import io.tidemark.plan.catalog.Sink;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.types.Column;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.aggregate;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
 
 /** How a view reads the groups in which rows have failed. */
 public enum FailedGroups {

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.budget;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.tidemark.plan.CatchUp;
+import io.tidemark.plan.state.CatchUp;
 import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.bytes;
 
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;

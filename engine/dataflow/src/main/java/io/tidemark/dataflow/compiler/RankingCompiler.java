@@ -13,8 +13,8 @@ import io.tidemark.dataflow.topn.ListedTopN;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
 import java.util.List;
 import java.util.Optional;
 

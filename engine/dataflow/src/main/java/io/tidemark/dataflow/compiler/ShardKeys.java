@@ -4,9 +4,9 @@ import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.ViewOptions;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.types.SqlType;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.compiler;
 
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.LateEvents;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.util.Optional;

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.compiler;
 
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.TableId;
 import java.util.HashMap;
 import java.util.List;

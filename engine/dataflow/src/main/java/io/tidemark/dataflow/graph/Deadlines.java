@@ -3,7 +3,7 @@ package io.tidemark.dataflow.graph;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.time.ClockInverse;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Timestamps;

@@ -3,7 +3,7 @@ package io.tidemark.dataflow.graph;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.ViewTerms;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;

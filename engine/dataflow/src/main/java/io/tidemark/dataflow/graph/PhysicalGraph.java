@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.plan.KeptState;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.runtime.codec.Stored;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.graph;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.TableId;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.held.HeldChanges;
 import io.tidemark.dataflow.scratch.Lag;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;

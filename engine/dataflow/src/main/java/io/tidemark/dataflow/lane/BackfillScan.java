@@ -9,7 +9,7 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.runner.NodeRunner;
 import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.schedule.Route;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.ScanOrder;

@@ -6,9 +6,9 @@ import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.scratch.ScratchBudget;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.WantedColumns;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.List;
@@ -60,7 +60,7 @@ public final class DataflowPlan {
   /**
    * Plans all views, whose bursts of output are paced by a clock.
    *
-   * @param paced see {@link io.tidemark.plan.ThrottledViews#storing}
+   * @param paced see {@link io.tidemark.plan.catalog.ThrottledViews#storing}
    * @param earlier the plan of the epoch before, whose views then cost next to nothing to plan
    *     again
    */

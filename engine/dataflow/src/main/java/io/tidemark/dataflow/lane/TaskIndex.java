@@ -5,7 +5,7 @@ import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.tidemark.dataflow.lane;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.plan.AggregateCall;
-import io.tidemark.plan.Evidence;
+import io.tidemark.plan.state.Evidence;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DoubleVector;

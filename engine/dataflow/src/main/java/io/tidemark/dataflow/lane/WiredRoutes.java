@@ -10,7 +10,7 @@ import io.tidemark.dataflow.runner.ActiveRoutes;
 import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.schedule.Route;
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.layout;
 
 import io.tidemark.dataflow.exchange.Distribution;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

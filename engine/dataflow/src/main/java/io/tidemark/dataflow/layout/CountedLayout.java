@@ -2,9 +2,9 @@ package io.tidemark.dataflow.layout;
 
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Distribution;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

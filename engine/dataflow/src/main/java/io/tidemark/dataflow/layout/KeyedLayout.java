@@ -2,8 +2,8 @@ package io.tidemark.dataflow.layout;
 
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.bytes.RowFormat;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

@@ -4,7 +4,7 @@ import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.topn.ListReader;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.plan.EventNotes;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.state.EventNotes;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.layout;
 
-import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.source.RecordNote;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import org.jspecify.annotations.Nullable;

@@ -2,10 +2,10 @@ package io.tidemark.dataflow.layout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.ColumnDefault;
-import io.tidemark.plan.OtherFields;
-import io.tidemark.plan.RecordNote;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.OtherFields;
+import io.tidemark.plan.source.RecordNote;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.BitSet;

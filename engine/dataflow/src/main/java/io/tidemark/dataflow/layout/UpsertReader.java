@@ -3,7 +3,7 @@ package io.tidemark.dataflow.layout;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.RowPicker;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;

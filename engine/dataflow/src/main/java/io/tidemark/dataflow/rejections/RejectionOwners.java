@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

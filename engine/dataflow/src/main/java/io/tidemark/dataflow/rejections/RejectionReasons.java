@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.rejections;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;

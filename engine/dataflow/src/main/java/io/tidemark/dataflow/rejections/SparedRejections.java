@@ -3,7 +3,7 @@ package io.tidemark.dataflow.rejections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

@@ -7,9 +7,9 @@ import io.tidemark.dataflow.rewrite.EagerAggregation;
 import io.tidemark.dataflow.rewrite.KeptRows;
 import io.tidemark.dataflow.rewrite.UniqueKeys;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
 import java.util.ArrayList;
 import java.util.List;
 

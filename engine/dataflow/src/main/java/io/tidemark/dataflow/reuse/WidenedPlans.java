@@ -2,10 +2,10 @@ package io.tidemark.dataflow.reuse;
 
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.plan.AggregateCall;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Widenings;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Deadlines;
 import io.tidemark.dataflow.graph.Finality;
 import io.tidemark.dataflow.scratch.Lag;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;

@@ -3,9 +3,9 @@ package io.tidemark.dataflow.runner;
 import static io.tidemark.dataflow.layout.RowReader.FailedRow.shortened;
 
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.plan.CostlyRetractions;
-import io.tidemark.plan.EventNotes;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.CostlyRetractions;
+import io.tidemark.plan.state.EventNotes;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

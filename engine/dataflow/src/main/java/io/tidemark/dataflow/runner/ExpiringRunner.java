@@ -10,7 +10,7 @@ import io.tidemark.dataflow.time.RowTimerTable;
 import io.tidemark.dataflow.time.TimedChanges;
 import io.tidemark.dataflow.time.TimerTable;
 import io.tidemark.dataflow.time.Timetable;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;

@@ -5,7 +5,7 @@ import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
-import io.tidemark.plan.LateEvents;
+import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;

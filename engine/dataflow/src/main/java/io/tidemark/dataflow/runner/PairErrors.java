@@ -2,7 +2,7 @@ package io.tidemark.dataflow.runner;
 
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.join.JoinOperator;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;

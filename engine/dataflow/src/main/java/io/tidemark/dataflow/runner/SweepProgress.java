@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.runner;
 
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.schedule;
 
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.WantedColumns.Path;
+import io.tidemark.plan.source.WantedColumns.Path;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;

@@ -10,13 +10,13 @@ import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.StoppedOperators;
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Placeholders;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.WantedColumns;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Placeholders;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -162,7 +162,7 @@ public final class StageSchedule {
   /**
    * Makes a schedule that compiles only the views that differ from an earlier one's.
    *
-   * @param paced see {@link io.tidemark.plan.ThrottledViews#storing}
+   * @param paced see {@link io.tidemark.plan.catalog.ThrottledViews#storing}
    */
   public StageSchedule(
       Catalog catalog,

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;

@@ -3,7 +3,7 @@ package io.tidemark.dataflow.sink;
 import io.tidemark.dataflow.bytes.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;

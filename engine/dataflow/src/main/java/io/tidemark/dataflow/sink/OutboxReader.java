@@ -2,8 +2,8 @@ package io.tidemark.dataflow.sink;
 
 import io.tidemark.dataflow.bytes.Counts;
 import io.tidemark.dataflow.exchange.Records;
-import io.tidemark.plan.Sink;
-import io.tidemark.plan.SinkProgress;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;

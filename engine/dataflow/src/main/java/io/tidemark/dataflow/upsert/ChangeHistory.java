@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.upsert;
 
-import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.source.ChangePosition;
 import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.upsert;
 
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.upsert;
 
-import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.source.ChangePosition;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.upsert;
 
-import io.tidemark.plan.IdType;
-import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.source.IdType;
+import io.tidemark.plan.source.RecordNote;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

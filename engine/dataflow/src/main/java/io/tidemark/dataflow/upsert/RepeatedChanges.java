@@ -3,8 +3,8 @@ package io.tidemark.dataflow.upsert;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.upsert.ChangeHistory.Fact;
-import io.tidemark.plan.ChangePosition;
-import io.tidemark.plan.RecordNote;
+import io.tidemark.plan.source.ChangePosition;
+import io.tidemark.plan.source.RecordNote;
 import org.jspecify.annotations.Nullable;
 
 /**

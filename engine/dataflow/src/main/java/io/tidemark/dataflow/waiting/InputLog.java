@@ -4,7 +4,7 @@ import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.schedule.Route;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;

@@ -14,7 +14,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;

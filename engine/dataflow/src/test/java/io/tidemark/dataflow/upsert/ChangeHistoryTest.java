@@ -2,7 +2,7 @@ package io.tidemark.dataflow.upsert;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.ChangePosition;
+import io.tidemark.plan.source.ChangePosition;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

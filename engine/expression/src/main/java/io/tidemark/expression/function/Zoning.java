@@ -7,8 +7,8 @@ import static io.tidemark.types.SqlType.TIMESTAMPTZ;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.expression.function.kernel.Coercions;
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.types.Interval;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.SqlType;

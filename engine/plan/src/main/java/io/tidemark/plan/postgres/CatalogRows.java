@@ -2,12 +2,12 @@ package io.tidemark.plan.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogSchema;
-import io.tidemark.plan.Grants;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;

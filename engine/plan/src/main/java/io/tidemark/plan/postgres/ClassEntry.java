@@ -1,10 +1,10 @@
 package io.tidemark.plan.postgres;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogSchema;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.SystemRelations;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.types.Column;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.tidemark.query.operator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.ShardAccess;

@@ -1,6 +1,6 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;

@@ -1,9 +1,9 @@
 package io.tidemark.query.planning;
 
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.Step;
 import io.tidemark.query.operator.Futures;

@@ -2,9 +2,9 @@ package io.tidemark.query.planning;
 
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.operator.Shape;

@@ -1,9 +1,9 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.operator.Escalation;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.Grouper;

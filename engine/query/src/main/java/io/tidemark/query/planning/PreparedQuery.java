@@ -1,8 +1,8 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.read.JointRun;

@@ -1,10 +1,10 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.SkippedRows;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.tidemark.query.planning;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.RelationId;
 import java.util.HashMap;
 import java.util.IdentityHashMap;

@@ -1,7 +1,7 @@
 package io.tidemark.query.planning;
 
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.operator.Profile;
 import io.tidemark.query.operator.RowSource;
 import io.tidemark.query.read.KeyPart;

@@ -3,7 +3,7 @@ package io.tidemark.query.planning;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.types.SqlType;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.PartialPipeline;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.OperatorContext;
 import io.tidemark.query.operator.RowTest;

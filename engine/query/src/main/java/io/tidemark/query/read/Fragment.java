@@ -1,8 +1,8 @@
 package io.tidemark.query.read;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.query.operator.Grouper;
 import io.tidemark.query.operator.Shape;
 import java.util.BitSet;

@@ -3,7 +3,7 @@ package io.tidemark.query.write;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.operator.Shape;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.types.Batch;

@@ -2,9 +2,9 @@ package io.tidemark.query.write;
 
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.planning.PlannedQuery;

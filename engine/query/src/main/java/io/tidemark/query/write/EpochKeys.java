@@ -1,8 +1,8 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.planning.PlannedQuery;

@@ -9,7 +9,7 @@ import io.tidemark.expression.Condition;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.RowSource;

@@ -1,9 +1,9 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.planning.PlannedQuery;
 import io.tidemark.query.planning.PreparedQuery;

@@ -2,7 +2,7 @@ package io.tidemark.query.write;
 
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.plan.OnConflict;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;
 import io.tidemark.runtime.codec.Codec;

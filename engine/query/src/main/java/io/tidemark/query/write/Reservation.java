@@ -1,6 +1,6 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.wire.RequestKind;

@@ -1,7 +1,7 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.operator.Bindings;

@@ -1,7 +1,7 @@
 package io.tidemark.query.write;
 
 import io.tidemark.expression.Evaluator;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.operator.RowBuffer;
 import io.tidemark.query.operator.Shape;

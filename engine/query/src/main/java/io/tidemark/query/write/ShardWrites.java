@@ -2,7 +2,7 @@ package io.tidemark.query.write;
 
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.RowWriter;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;

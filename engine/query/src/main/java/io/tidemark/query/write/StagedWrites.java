@@ -1,7 +1,7 @@
 package io.tidemark.query.write;
 
-import io.tidemark.plan.PriorVersion;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.state.PriorVersion;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;

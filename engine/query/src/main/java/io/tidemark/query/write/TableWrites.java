@@ -2,7 +2,7 @@ package io.tidemark.query.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;

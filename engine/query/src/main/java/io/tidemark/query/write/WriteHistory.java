@@ -1,7 +1,7 @@
 package io.tidemark.query.write;
 
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.WriteTarget;
 import io.tidemark.query.wire.WireReader;
 import io.tidemark.query.wire.WireWriter;

@@ -2,7 +2,7 @@ package io.tidemark.query.write;
 
 import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.layout.StoredLayout;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Hashing;
 import java.util.Arrays;

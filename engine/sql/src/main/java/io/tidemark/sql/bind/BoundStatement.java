@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlType;
 import java.util.List;
 

@@ -10,10 +10,10 @@ import static io.tidemark.sql.bind.Terms.texts;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogSchema;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.TypeContext;
 import io.tidemark.sql.logical.Exprs;

@@ -1,11 +1,11 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Definition;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;

@@ -1,6 +1,6 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;

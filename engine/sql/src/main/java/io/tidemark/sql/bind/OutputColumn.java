@@ -2,7 +2,7 @@ package io.tidemark.sql.bind;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.tidemark.plan.AggregateCall;
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.WindowCall;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.logical.LogicalNode.Order;
 import io.tidemark.types.SqlType;
 import java.util.ArrayList;

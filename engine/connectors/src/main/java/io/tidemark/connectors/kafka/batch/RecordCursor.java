@@ -32,10 +32,10 @@ public final class RecordCursor {
   /** Whether the source is known to have accepted the record before. */
   public boolean wasCounted;
 
-  /** See {@link io.tidemark.plan.Upserts#WHOLE_SINCE_MILLIS}. */
+  /** See {@link io.tidemark.plan.catalog.Upserts#WHOLE_SINCE_MILLIS}. */
   public long wholeSinceMillis = Long.MIN_VALUE;
 
-  /** See {@link io.tidemark.plan.Upserts#WRITTEN_AFTER_MILLIS}. */
+  /** See {@link io.tidemark.plan.catalog.Upserts#WRITTEN_AFTER_MILLIS}. */
   public long writtenAfterMillis;
 
   /** The record in the log, if this is a rewritten copy of it. */

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.kafka.batch;
 
-import io.tidemark.plan.EventOffset;
-import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.source.EventOffset;
+import io.tidemark.plan.source.SourceFailure;
 import org.jspecify.annotations.Nullable;
 
 /** Says why reading cannot go on without skipping or repeating events. */

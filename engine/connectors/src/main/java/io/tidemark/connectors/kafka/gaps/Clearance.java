@@ -1,8 +1,8 @@
 package io.tidemark.connectors.kafka.gaps;
 
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
-import io.tidemark.plan.GapReport;
-import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.source.GapReport;
+import io.tidemark.plan.source.LogHoles;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

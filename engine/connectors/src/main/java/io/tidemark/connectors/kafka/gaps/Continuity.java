@@ -4,7 +4,7 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.Marks;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
-import io.tidemark.plan.SourceFailure;
+import io.tidemark.plan.source.SourceFailure;
 import java.util.Optional;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.tidemark.connectors.kafka.gaps;
 
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
-import io.tidemark.plan.LogHoles;
-import io.tidemark.plan.LogHoles.FirstRead;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.LogHoles.FirstRead;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tidemark.connectors.kafka.gaps;
 
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
-import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.source.LogHoles;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

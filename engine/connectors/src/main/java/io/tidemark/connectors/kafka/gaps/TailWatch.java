@@ -5,7 +5,7 @@ import io.tidemark.connectors.kafka.batch.Marks;
 import io.tidemark.connectors.kafka.client.TopicLink;
 import io.tidemark.connectors.kafka.client.TopicLink.Layout;
 import io.tidemark.connectors.kafka.client.TopicQuestions;
-import io.tidemark.plan.TailDoubt;
+import io.tidemark.plan.source.TailDoubt;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

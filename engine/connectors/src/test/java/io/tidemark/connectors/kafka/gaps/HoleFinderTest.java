@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
-import io.tidemark.plan.LogHoles;
+import io.tidemark.plan.source.LogHoles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
-import io.tidemark.plan.LateEvents;
 import io.tidemark.plan.Rel.JoinKind;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;

@@ -1,9 +1,9 @@
 package io.tidemark.sql.bind.query;
 
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.LateEvents;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.types.SqlType;

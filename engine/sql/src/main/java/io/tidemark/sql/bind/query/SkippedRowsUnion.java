@@ -1,12 +1,12 @@
 package io.tidemark.sql.bind.query;
 
-import io.tidemark.plan.EventNotes;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.SkippedRows;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.ViewError;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SkippedRows;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.state.EventNotes;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.logical.ColumnIds;

@@ -2,10 +2,10 @@ package io.tidemark.sql.bind.query;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;

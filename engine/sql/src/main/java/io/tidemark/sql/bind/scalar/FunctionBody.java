@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.kernel.CastContext;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Namespace;

@@ -6,7 +6,7 @@ import com.google.common.collect.Streams;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Resolution;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation.SqlFunction;
+import io.tidemark.plan.catalog.Relation.SqlFunction;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Inputs;

@@ -1,11 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.FieldNames;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.FieldNames;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.grammar.SqlParser.AddColumnContext;

@@ -1,7 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.BackupDefinition;
-import io.tidemark.plan.Statement.ChangeBackup;
+import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.Statement.ChangeBackup;
 import io.tidemark.sql.grammar.SqlParser.AlterBackupContext;
 import io.tidemark.sql.grammar.SqlParser.CreateBackupContext;
 import io.tidemark.sql.grammar.SqlParser.DropBackupContext;

@@ -1,13 +1,13 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.CatalogSchema;
-import io.tidemark.plan.EventOffset;
-import io.tidemark.plan.ReadingOption;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewOptions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.postgres.ClassEntry;
+import io.tidemark.plan.source.EventOffset;
+import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;

@@ -2,7 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.types.SqlException;

@@ -1,10 +1,10 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.Upserts;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;

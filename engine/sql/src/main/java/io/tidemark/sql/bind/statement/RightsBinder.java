@@ -1,11 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
 import com.google.common.base.Ascii;
-import io.tidemark.plan.Grants;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Statement.ChangeRights;
-import io.tidemark.plan.SystemRelations;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Statement.ChangeRights;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.rights.User;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;

@@ -4,7 +4,7 @@ import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
 import io.tidemark.sql.grammar.SqlParser.BeginContext;

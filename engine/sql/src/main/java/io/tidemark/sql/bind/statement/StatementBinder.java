@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Catalog;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.BoundStatement;

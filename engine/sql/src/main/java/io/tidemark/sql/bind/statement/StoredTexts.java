@@ -1,9 +1,9 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Definition;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Inputs;
 import io.tidemark.sql.bind.Parameters;

@@ -1,6 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Statement;
+import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.grammar.SqlParser.SubscribeContext;

@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.ColumnDefault;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;

@@ -1,10 +1,10 @@
 package io.tidemark.sql.bind.statement;
 
 import com.google.common.base.Ascii;
-import io.tidemark.plan.Password;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Statement.ChangeUser.Verb;
-import io.tidemark.plan.User;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Statement.ChangeUser.Verb;
+import io.tidemark.plan.rights.Password;
+import io.tidemark.plan.rights.User;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
 import io.tidemark.sql.grammar.SqlParser.DropUserContext;

@@ -1,12 +1,12 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.Relation;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.ViewOptions;
-import io.tidemark.plan.ViewPriority;
 import io.tidemark.plan.ViewTerms;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.ViewOptions;
+import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;

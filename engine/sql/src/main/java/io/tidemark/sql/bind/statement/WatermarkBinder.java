@@ -2,9 +2,9 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.expression.function.Zoning;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Upserts;
-import io.tidemark.plan.Watermark;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.FixedIntervals;

@@ -1,10 +1,10 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.ColumnDefault;
-import io.tidemark.plan.Relation;
-import io.tidemark.plan.Statement;
-import io.tidemark.plan.Transactions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.TypeBinder;

@@ -1,0 +1,46 @@
+package io.tidemark.plan.catalog;
+
+import io.tidemark.plan.state.ViewError;
+import io.tidemark.types.RelationId;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The relations that must not change, because a {@linkplain io.tidemark.plan.state.RelationState#BLOCKED blocked} view
+ * would miss the change: that view, and all that it reads, directly or not.
+ */
+public final class BlockedInputs {
+  private final Catalog catalog;
+  private final SortedMap<RelationId, String> reasons = new TreeMap<>();
+
+  /** Finds them for the blocked views among some errors. */
+  public BlockedInputs(Catalog catalog, List<ViewError> errors) {
+    this.catalog = catalog;
+    errors.stream()
+        .filter(error -> error.blocks() && !error.confined())
+        .forEach(error -> add(error.view(), error.message()));
+  }
+
+  private void add(RelationId id, String reason) {
+    if (reasons.putIfAbsent(id, reason) != null) {
+      return;
+    }
+    if (id.equals(SystemRelations.REJECTED_EVENTS.id())) {
+      catalog.sources().forEach(source -> add(source.id(), reason));
+    } else if (catalog.find(id).orElse(null) instanceof Relation.View view) {
+      view.reads().forEach(input -> add(input, reason));
+    }
+  }
+
+  public Set<RelationId> all() {
+    return reasons.keySet();
+  }
+
+  /** Returns why a relation waits, or null if it does not. */
+  public @Nullable String why(RelationId relation) {
+    return reasons.get(relation);
+  }
+}

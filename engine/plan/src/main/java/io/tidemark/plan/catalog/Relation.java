@@ -1,0 +1,649 @@
+package io.tidemark.plan.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.Expr;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.Rels;
+import io.tidemark.plan.SortKey;
+import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.source.SourceGaps;
+import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.TypeNames;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of the catalog. A system relation's name starts with its schema: {@code tidemark.nodes}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface Relation {
+  RelationId id();
+
+  String name();
+
+  List<Column> columns();
+
+  default List<SqlType> types() {
+    return columns().stream().map(Column::type).toList();
+  }
+
+  /** Returns whether it belongs to a {@link Build}, so that statements do not see it yet. */
+  default boolean building() {
+    return false;
+  }
+
+  /** Returns whether it is a view in use. A build has no users yet, and an index is only a copy. */
+  default boolean hasStateOfItsOwn() {
+    return this instanceof View view && !view.building() && !view.isIndex() && !isSink();
+  }
+
+  /** Returns whether it is a view that stands for a {@link Sink}. */
+  default boolean isSink() {
+    return this instanceof View view && view.options().containsKey(Sink.CONNECTOR);
+  }
+
+  /** Returns the relations that it cannot exist without. */
+  default SortedSet<RelationId> dependencies() {
+    return new TreeSet<>();
+  }
+
+  /** Returns those of its columns' defaults that say anything, in the columns' order. */
+  default List<ColumnDefault> defaults() {
+    return List.of();
+  }
+
+  /** Returns, for each column that was added at the end, the value that earlier rows have. */
+  default List<Expr.Literal> addedValues() {
+    return defaults().stream().flatMap(each -> Stream.ofNullable(each.earlier())).toList();
+  }
+
+  /** Returns why its state may be wrong. Only an upgrade finds any. */
+  default List<Defect> defects() {
+    return List.of();
+  }
+
+  /** Returns a source or a materialized view with other defects. */
+  default Relation withDefects(List<Defect> others) {
+    return this;
+  }
+
+  Relation renamed(String otherName);
+
+  /** Returns the relation with other ids, for itself and for what it depends on. */
+  Relation renumbered(UnaryOperator<RelationId> ids);
+
+  /** Returns the relation hidden or published. A virtual one stays as it is. */
+  default Relation withBuilding(boolean hidden) {
+    return this;
+  }
+
+  /**
+   * A replayable stream.
+   *
+   * @param primaryKey the key columns of an upsert source; empty for a stream that only appends
+   * @param formerNames are on the events that it rejected before it was renamed
+   * @param schemaReview is null for a source of a release before 0.5.0 until its registry has
+   *     answered
+   */
+  record Source(
+      RelationId id,
+      String name,
+      List<Column> columns,
+      List<Integer> primaryKey,
+      Map<String, String> options,
+      boolean paused,
+      SourceGaps gaps,
+      boolean building,
+      List<ColumnDefault> defaults,
+      List<String> formerNames,
+      List<Defect> defects,
+      @Nullable SchemaReview schemaReview)
+      implements Relation {
+    /** Makes a source that has skipped nothing. */
+    public Source(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        List<Integer> primaryKey,
+        Map<String, String> options,
+        boolean paused) {
+      this(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          SourceGaps.NONE,
+          false,
+          List.of(),
+          List.of(),
+          List.of(),
+          SchemaReview.NONE);
+    }
+
+    @Override
+    public Source renumbered(UnaryOperator<RelationId> ids) {
+      return new Source(
+          ids.apply(id),
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          formerNames,
+          defects,
+          schemaReview);
+    }
+
+    @Override
+    public Source withBuilding(boolean hidden) {
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          hidden,
+          defaults,
+          formerNames,
+          defects,
+          schemaReview);
+    }
+
+    @Override
+    public Source renamed(String otherName) {
+      List<String> names = Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList();
+      return new Source(
+          id,
+          otherName,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          names,
+          defects,
+          schemaReview);
+    }
+
+    public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
+      return new Source(
+          id,
+          name,
+          all,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          allDefaults,
+          formerNames,
+          defects,
+          schemaReview);
+    }
+
+    public Source with(Map<String, String> newOptions, boolean nowPaused) {
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          newOptions,
+          nowPaused,
+          gaps,
+          building,
+          defaults,
+          formerNames,
+          defects,
+          schemaReview);
+    }
+
+    @Override
+    public Source withDefects(List<Defect> others) {
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          formerNames,
+          others,
+          schemaReview);
+    }
+
+    public Source skipping(SourceGaps more) {
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps.then(more),
+          building,
+          defaults,
+          formerNames,
+          defects,
+          schemaReview);
+    }
+
+    public Source reviewed(SchemaReview review) {
+      return new Source(
+          id,
+          name,
+          columns,
+          primaryKey,
+          options,
+          paused,
+          gaps,
+          building,
+          defaults,
+          formerNames,
+          defects,
+          review);
+    }
+
+    /** Returns whether it begins wherever its log ends when it is first looked at. */
+    public boolean startsAtLatest() {
+      return "latest".equalsIgnoreCase(options.get("start_at"));
+    }
+
+    /** Leaves out the options, some of which are secrets. */
+    @Override
+    public String toString() {
+      return "source " + name;
+    }
+  }
+
+  /** Returns the usual name of a relation's primary key. */
+  static String keyNameOf(String relation) {
+    return relation + "_pkey";
+  }
+
+  /** A table that users write. */
+  record Table(
+      RelationId id,
+      String name,
+      List<Column> columns,
+      List<Integer> primaryKey,
+      List<Integer> notNull,
+      boolean building,
+      List<ColumnDefault> defaults,
+      @Nullable String givenKeyName)
+      implements Relation {
+    public Table(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        List<Integer> primaryKey,
+        List<Integer> notNull) {
+      this(id, name, columns, primaryKey, notNull, false, List.of(), null);
+    }
+
+    /**
+     * Returns the name of its primary key. Earlier releases gave none, and it follows the table's.
+     */
+    public String keyName() {
+      return givenKeyName == null ? keyNameOf(name) : givenKeyName;
+    }
+
+    @Override
+    public Table withBuilding(boolean hidden) {
+      return new Table(id, name, columns, primaryKey, notNull, hidden, defaults, givenKeyName);
+    }
+
+    @Override
+    public Table renamed(String otherName) {
+      return new Table(
+          id, otherName, columns, primaryKey, notNull, building, defaults, givenKeyName);
+    }
+
+    @Override
+    public Table renumbered(UnaryOperator<RelationId> ids) {
+      return new Table(
+          ids.apply(id), name, columns, primaryKey, notNull, building, defaults, givenKeyName);
+    }
+  }
+
+  /** A relation that a statement defines in terms of others. */
+  sealed interface Derived extends Relation {
+    Definition definition();
+
+    @Override
+    default SortedSet<RelationId> dependencies() {
+      return definition().inputs().stream()
+          .map(Definition.Input::relation)
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+  }
+
+  /**
+   * A materialized view, or an index: a view of all the rows of one relation, kept in an order.
+   *
+   * @param indexKey that order, or empty if this is no index
+   * @param starts the offsets from which it counts each source. One that is missing counts from
+   *     where the source began, and an empty list says that its start is not known.
+   * @param layoutVersion the rules by which its rows and state are placed and stored. A view keeps
+   *     those under which it was created.
+   * @param inheritance what it keeps of its previous version's state
+   * @param defaults for an index, those of the columns that were added after it was created
+   * @param graph what runs, and never changes. It is null until the statement is submitted.
+   * @param oldOperators those that are wrong if 0.3.0 or earlier gave them certain rows, counted
+   *     from 1
+   */
+  record View(
+      RelationId id,
+      String name,
+      List<Column> columns,
+      Definition definition,
+      Rel plan,
+      Map<String, String> options,
+      List<SortKey> indexKey,
+      boolean building,
+      Map<RelationId, List<Long>> starts,
+      int layoutVersion,
+      @Nullable KeptState inheritance,
+      List<ColumnDefault> defaults,
+      @Nullable StoredGraph graph,
+      List<Defect> defects,
+      List<Integer> oldOperators)
+      implements Derived {
+    /** The layout of new views. Those of release 0.1.0 have 0, and those of 0.2.0 have 1. */
+    public static final int LAYOUT_VERSION = 2;
+
+    /** Makes a view that has all of its state from its inputs. */
+    public View(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        Definition definition,
+        Rel plan,
+        Map<String, String> options,
+        List<SortKey> indexKey,
+        boolean building,
+        Map<RelationId, List<Long>> starts,
+        int layoutVersion) {
+      this(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          starts,
+          layoutVersion,
+          null,
+          List.of(),
+          null,
+          List.of(),
+          List.of());
+    }
+
+    /** Makes a view whose build has not started. */
+    public View(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        Definition definition,
+        Rel plan,
+        Map<String, String> options,
+        List<SortKey> indexKey,
+        boolean building) {
+      this(
+          id,
+          name,
+          columns,
+          definition,
+          plan,
+          options,
+          indexKey,
+          building,
+          Map.of(),
+          LAYOUT_VERSION);
+    }
+
+    /** Makes a view that is never bound again. */
+    public View(
+        RelationId id,
+        String name,
+        List<Column> columns,
+        String sql,
+        Rel plan,
+        Map<String, String> options,
+        boolean building) {
+      this(id, name, columns, new Definition(sql, List.of()), plan, options, List.of(), building);
+    }
+
+    /**
+     * Returns whether a row fails only where its query reaches the error. A view of an earlier
+     * layout has to take back its rows as it got them.
+     */
+    public boolean defersErrors() {
+      return layoutVersion >= 2;
+    }
+
+    public boolean isIndex() {
+      return !indexKey.isEmpty();
+    }
+
+    /** Returns the relations that the plan reads. */
+    public SortedSet<RelationId> reads() {
+      return Rels.scanned(plan);
+    }
+
+    @Override
+    public SortedSet<RelationId> dependencies() {
+      SortedSet<RelationId> all = Derived.super.dependencies();
+      all.addAll(reads());
+      return all;
+    }
+
+    @Override
+    public View renumbered(UnaryOperator<RelationId> ids) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.id = ids.apply(id);
+      copy.definition = definition.renumbered(ids);
+      copy.plan = Rels.rescanned(plan, ids);
+      copy.inheritance = inheritance == null ? null : inheritance.renumbered(ids);
+      copy.graph = graph == null ? null : graph.renumbered(ids);
+      return copy.view();
+    }
+
+    @Override
+    public View withBuilding(boolean hidden) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.building = hidden;
+      return copy.view();
+    }
+
+    public View startingAt(Map<RelationId, List<Long>> offsets) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.starts = offsets;
+      return copy.view();
+    }
+
+    /**
+     * Returns the view as one that keeps some state, with an equal plan that fits that state. That
+     * has yet to be compiled.
+     */
+    public View inheriting(Rel fitted, int layout, @Nullable KeptState state) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.plan = fitted;
+      copy.layoutVersion = layout;
+      copy.inheritance = state;
+      copy.graph = null;
+      return copy.view();
+    }
+
+    @Override
+    public View renamed(String otherName) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.name = otherName;
+      return copy.view();
+    }
+
+    public View withOptions(Map<String, String> others) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.options = others;
+      return copy.view();
+    }
+
+    public View withGraph(@Nullable StoredGraph compiled) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.graph = compiled;
+      return copy.view();
+    }
+
+    @Override
+    public View withDefects(List<Defect> others) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.defects = others;
+      return copy.view();
+    }
+
+    public View withOldOperators(List<Integer> others) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.oldOperators = others;
+      return copy.view();
+    }
+
+    public View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
+      ViewDraft copy = new ViewDraft(this);
+      copy.columns = all;
+      copy.plan = scan;
+      copy.defaults = added;
+      return copy.view();
+    }
+
+    /** Returns the relations that its build has to read from their beginning. */
+    public SortedSet<RelationId> backfills() {
+      SortedSet<RelationId> inputs = reads();
+      if (inheritance != null) {
+        inheritance.spared().forEach(inputs::remove);
+      }
+      return inputs;
+    }
+
+    /** Returns whether it may have started late, without a record of where. */
+    public boolean hasUnknownStart(RelationId source) {
+      return List.of().equals(starts.get(source));
+    }
+
+    /** Returns whether release 0.1.0 or 0.2.0 made its plan. */
+    public boolean isOfEarlierRelease() {
+      return inheritance == null ? layoutVersion < 2 : inheritance.predatesProvisos();
+    }
+
+    /** Returns whether it is being built with state that belongs to another view for now. */
+    public boolean follows(RelationId view) {
+      return building && inheritance != null && inheritance.predecessor().equals(view);
+    }
+
+    /** Leaves out the options, since a sink's hold secrets. */
+    @Override
+    public String toString() {
+      return "view %s (%s)".formatted(name, id);
+    }
+  }
+
+  /** A view without rows of its own. Statements that name it get its query instead. */
+  record PlainView(
+      RelationId id, String name, List<Column> columns, Definition definition, boolean building)
+      implements Derived {
+    @Override
+    public PlainView renumbered(UnaryOperator<RelationId> ids) {
+      return new PlainView(ids.apply(id), name, columns, definition.renumbered(ids), building);
+    }
+
+    @Override
+    public PlainView renamed(String otherName) {
+      return new PlainView(id, otherName, columns, definition, building);
+    }
+
+    @Override
+    public PlainView withBuilding(boolean hidden) {
+      return new PlainView(id, name, columns, definition, hidden);
+    }
+  }
+
+  /**
+   * A function in SQL. Statements that call it get its body instead, and depend on it as on a plain
+   * view, so its replacement replaces them too.
+   *
+   * @param name its {@link #signature}
+   * @param columns its parameters, whose names may be empty
+   */
+  record SqlFunction(
+      RelationId id,
+      String name,
+      List<Column> columns,
+      SqlType result,
+      Definition definition,
+      boolean building)
+      implements Derived {
+    public static String signature(String bareName, List<Column> parameters) {
+      return parameters.stream()
+          .map(each -> TypeNames.of(each.type()))
+          .collect(Collectors.joining(", ", bareName + "(", ")"));
+    }
+
+    public String bareName() {
+      return name.substring(0, name.lastIndexOf('('));
+    }
+
+    @Override
+    public SqlFunction renumbered(UnaryOperator<RelationId> ids) {
+      return new SqlFunction(
+          ids.apply(id), name, columns, result, definition.renumbered(ids), building);
+    }
+
+    @Override
+    public SqlFunction renamed(String otherName) {
+      if (!otherName.equals(name)) {
+        throw SqlException.unsupported("renaming a function");
+      }
+      return this;
+    }
+
+    @Override
+    public SqlFunction withBuilding(boolean hidden) {
+      return new SqlFunction(id, name, columns, result, definition, hidden);
+    }
+  }
+
+  /** A system table that is not stored in shards. The gateway supplies its rows. */
+  record Virtual(RelationId id, String name, List<Column> columns) implements Relation {
+    @Override
+    public Virtual renamed(String otherName) {
+      return new Virtual(id, otherName, columns);
+    }
+
+    @Override
+    public Virtual renumbered(UnaryOperator<RelationId> ids) {
+      return new Virtual(ids.apply(id), name, columns);
+    }
+  }
+}

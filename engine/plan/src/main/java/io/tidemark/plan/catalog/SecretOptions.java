@@ -1,0 +1,55 @@
+package io.tidemark.plan.catalog;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** The options of sources, sinks and backups whose values no continuous backup may hold. */
+public final class SecretOptions {
+  /** It goes by words, so that a new option is secret unless it is named otherwise. */
+  private static final Pattern SECRET_NAME =
+      Pattern.compile(".*(password|secret).*|.*token|ssl_key");
+
+  private static final Pattern URL_WITH_LOGIN = Pattern.compile("://[^/]*@");
+
+  /** Stands in for a value. No SQL text can hold it. */
+  private static final String LEFT_OUT = "\0";
+
+  private SecretOptions() {}
+
+  /**
+   * Returns a catalog without its secrets, and without its builds, whose statements may hold more.
+   */
+  public static Catalog leaveOut(Catalog catalog) {
+    return catalog
+        .removing(catalog.builds().stream().map(Build::id).toList())
+        .asVersion(catalog.version())
+        .rewriting(relation ->
+            switch (relation) {
+              case Relation.Source source ->
+                  source.with(leaveOut(source.options()), source.paused());
+              case Relation.View view -> view.withOptions(leaveOut(view.options()));
+              default -> relation;
+            })
+        .rewritingBackups(backup -> backup.withOptions(leaveOut(backup.options())));
+  }
+
+  private static Map<String, String> leaveOut(Map<String, String> options) {
+    Map<String, String> kept = new TreeMap<>(options);
+    kept.replaceAll((name, value) ->
+        SECRET_NAME.matcher(name).matches() || URL_WITH_LOGIN.matcher(value).find()
+            ? LEFT_OUT
+            : value);
+    return kept;
+  }
+
+  /** Says which of a restored object's options must be set before it can work, if any. */
+  public static Optional<String> missingFrom(Map<String, String> options) {
+    return options.keySet().stream()
+        .filter(name -> LEFT_OUT.equals(options.get(name)))
+        .sorted()
+        .reduce((some, next) -> some + " and " + next)
+        .map("the backup has left out its %s; give that again with ALTER ... SET"::formatted);
+  }
+}

@@ -1,0 +1,60 @@
+package io.tidemark.plan.catalog;
+
+import io.tidemark.types.RelationId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/** Which views of a catalog get their rows, directly or not, from which sources and tables. */
+public final class SharedInputs {
+  /** For each view: itself, and all that it reads. */
+  private final Map<RelationId, Set<RelationId>> upstream = new HashMap<>();
+
+  private final Map<RelationId, SortedSet<RelationId>> roots = new HashMap<>();
+  private final Map<RelationId, List<RelationId>> readers = new HashMap<>();
+
+  SharedInputs(List<Relation> relations) {
+    for (Relation relation : relations) {
+      if (relation instanceof Relation.View view) {
+        Set<RelationId> all = new HashSet<>(Set.of(view.id()));
+        SortedSet<RelationId> own = new TreeSet<>();
+        for (RelationId input : view.reads()) {
+          all.addAll(upstream.getOrDefault(input, Set.of(input)));
+          own.addAll(roots.containsKey(input) ? rootsOf(input) : Set.of(input));
+        }
+        upstream.put(view.id(), all);
+        roots.put(view.id(), own);
+        if (!view.building()) {
+          own.forEach(root -> readers.computeIfAbsent(root, _ -> new ArrayList<>()).add(view.id()));
+        }
+      }
+    }
+  }
+
+  /** Returns the sources and tables under a view. */
+  public SortedSet<RelationId> rootsOf(RelationId view) {
+    return roots.getOrDefault(view, Collections.emptySortedSet());
+  }
+
+  /** Returns the published views and indexes over a source or a table. */
+  public List<RelationId> readersOf(RelationId root) {
+    return readers.getOrDefault(root, List.of());
+  }
+
+  /** Returns whether a view is some relation, or lies over it. */
+  public boolean needs(RelationId view, RelationId relation) {
+    return upstream.getOrDefault(view, Set.of()).contains(relation);
+  }
+
+  /** Returns whether slowing a view's inputs would delay a view that does not need it. */
+  boolean hasNeighbour(RelationId view) {
+    return rootsOf(view).stream()
+        .anyMatch(root -> readersOf(root).stream().anyMatch(other -> !needs(other, view)));
+  }
+}

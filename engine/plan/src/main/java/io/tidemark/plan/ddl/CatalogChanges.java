@@ -1,0 +1,329 @@
+package io.tidemark.plan.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CostlyRetractions;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Statement.ObjectKind;
+import io.tidemark.plan.catalog.ViewPriority;
+import io.tidemark.plan.source.EventOffset;
+import io.tidemark.plan.state.ViewError;
+import io.tidemark.types.ClusterVersion;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Applies DDL to a catalog, with PostgreSQL's rules and errors. */
+public final class CatalogChanges {
+  private CatalogChanges() {}
+
+  /**
+   * Returns the changed catalog, or the same one if the statement has nothing to do.
+   *
+   * @param errors those that the views have now
+   */
+  public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<ViewError> errors) {
+    return switch (ddl) {
+      case Statement.Steps steps -> withLiveState(Transactions.stage(catalog, steps, errors));
+      case Statement.Create create -> create(catalog, create);
+      case Statement.Replace replace -> withLiveState(replace(catalog, replace, errors));
+      case Statement.Drop drop -> drop(catalog, drop);
+      case Statement.Rename rename -> rename(catalog, rename);
+      case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
+      case Statement.WidenColumns change -> Alterations.widenColumns(catalog, change);
+      case Statement.AcceptState(ObjectKind kind, String name) ->
+          catalog.updating(
+              CostlyRetractions.accepting(require(catalog, name, kind).withDefects(List.of())));
+      case Statement.SetPriority change -> setPriority(catalog, change);
+      case Statement.FinalizeUpgrade _ ->
+          catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
+      case Statement.ResetTime reset -> TimeResets.apply(catalog, reset);
+      case Statement.PauseSource pause -> pause(catalog, pause);
+      case Statement.ChangeBackup change -> BackupChanges.apply(catalog, change);
+      case Statement.AlterSink alter -> SinkChanges.alter(catalog, alter);
+      case Statement.ReconnectSource change -> reconnect(catalog, change);
+      case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
+      case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
+    };
+  }
+
+  /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
+  static Optional<Relation> named(Catalog catalog, String name) {
+    // A published relation comes before the one that is to replace it.
+    return catalog
+        .relations()
+        .filter(relation -> relation.name().equals(name) && catalog.holdsItsName(relation))
+        .findFirst();
+  }
+
+  private static Catalog create(Catalog catalog, Statement.Create create) {
+    Relation relation = create.relation();
+    Relation existing = named(catalog, relation.name()).orElse(null);
+    if (existing == null) {
+      refuseIfBeingReplaced(catalog, relation.dependencies());
+      refuseIfSuspended(catalog, List.of(relation));
+      return Alterations.requireCurrentTypes(
+          catalog, catalog.adding(Alterations.fitted(relation, catalog)));
+    }
+    if (create.ifNotExists()) {
+      // Nobody can query it yet, and its build may still fail.
+      if (existing.building()) {
+        throw stillBuilding(existing);
+      }
+      return catalog;
+    }
+    if (create.orReplace()) {
+      throw existing.building() ? stillBuilding(existing) : changedMeanwhile(relation);
+    }
+    throw relation instanceof Relation.SqlFunction
+        ? new SqlException(
+            SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(relation.name()))
+        : alreadyExists(relation.name());
+  }
+
+  private static SqlException alreadyExists(String name) {
+    return new SqlException(
+        SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
+  }
+
+  private static Catalog rename(Catalog catalog, Statement.Rename rename) {
+    Optional<Relation> found = named(catalog, rename.name());
+    if (found.isEmpty() && rename.ifExists()) {
+      return catalog;
+    }
+    boolean anyKind = rename.kind() == ObjectKind.TABLE || rename.kind() == ObjectKind.INDEX;
+    Relation relation =
+        require(
+            catalog,
+            rename.name(),
+            found.filter(_ -> anyKind).map(ObjectKind::of).orElse(rename.kind()));
+    if (relation.building()) {
+      throw stillBuilding(relation);
+    }
+    refuseIfBeingReplaced(catalog, List.of(relation.id()));
+    if (named(catalog, rename.newName()).isPresent()) {
+      throw alreadyExists(rename.newName());
+    }
+    return catalog.updating(relation.renamed(rename.newName()));
+  }
+
+  private static Catalog setPriority(Catalog catalog, Statement.SetPriority change) {
+    if (change.ifExists() && named(catalog, change.name()).isEmpty()) {
+      return catalog;
+    }
+    Relation view = require(catalog, change.name(), ObjectKind.MATERIALIZED_VIEW);
+    refuseIfBeingReplaced(catalog, List.of(view.id()));
+    return withPriority(catalog, view, change.priority());
+  }
+
+  private static Catalog withPriority(Catalog catalog, Relation view, ViewPriority priority) {
+    return priorityOf(view).orElse(ViewPriority.NORMAL) == priority
+        ? catalog
+        : catalog.updating(priority.givenTo((Relation.View) view));
+  }
+
+  private static Optional<ViewPriority> priorityOf(Relation relation) {
+    return relation instanceof Relation.View view
+        ? ViewPriority.in(view.options())
+        : Optional.empty();
+  }
+
+  /** A new version that names no priority keeps that of the old one. */
+  private static List<Relation> keepingPriorities(List<Relation> old, List<Relation> versions) {
+    List<Relation> kept = new ArrayList<>(versions);
+    for (int i = 0; i < kept.size(); i++) {
+      if (kept.get(i) instanceof Relation.View view && priorityOf(view).isEmpty()) {
+        kept.set(i, priorityOf(old.get(i)).map(priority -> priority.givenTo(view)).orElse(view));
+      }
+    }
+    return kept;
+  }
+
+  private static Catalog replace(
+      Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
+    refuseIfBeingReplaced(catalog, replace.replaced());
+    RelationId old = replace.replaced().getFirst();
+    // Only a new build revives a view that has stopped.
+    if (replace.repeats()
+        && catalog.find(old).isPresent()
+        && catalog.withDependents(old).stream().allMatch(each -> each.defects().isEmpty())
+        && ViewError.withSuspensions(errors, catalog.suspended()).stream()
+            .noneMatch(
+                error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
+      return priorityOf(replace.versions().getFirst())
+          .map(priority -> withPriority(catalog, catalog.get(old), priority))
+          .orElse(catalog);
+    }
+    List<Relation> affected = catalog.withDependents(Set.copyOf(replace.replaced()));
+    refuseIfBuilding(affected);
+    if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())
+        || !affected.stream()
+            .map(Relation::name)
+            .toList()
+            .equals(replace.versions().stream().map(Relation::name).toList())) {
+      throw changedMeanwhile(replace.versions().getFirst());
+    }
+    SinkChanges.requireUnaltered(catalog, replace);
+    Set<RelationId> inputs = new TreeSet<>();
+    replace.versions().forEach(version -> inputs.addAll(version.dependencies()));
+    replace.versions().forEach(version -> inputs.remove(version.id()));
+    refuseIfBeingReplaced(catalog, inputs);
+    // A view above may read a second suspended one, which could not be resumed first either.
+    refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions().subList(0, 1));
+    Catalog added =
+        catalog.adding(
+            keepingPriorities(affected, replace.versions()).stream()
+                .map(each -> CostlyRetractions.inheriting(each, catalog))
+                .toList(),
+            replace.replaced(),
+            replace.discards());
+    return Alterations.requireCurrentTypes(catalog, added).withInheritedSuspensions();
+  }
+
+  /** The state of a view that was suspended meanwhile is out of date. */
+  private static Catalog withLiveState(Catalog catalog) {
+    for (RelationId suspended : catalog.suspended().keySet()) {
+      if (catalog
+          .views()
+          .anyMatch(
+              view -> view.follows(suspended) && keepsStoppedOperator(view, suspended, catalog))) {
+        throw changedMeanwhile(catalog.get(suspended));
+      }
+    }
+    return catalog;
+  }
+
+  private static boolean keepsStoppedOperator(Relation.View heir, RelationId old, Catalog catalog) {
+    List<Integer> failed = catalog.failedOperators().get(old);
+    return failed == null
+        || requireNonNull(heir.inheritance()).kept().stream()
+            .anyMatch(kept -> failed.contains(kept.earlierOperator() + 1));
+  }
+
+  /** What came to depend on such a relation would lose it at the switch. */
+  static void refuseIfBeingReplaced(Catalog catalog, Collection<RelationId> relations) {
+    for (Build build : catalog.builds()) {
+      for (RelationId id : build.replaces()) {
+        if (relations.contains(id)) {
+          throw beingReplaced(catalog, id, build);
+        }
+      }
+    }
+  }
+
+  static SqlException beingReplaced(Catalog catalog, RelationId id, Build build) {
+    return new SqlException(
+        SqlState.OBJECT_IN_USE,
+        "\"%s\" is being replaced; wait for CREATE OR REPLACE of \"%s\" to end, or cancel it"
+            .formatted(catalog.get(id).name(), catalog.get(build.id()).name()));
+  }
+
+  /** A new view would start from rows that are out of date. */
+  private static void refuseIfSuspended(Catalog catalog, List<Relation> added) {
+    catalog
+        .suspended()
+        .forEach((id, reason) -> {
+          if (added.stream()
+              .anyMatch(relation ->
+                  relation instanceof Relation.View view && view.dependencies().contains(id))) {
+            throw ViewError.suspended(id, reason).in(catalog.get(id).name());
+          }
+        });
+  }
+
+  static void refuseIfBuilding(List<Relation> relations) {
+    for (Relation relation : relations) {
+      if (relation.building()) {
+        throw stillBuilding(relation);
+      }
+    }
+  }
+
+  private static SqlException stillBuilding(Relation relation) {
+    return new SqlException(
+        SqlState.OBJECT_IN_USE,
+        "%s \"%s\" is still being built; wait for it, or cancel it"
+            .formatted(ObjectKind.of(relation).noun(), relation.name()));
+  }
+
+  static SqlException changedMeanwhile(Relation relation) {
+    return new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "\"%s\" or what depends on it was changed meanwhile; try again".formatted(relation.name()));
+  }
+
+  private static Catalog drop(Catalog catalog, Statement.Drop drop) {
+    Set<RelationId> doomed =
+        catalog.withTheirBuilds(
+            drop.names().stream()
+                .filter(name -> !drop.ifExists() || named(catalog, name).isPresent())
+                .map(name -> require(catalog, name, drop.kind()).id())
+                .toList());
+    // Relations come after what they depend on, so one pass finds indirect dependents too.
+    for (Relation relation : catalog.userRelations()) {
+      Optional<RelationId> input =
+          relation.dependencies().stream().filter(doomed::contains).findFirst();
+      if (input.isPresent()
+          && doomed.add(relation.id())
+          && !drop.cascade()
+          && ObjectKind.of(relation) != ObjectKind.INDEX) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop %s because %s %s depends on it; use CASCADE to drop that too"
+                .formatted(
+                    catalog.get(input.get()).name(),
+                    ObjectKind.of(relation).noun(),
+                    relation.name()));
+      }
+    }
+    return doomed.isEmpty() ? catalog : catalog.removing(doomed);
+  }
+
+  private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
+    Relation.Source source = (Relation.Source) require(catalog, pause.name(), ObjectKind.SOURCE);
+    EventOffset reject = pause.reject();
+    return catalog.updating(
+        source.with(
+            reject == null ? source.options() : reject.listedIn(source.options()), pause.paused()));
+  }
+
+  private static Catalog reconnect(Catalog catalog, Statement.ReconnectSource change) {
+    Relation.Source changed = change.source();
+    // The options were checked as a whole, so they are not merged with another session's.
+    if (catalog.find(changed.id()).orElse(null) instanceof Relation.Source source
+        && (change.earlier() == null
+            || source.options().equals(change.earlier().options())
+            || source.options().equals(changed.options()))) {
+      return catalog.updating(source.with(changed.options(), source.paused()));
+    }
+    throw changedMeanwhile(changed);
+  }
+
+  static Relation require(Catalog catalog, String name, ObjectKind kind) {
+    Relation relation =
+        named(catalog, name)
+            .orElseThrow(() ->
+                new SqlException(
+                    switch (kind) {
+                      case INDEX -> SqlState.UNDEFINED_OBJECT;
+                      case FUNCTION -> SqlState.UNDEFINED_FUNCTION;
+                      default -> SqlState.UNDEFINED_TABLE;
+                    },
+                    "%s \"%s\" does not exist".formatted(kind.noun(), name)));
+    if (relation.id().value() < Catalog.FIRST_USER_ID) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table".formatted(name));
+    }
+    kind.require(relation);
+    return relation;
+  }
+}

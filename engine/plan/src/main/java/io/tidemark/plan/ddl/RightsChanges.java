@@ -1,0 +1,104 @@
+package io.tidemark.plan.ddl;
+
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement.ChangeRights;
+import io.tidemark.plan.catalog.Statement.ObjectKind;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.rights.User;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Applies GRANT and REVOKE to a catalog. */
+final class RightsChanges {
+  private RightsChanges() {}
+
+  static Catalog apply(Catalog catalog, ChangeRights change) {
+    List<RelationId> relations = relationsOf(catalog, change).map(Relation::id).toList();
+    Catalog after = catalog;
+    for (String grantee : change.grantees()) {
+      if (!grantee.equals(User.BUILT_IN)) {
+        after = apply(after, change, grantee, relations);
+      }
+    }
+    return after;
+  }
+
+  private static Catalog apply(
+      Catalog catalog, ChangeRights change, String grantee, List<RelationId> relations) {
+    Grants grants = catalog.grants();
+    if (!grantee.equals(Grants.PUBLIC)) {
+      User user =
+          catalog
+              .user(grantee)
+              .orElseThrow(() ->
+                  new SqlException(
+                      SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(grantee)));
+      if (change.scope() == ChangeRights.Scope.EVERYTHING) {
+        Catalog after = needingGrants(catalog, user, !change.grants());
+        return after.withGrants(grants.withoutThoseForRole(grantee));
+      }
+      if (!change.grants() && !user.needsGrants() && !change.names().isEmpty()) {
+        // A REVOKE that left the user reading everything would be a trap. The other relations of
+        // users stay readable, but not the system tables, which show events and failed rows.
+        List<RelationId> all = inSchema(catalog, "public").map(Relation::id).toList();
+        Grants instead = grants.addingForRole(grantee, all);
+        return needingGrants(catalog, user, true).withGrants(instead.removing(grantee, relations));
+      }
+    }
+    return catalog.withGrants(
+        change.grants() ? grants.adding(grantee, relations) : grants.removing(grantee, relations));
+  }
+
+  /** Returns a grant for whole schemas as one for the relations that they have now. */
+  static ChangeRights spelledOut(Catalog catalog, ChangeRights change) {
+    if (change.scope() != ChangeRights.Scope.SCHEMAS || !change.grants()) {
+      return change;
+    }
+    List<String> names = relationsOf(catalog, change).map(Relation::name).toList();
+    return new ChangeRights(true, ChangeRights.Scope.RELATIONS, names, change.grantees());
+  }
+
+  private static Catalog needingGrants(Catalog catalog, User user, boolean needsGrants) {
+    return catalog.withUser(
+        user.name(),
+        new User(user.name(), user.administrator(), user.password(), needsGrants, user.id()));
+  }
+
+  private static Stream<Relation> relationsOf(Catalog catalog, ChangeRights change) {
+    return change.names().stream()
+        .flatMap(name ->
+            change.scope() == ChangeRights.Scope.SCHEMAS
+                ? inSchema(catalog, name)
+                : Stream.of(named(catalog, name)));
+  }
+
+  private static Stream<Relation> inSchema(Catalog catalog, String schema) {
+    return (schema.equals("public") ? catalog.userRelations() : SystemRelations.ALL)
+        .stream()
+            .filter(relation ->
+                !relation.building()
+                    && !relation.isSink()
+                    && ObjectKind.of(relation) != ObjectKind.INDEX);
+  }
+
+  private static Relation named(Catalog catalog, String name) {
+    Relation relation =
+        catalog
+            .find(name)
+            .orElseThrow(() ->
+                new SqlException(
+                    SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name)));
+    if (relation.isSink()) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is a sink".formatted(name));
+    }
+    if (ObjectKind.of(relation) == ObjectKind.INDEX) {
+      throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "\"%s\" is an index".formatted(name));
+    }
+    return relation;
+  }
+}

@@ -1,0 +1,103 @@
+package io.tidemark.plan.source;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.SqlType.Kind;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The options that ALTER SOURCE may change although they say what a value means. See
+ * journal/changed-reading-options.md.
+ */
+public enum ReadingOption {
+  TIMESTAMP_UNIT,
+  BINARY_HANDLING_MODE;
+
+  /** Stands among the former values for an option that was not set. */
+  public static final String UNSET = "unknown";
+
+  public String option() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the option that lists this one's former values. */
+  public String formerOption() {
+    return "former_" + option() + "s";
+  }
+
+  public String valueIn(Map<String, String> options) {
+    return options.getOrDefault(option(), UNSET);
+  }
+
+  /** Returns the list of former values once the present one has joined it. */
+  public String retired(Map<String, String> options) {
+    return Stream.concat(formerValues(options), Stream.of(valueIn(options)))
+        .distinct()
+        .collect(Collectors.joining(";"));
+  }
+
+  /** Returns whether a former value read a column differently than the present one does. */
+  public boolean hasChangedFor(Column column, Map<String, String> options) {
+    return formerValues(options).anyMatch(former -> differFor(column, former, valueIn(options)));
+  }
+
+  /** Returns whether no former value has said anything else for a column than the present one. */
+  public boolean wasOnlyUnsetFor(Column column, Map<String, String> options) {
+    return formerValues(options)
+        .noneMatch(former ->
+            differFor(column, former, valueIn(options)) && differFor(column, former, UNSET));
+  }
+
+  /** Returns whether two values read a column differently. */
+  public boolean differFor(Column column, String one, String other) {
+    return appliesTo(column.type())
+        && !wordFor(column, one).equalsIgnoreCase(wordFor(column, other));
+  }
+
+  /** Returns whether it has a say in how a type's values are read. */
+  public boolean appliesTo(SqlType type) {
+    Kind kind = kindOf(type);
+    return switch (this) {
+      case TIMESTAMP_UNIT ->
+          kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+      case BINARY_HANDLING_MODE -> kind == Kind.BYTEA;
+    };
+  }
+
+  /** Returns the present values of all these options, or none if none has a former value. */
+  public static List<String> valuesIfChanged(Map<String, String> options) {
+    return Stream.of(values()).anyMatch(each -> options.containsKey(each.formerOption()))
+        ? Stream.of(values()).map(each -> each.valueIn(options)).toList()
+        : List.of();
+  }
+
+  private Stream<String> formerValues(Map<String, String> options) {
+    String list = options.get(formerOption());
+    return list == null ? Stream.empty() : Stream.of(list.split(";", -1));
+  }
+
+  /** Returns what a value such as "seconds, seen = milliseconds" says for a column. */
+  private static String wordFor(Column column, String value) {
+    String common = UNSET;
+    for (String entry : value.split(",", -1)) {
+      int sign = entry.lastIndexOf('=');
+      if (sign < 0) {
+        common = entry.strip();
+      } else if (entry.substring(0, sign).strip().equals(column.name())) {
+        return entry.substring(sign + 1).strip();
+      }
+    }
+    // A time of day takes only a unit of its own.
+    return kindOf(column.type()) == Kind.TIME ? UNSET : common;
+  }
+
+  private static Kind kindOf(SqlType type) {
+    return requireNonNullElse(type.element(), type).kind();
+  }
+}
