@@ -214,7 +214,8 @@ final class IncidentRecorder {
     Catalog catalog = state.history().newestCatalog();
     Map<RelationId, Long> since = new HashMap<>();
     Map<String, Finding> behind = new TreeMap<>();
-    for (ViewError error : ViewError.withSuspensions(state.history().latest().errors(), catalog.suspended())) {
+    for (ViewError error :
+        ViewError.withSuspensions(state.history().latest().errors(), catalog.suspended())) {
       Relation relation = catalog.find(error.view()).orElse(null);
       if (error.passes() && relation != null && !relation.building()) {
         long began = behindSinceNanos.getOrDefault(error.view(), lookedNanos);

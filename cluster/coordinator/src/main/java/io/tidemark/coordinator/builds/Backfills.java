@@ -227,7 +227,8 @@ public final class Backfills {
   }
 
   /** See {@link SwitchGuard#whyRollBack}. */
-  public Optional<String> whyRollBack(Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
+  public Optional<String> whyRollBack(
+      Catalog catalog, CommittedEpoch epoch, List<RelationId> written) {
     return guard.whyRollBack(catalog, epoch, written);
   }
 

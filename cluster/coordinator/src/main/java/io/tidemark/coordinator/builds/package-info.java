@@ -1,4 +1,7 @@
-/** Takes new views through their history, and checks that a replacement may take its old version's place. */
+/**
+ * Takes new views through their history, and checks that a replacement may take its old version's
+ * place.
+ */
 @NullMarked
 package io.tidemark.coordinator.builds;
 

@@ -40,8 +40,7 @@ public final class CostlyReplays {
     Set<RelationId> building = new HashSet<>();
     for (Build build : catalog.builds()) {
       building.addAll(build.adds());
-      if (build.views(catalog).stream()
-          .anyMatch(view -> Rels.hasWindow(view.plan()))) {
+      if (build.views(catalog).stream().anyMatch(view -> Rels.hasWindow(view.plan()))) {
         // A window rewrites a partition once for all of a step, so small steps only add to its
         // cost.
         build.adds().forEach(view -> estimates.put(view, new Estimate(0, true)));

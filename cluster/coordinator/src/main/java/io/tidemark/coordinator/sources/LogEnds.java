@@ -46,7 +46,8 @@ public final class LogEnds {
      *
      * @param agreedMillis the time that a majority of those has reached
      */
-    public Reached restated(CommittedEpoch previous, Stamp stamp, long wallMillis, long agreedMillis) {
+    public Reached restated(
+        CommittedEpoch previous, Stamp stamp, long wallMillis, long agreedMillis) {
       long seen = previous.wallMillis() - wallMillis;
       long fall = seen > 0 ? seen + LONGEST_REST_MILLIS : 0;
       if (stamp.generation() != previous.stamp().generation()) {

@@ -24,7 +24,8 @@ public final class ReadingChanges {
   private ReadingChanges() {}
 
   /** Returns a source's latest change as of an epoch, given its progress in the one before. */
-  public static @Nullable ReadingChange latest(Relation.Source source, @Nullable SourceProgress before) {
+  public static @Nullable ReadingChange latest(
+      Relation.Source source, @Nullable SourceProgress before) {
     List<String> values = ReadingOption.valuesIfChanged(source.options());
     if (values.isEmpty()) {
       return null;

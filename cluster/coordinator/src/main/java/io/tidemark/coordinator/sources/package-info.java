@@ -1,4 +1,7 @@
-/** The leader's knowledge of the sources' logs: what they hold, what they have lost, and who reads them. */
+/**
+ * The leader's knowledge of the sources' logs: what they hold, what they have lost, and who reads
+ * them.
+ */
 @NullMarked
 package io.tidemark.coordinator.sources;
 

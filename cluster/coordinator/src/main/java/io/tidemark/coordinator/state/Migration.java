@@ -36,7 +36,8 @@ public interface Migration {
   /**
    * Returns a catalog in which the state that a source's misread events have reached is marked.
    *
-   * @param hasCounted tells that of each {@linkplain io.tidemark.plan.catalog.KeptState.Tables#owner owner}
+   * @param hasCounted tells that of each {@linkplain
+   *     io.tidemark.plan.catalog.KeptState.Tables#owner owner}
    */
   Catalog mark(
       Relation.Source source,

@@ -8,7 +8,6 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.ddl.Transactions;
-import io.tidemark.plan.rights.User;
 import io.tidemark.query.planning.RelationsRead;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

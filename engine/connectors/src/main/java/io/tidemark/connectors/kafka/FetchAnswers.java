@@ -53,7 +53,8 @@ final class FetchAnswers {
       int leaderEpoch,
       @Nullable Moment deletesKnown,
       boolean looksBack,
-      long searchOffset) implements GapRule.Fetch {
+      long searchOffset)
+      implements GapRule.Fetch {
     @Override
     public int index() {
       return partition.index;

@@ -11,7 +11,6 @@ import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.connectors.records.RecordDecoder;
 import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.plan.catalog.Sink;
-import io.tidemark.plan.source.DecodingNotes;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.GapReport;
 import io.tidemark.plan.source.LogHoles;
@@ -19,15 +18,12 @@ import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
-import io.tidemark.types.Batch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +106,9 @@ final class KafkaReader implements SourceReader {
   @Override
   public LogHoles holes() {
     LogHoles found = fetcher.holes().all().noting(widths.notes().get());
-    return widths.droppedLargeValues().getAsBoolean() ? found.plus(LogHoles.OF_LARGE_VALUES) : found;
+    return widths.droppedLargeValues().getAsBoolean()
+        ? found.plus(LogHoles.OF_LARGE_VALUES)
+        : found;
   }
 
   @Override

@@ -218,7 +218,10 @@ public final class Slicer {
         return End.LIMIT;
       }
       if (record.timeMillis > order.horizonMillis()) {
-        nextMillis = order.partition().dueMillis(record.timeMillis, record.timesAfter(size, TimeVotes.MOST_VOTES));
+        nextMillis =
+            order
+                .partition()
+                .dueMillis(record.timeMillis, record.timesAfter(size, TimeVotes.MOST_VOTES));
         if (nextMillis > order.horizonMillis()) {
           return End.HORIZON;
         }

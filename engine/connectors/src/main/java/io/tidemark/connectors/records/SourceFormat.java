@@ -229,7 +229,8 @@ public final class SourceFormat {
   }
 
   /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
-  public Supplier<RecordDecoder> decoders(WantedColumns wanted, UnfilledNotes unfilled, Clock clock) {
+  public Supplier<RecordDecoder> decoders(
+      WantedColumns wanted, UnfilledNotes unfilled, Clock clock) {
     List<Column> read = fields.stream().map(columns::get).toList();
     if (registry == null) {
       return () -> withParts(ofJson(read, wanted));

@@ -1,4 +1,7 @@
-/** Turns records with a key, a value and headers into rows, in each format. Nothing here needs a broker. */
+/**
+ * Turns records with a key, a value and headers into rows, in each format. Nothing here needs a
+ * broker.
+ */
 @NullMarked
 package io.tidemark.connectors.records;
 

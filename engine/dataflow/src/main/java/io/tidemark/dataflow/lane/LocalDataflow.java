@@ -287,7 +287,8 @@ public final class LocalDataflow implements Dataflow {
   private WiredRoutes.WiredFollower followerOf(StageSchedule.Task task) {
     return followers.computeIfAbsent(
         task.number(),
-        _ -> new WiredRoutes.WiredFollower(task, NodeRunners.rowsOf(task), new WiredRoutes(wiring)));
+        _ ->
+            new WiredRoutes.WiredFollower(task, NodeRunners.rowsOf(task), new WiredRoutes(wiring)));
   }
 
   /** Tunes in the views over rejected events, and perhaps fails those that can only add rows. */

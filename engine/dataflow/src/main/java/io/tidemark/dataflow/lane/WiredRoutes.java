@@ -40,7 +40,8 @@ final class WiredRoutes implements ActiveRoutes {
     }
   }
 
-  record WiredFollower(StageSchedule.Task task, StoredRows rows, WiredRoutes activeRoutes) implements ActiveRoutes.Follower {}
+  record WiredFollower(StageSchedule.Task task, StoredRows rows, WiredRoutes activeRoutes)
+      implements ActiveRoutes.Follower {}
 
   WiredRoutes(Wiring wiring) {
     this.wiring = wiring;

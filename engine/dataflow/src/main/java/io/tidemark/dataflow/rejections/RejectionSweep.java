@@ -59,7 +59,10 @@ public final class RejectionSweep {
   /** Has the key to go on after, while a sweep is under way. It is empty at the start. */
   private static final byte[] PROGRESS = "sweep".getBytes(UTF_8);
 
-  /** Has the number of chunks that were ever added. {@link io.tidemark.dataflow.runner.AppendingRunner} keeps it. */
+  /**
+   * Has the number of chunks that were ever added. {@link
+   * io.tidemark.dataflow.runner.AppendingRunner} keeps it.
+   */
   private static final byte[] COUNT = new byte[1];
 
   private final List<Relation.Source> sources;
@@ -195,7 +198,8 @@ public final class RejectionSweep {
   }
 
   /** Returns the offsets of each source's events in a shard that has been brought in line. */
-  public Map<RelationId, RejectedOffsets> list(OperatorNode.Appending rejections, ShardWriter state) {
+  public Map<RelationId, RejectedOffsets> list(
+      OperatorNode.Appending rejections, ShardWriter state) {
     BytesVector stored = new BytesVector();
     state.get(rejections.counter(), vectorOf(OWNERS, TRIMMED, COUNT), stored);
     Map<RelationId, RejectedOffsets> lists = new TreeMap<>();

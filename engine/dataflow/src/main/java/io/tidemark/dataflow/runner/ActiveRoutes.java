@@ -11,7 +11,9 @@ import java.util.function.Function;
 
 /** Takes the changes that a node makes, for the routes from it that are listening just now. */
 public interface ActiveRoutes {
-  /** A task of a view's next version that shows the same table in its own way, to its own routes. */
+  /**
+   * A task of a view's next version that shows the same table in its own way, to its own routes.
+   */
   interface Follower {
     StageSchedule.Task task();
 

@@ -28,7 +28,9 @@ public record Route(
     boolean direct,
     Intake intake) {
 
-  /** What becomes of rows that a view has no time for. See {@link io.tidemark.plan.state.CatchUp}. */
+  /**
+   * What becomes of rows that a view has no time for. See {@link io.tidemark.plan.state.CatchUp}.
+   */
   public enum Intake {
     /** None is stored. */
     AT_ONCE,

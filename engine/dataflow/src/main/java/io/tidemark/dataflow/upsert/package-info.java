@@ -1,4 +1,7 @@
-/** Keeps the last record of each key of an upsert source, and repairs what change capture repeats or leaves out. */
+/**
+ * Keeps the last record of each key of an upsert source, and repairs what change capture repeats or
+ * leaves out.
+ */
 @NullMarked
 package io.tidemark.dataflow.upsert;
 

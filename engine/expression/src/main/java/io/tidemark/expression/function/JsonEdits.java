@@ -44,7 +44,10 @@ final class JsonEdits {
         JSONB,
         a -> setPath(a, a.json(2), a.integer(3) != 0));
     registry.add(
-        FunctionRegistry.revision("#-", true), List.of(JSONB, TEXTS), JSONB, a -> editPath(a, null, false));
+        FunctionRegistry.revision("#-", true),
+        List.of(JSONB, TEXTS),
+        JSONB,
+        a -> editPath(a, null, false));
     registry.add(
         FunctionRegistry.revision("jsonb_set", true),
         List.of(JSONB, TEXTS, JSONB, BOOLEAN),

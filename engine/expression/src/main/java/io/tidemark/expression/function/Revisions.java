@@ -23,13 +23,16 @@ public final class Revisions {
   /** Returns a resolved call as new plans have it. */
   public static Expr.Call latest(Expr.Call call) {
     return mayDiffer(call.function(), call.arguments())
-        ? new Expr.Call(FunctionRegistry.revision(call.function(), true), call.arguments(), call.type())
+        ? new Expr.Call(
+            FunctionRegistry.revision(call.function(), true), call.arguments(), call.type())
         : call;
   }
 
   /** Returns a function's name as SQL has it. */
   public static String plainName(String function) {
-    return function.startsWith(FunctionRegistry.REVISED) ? function.substring(FunctionRegistry.REVISED.length()) : function;
+    return function.startsWith(FunctionRegistry.REVISED)
+        ? function.substring(FunctionRegistry.REVISED.length())
+        : function;
   }
 
   private static boolean mayDiffer(String function, List<Expr> arguments) {

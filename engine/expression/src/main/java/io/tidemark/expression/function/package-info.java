@@ -1,4 +1,7 @@
-/** Finds the function, operator or cast that a call means. Those of arrays, JSON and time zones are here too. */
+/**
+ * Finds the function, operator or cast that a call means. Those of arrays, JSON and time zones are
+ * here too.
+ */
 @NullMarked
 package io.tidemark.expression.function;
 

@@ -9,8 +9,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relations that must not change, because a {@linkplain io.tidemark.plan.state.RelationState#BLOCKED blocked} view
- * would miss the change: that view, and all that it reads, directly or not.
+ * The relations that must not change, because a {@linkplain
+ * io.tidemark.plan.state.RelationState#BLOCKED blocked} view would miss the change: that view, and
+ * all that it reads, directly or not.
  */
 public final class BlockedInputs {
   private final Catalog catalog;

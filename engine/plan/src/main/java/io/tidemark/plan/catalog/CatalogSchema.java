@@ -109,7 +109,8 @@ public final class CatalogSchema {
 
   private static List<String> paragraphs(String resource) {
     try (InputStream in =
-        requireNonNull(CatalogSchema.class.getResourceAsStream("/io/tidemark/plan/postgres/" + resource))) {
+        requireNonNull(
+            CatalogSchema.class.getResourceAsStream("/io/tidemark/plan/postgres/" + resource))) {
       String text = new String(in.readAllBytes(), StandardCharsets.UTF_8);
       return List.of(text.replaceAll("(?m)^#.*\n", "").strip().split("\n\n+", -1));
     } catch (IOException e) {

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value reads no column, has the column's type, and may contain {@link #ZONE}
  * @param earlier what the rows hold that are older than the column, or null if none are
- * @param mayBeUnread whether older rows hold that only if their {@link io.tidemark.plan.source.RecordNote} shows that their
- *     record had no value for the column. This goes for upsert sources since release 0.4.0.
+ * @param mayBeUnread whether older rows hold that only if their {@link
+ *     io.tidemark.plan.source.RecordNote} shows that their record had no value for the column. This
+ *     goes for upsert sources since release 0.4.0.
  * @param aliases the other names under which such a record may have had that value
  * @param leavesKeysAlone whether it was added to a source without changing the text of any key.
  *     This goes for all that were added since release 0.5.0.

@@ -30,7 +30,10 @@ public final class Upserts {
   /** A wall time of the reader's at which the record was not in the log yet, or 0. */
   public static final int WRITTEN_AFTER_MILLIS = 7;
 
-  /** The encoded {@link io.tidemark.plan.source.RecordNote}. NULL if an earlier release read the record. */
+  /**
+   * The encoded {@link io.tidemark.plan.source.RecordNote}. NULL if an earlier release read the
+   * record.
+   */
   public static final int NOTE = 8;
 
   public static final List<SqlType> RECORD_TYPES =

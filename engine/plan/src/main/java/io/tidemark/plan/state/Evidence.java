@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * What the workers are to look for, to settle the suspicion of a {@link io.tidemark.plan.catalog.Defect}. Each shard reports
- * a number, and the commit adds those up as it does the counts of errors.
+ * What the workers are to look for, to settle the suspicion of a {@link
+ * io.tidemark.plan.catalog.Defect}. Each shard reports a number, and the commit adds those up as it
+ * does the counts of errors.
  *
  * @param epoch in which they look. Nothing is served until it has committed.
  * @param edge the position among the operator's edges of the one in doubt, or {@link #CONDITION}

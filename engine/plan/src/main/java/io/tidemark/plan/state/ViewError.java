@@ -277,7 +277,8 @@ public record ViewError(
    * suspended. Blocks come first and then what lasts for good, since the others may only follow
    * from them.
    */
-  public static List<ViewError> withSuspensions(List<ViewError> errors, Map<RelationId, String> suspended) {
+  public static List<ViewError> withSuspensions(
+      List<ViewError> errors, Map<RelationId, String> suspended) {
     List<ViewError> all = new ArrayList<>(errors.stream().filter(ViewError::blocks).toList());
     List<RelationId> blocked = all.stream().map(ViewError::view).toList();
     suspended.forEach((view, reason) -> all.add(suspended(view, reason)));

@@ -103,7 +103,8 @@ public final class FetchBudget {
   }
 
   /** Opens a batch, or returns null if there is no memory for that now. */
-  public @Nullable OpenBatch open(DefaultRecordBatch batch, BufferSupplier buffers) throws UnreadableLog {
+  public @Nullable OpenBatch open(DefaultRecordBatch batch, BufferSupplier buffers)
+      throws UnreadableLog {
     long needed = SnappyBlocks.heapBytes(batch);
     if (needed > 2 * bytes) {
       throw new UnreadableLog(

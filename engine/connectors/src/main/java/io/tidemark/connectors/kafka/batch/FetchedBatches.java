@@ -43,7 +43,8 @@ public record FetchedBatches(
   /** How many transactions may have begun at once without having written a record yet. */
   private static final int MOST_OPEN_FENCES = 64;
 
-  public FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+  public FetchedBatches(
+      List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
     this(committed, all, heapBytes, Set.of(), false);
   }
 
@@ -115,7 +116,8 @@ public record FetchedBatches(
   /**
    * Returns whether each missing offset can be the fence with which Redpanda begins a transaction.
    * A fence takes an offset, but is never served. So a transaction must follow each, among these
-   * batches or in the rest of the log, where a {@link io.tidemark.connectors.kafka.gaps.FenceSearch} then has to find it.
+   * batches or in the rest of the log, where a {@link
+   * io.tidemark.connectors.kafka.gaps.FenceSearch} then has to find it.
    */
   public boolean gapsFitFences(long offset, long logEnd) {
     FenceCount count = new FenceCount(offset, Long.MAX_VALUE, Set.of(), 0);

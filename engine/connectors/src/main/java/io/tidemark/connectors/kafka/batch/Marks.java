@@ -6,8 +6,8 @@ import io.tidemark.connectors.SourceReader;
  * A Kafka offset's {@linkplain SourceReader#mark mark}. It is the leader epoch of the record before
  * the offset, or, below {@link SourceReader#NO_MARK}, a leader epoch that lasted at least until the
  * offset and may have no record before it. The bits above the epoch count the {@linkplain
- * io.tidemark.connectors.kafka.gaps.FenceSearch fences} whose transactions are open there, and say whether a leader was seen to lack
- * that record.
+ * io.tidemark.connectors.kafka.gaps.FenceSearch fences} whose transactions are open there, and say
+ * whether a leader was seen to lack that record.
  */
 public final class Marks {
   private static final int EPOCH_BITS = 24;

@@ -32,7 +32,8 @@ public final class ReceiveBuffers {
   }
 
   /** Returns a buffer with exactly this many bytes remaining, or null if there is no room now. */
-  @SuppressWarnings("MustBeClosedChecker") public // A block's arena is closed when another needs its room.
+  @SuppressWarnings("MustBeClosedChecker")
+  public // A block's arena is closed when another needs its room.
   synchronized @Nullable ByteBuffer tryLend(int size) {
     if (size <= SMALL_BYTES) {
       return ByteBuffer.allocate(size);

@@ -43,7 +43,8 @@ public final class Brokers {
     return to(broker).lastingTrouble();
   }
 
-  public void send(Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler handler) {
+  public void send(
+      Node broker, AbstractRequest.Builder<?> request, RequestCompletionHandler handler) {
     send(broker, request, 0, handler);
   }
 

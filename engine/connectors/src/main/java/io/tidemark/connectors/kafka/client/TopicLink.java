@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * {@link LinkThread}.
  */
 public final class TopicLink implements AutoCloseable {
-  public static final String OUTDATED = "a broker names older leaders, or fewer partitions, than before";
+  public static final String OUTDATED =
+      "a broker names older leaders, or fewer partitions, than before";
 
   /** How soon to look again at a connection that is not ready. */
   public static final long RETRY_NANOS = Duration.ofMillis(20).toNanos();
@@ -86,7 +87,8 @@ public final class TopicLink implements AutoCloseable {
   private boolean topicIsMissing;
   private volatile @Nullable Sighting sighting;
 
-  public TopicLink(TopicAddress address, LinkThreads.Job job, SourceType.Surroundings surroundings) {
+  public TopicLink(
+      TopicAddress address, LinkThreads.Job job, SourceType.Surroundings surroundings) {
     this.address = address;
     clock = surroundings.clock();
     threads = LinkThreads.of(surroundings);
@@ -249,7 +251,8 @@ public final class TopicLink implements AutoCloseable {
       return shared(contact).trouble();
     }
     MetadataResponse.TopicMetadata topic = answer.topic();
-    contacts = Stream.concat(address.seeds().stream(), answer.cluster().brokers().stream()).toList();
+    contacts =
+        Stream.concat(address.seeds().stream(), answer.cluster().brokers().stream()).toList();
     if (topic.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
       topicIsMissing = true;
       return "topic \"" + topic() + "\" does not exist";

@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class TopicQuestions {
   public static final SharedQuestions.Kind<String, Description> METADATA = new Metadata();
   public static final SharedQuestions.Kind<String, DescribeConfigsResult> CLEANUP = new Settings();
-  public static final SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult> EPOCH_ENDS =
-      new EpochEnds();
+  public static final SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult>
+      EPOCH_ENDS = new EpochEnds();
 
   /** Every topic of Redpanda has it. Other brokers leave out a setting that they do not know. */
   private static final String REDPANDAS_SETTING = "redpanda.remote.write";
@@ -116,7 +116,8 @@ public final class TopicQuestions {
   }
 
   /** Asks a partition's present leader where a former leader epoch ends in its log. */
-  public static OffsetForLeaderPartition endOfEpoch(int partition, int formerEpoch, int presentEpoch) {
+  public static OffsetForLeaderPartition endOfEpoch(
+      int partition, int formerEpoch, int presentEpoch) {
     return new OffsetForLeaderPartition()
         .setPartition(partition)
         .setCurrentLeaderEpoch(presentEpoch)

@@ -73,8 +73,8 @@ public final class Continuity {
   }
 
   /**
-   * Returns the epoch whose end the {@link io.tidemark.connectors.kafka.LeaderEpochCheck} asks for. One begins where any earlier
-   * one ends, but -1 stands for none.
+   * Returns the epoch whose end the {@link io.tidemark.connectors.kafka.LeaderEpochCheck} asks for.
+   * One begins where any earlier one ends, but -1 stands for none.
    */
   public int epochToCheck() {
     return !asksForStart ? lastEpoch() : lastEpoch() == 0 ? -2 : lastEpoch() - 1;

@@ -31,7 +31,8 @@ public final class FenceSearch {
   private long evenAt;
 
   /** Takes the next fetch. Its gaps count only if they were taken for fences. */
-  public void begin(long offset, FetchedBatches fetched, long lastStableOffset, long fetchedLogEnd) {
+  public void begin(
+      long offset, FetchedBatches fetched, long lastStableOffset, long fetchedLogEnd) {
     logEnd = fetchedLogEnd;
     stableEnd = fetched.gapless() ? lastStableOffset : 0;
     long unseen = fetched.gapless() && offset >= evenAt ? Math.max(0, open - writing.size()) : 0;

@@ -165,9 +165,7 @@ public final class GapRule {
     NeededRecords deletes = needed.deletes;
     return deletes.isAnyNeeded()
         && !isFirst(asked)
-        && fetched.hasGapFrom(
-            deletes.firstNeeded(
-                asked.index(), asked.firstUnread()));
+        && fetched.hasGapFrom(deletes.firstNeeded(asked.index(), asked.firstUnread()));
   }
 
   /** Judges the batches by the topic's settings, and throws unless those excuse their gaps. */

@@ -82,7 +82,8 @@ public final class HoleFinder {
   }
 
   /** Ends a fetch with gaps where its part of the {@link SeenDeletes} ends. */
-  public synchronized FetchedBatches upToEndOfPart(int partition, long offset, FetchedBatches fetched) {
+  public synchronized FetchedBatches upToEndOfPart(
+      int partition, long offset, FetchedBatches fetched) {
     SeenDeletes seen = seenDeletes.get(partition);
     long end = seen == null ? 0 : seen.endOfPartAt(offset);
     return end > 0 && fetched.hasGapFrom(offset) && fetched.all().getFirst().baseOffset() < end

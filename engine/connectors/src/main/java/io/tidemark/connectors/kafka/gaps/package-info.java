@@ -1,4 +1,7 @@
-/** Finds out what compaction, retention or a truncation has taken from a topic, and whether a source needed it. */
+/**
+ * Finds out what compaction, retention or a truncation has taken from a topic, and whether a source
+ * needed it.
+ */
 @NullMarked
 package io.tidemark.connectors.kafka.gaps;
 

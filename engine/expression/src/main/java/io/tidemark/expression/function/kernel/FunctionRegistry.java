@@ -31,7 +31,8 @@ public final class FunctionRegistry {
     add(name, Overload.of(parameters, result, kernel));
   }
 
-  public void add(String name, List<SqlType> parameters, SqlType result, Arguments.Formula formula) {
+  public void add(
+      String name, List<SqlType> parameters, SqlType result, Arguments.Formula formula) {
     add(name, Overload.byRow(parameters, result, formula));
   }
 

@@ -19,7 +19,8 @@ public record Overload(
     boolean strict,
     Supplier<Kernel> kernels,
     @Nullable String refusal) {
-  public Overload(List<SqlType> parameters, SqlType result, boolean strict, Supplier<Kernel> kernels) {
+  public Overload(
+      List<SqlType> parameters, SqlType result, boolean strict, Supplier<Kernel> kernels) {
     this(parameters, result, strict, kernels, null);
   }
 
@@ -41,7 +42,8 @@ public record Overload(
   }
 
   /** Returns a strict overload that computes one row at a time. */
-  public static Overload byRow(List<SqlType> parameters, SqlType result, Arguments.Formula formula) {
+  public static Overload byRow(
+      List<SqlType> parameters, SqlType result, Arguments.Formula formula) {
     return of(parameters, result, Arguments.kernel(formula));
   }
 
