@@ -3,6 +3,7 @@ package io.tidemark.coordinator.builds;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.coordinator.sources.TruncationChecks.Move;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
@@ -66,9 +67,6 @@ public final class Coverage {
               .flatMapToLong(gap -> LongStream.of(gap.from(), gap.to())));
     }
   }
-
-  /** Two sources of one log, of which the second takes over events from the first. */
-  public record Move(RelationId from, RelationId to) {}
 
   /**
    * Makes the coverage of a catalog's views.

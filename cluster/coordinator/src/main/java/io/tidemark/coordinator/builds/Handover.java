@@ -2,8 +2,8 @@ package io.tidemark.coordinator.builds;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.coordinator.builds.Coverage.Move;
 import io.tidemark.coordinator.sources.Offsets;
+import io.tidemark.coordinator.sources.TruncationChecks.Move;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;

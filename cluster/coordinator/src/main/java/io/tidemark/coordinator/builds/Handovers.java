@@ -3,10 +3,10 @@ package io.tidemark.coordinator.builds;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.coordinator.builds.Coverage.Move;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.sources.TruncationChecks.Answer;
+import io.tidemark.coordinator.sources.TruncationChecks.Move;
 import io.tidemark.coordinator.sources.TruncationChecks.Unreadable;
 import io.tidemark.coordinator.sources.TruncationChecks.Verdict;
 import io.tidemark.coordinator.state.ClusterState;

@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.cuts;
 
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.plan.Catalog;
-import io.tidemark.plan.Relation;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;

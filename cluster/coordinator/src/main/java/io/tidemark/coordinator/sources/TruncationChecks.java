@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.coordinator.builds.Coverage.Move;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
@@ -26,6 +25,9 @@ public final class TruncationChecks {
 
   /** The log cannot be read at the old source's offsets, so nothing is known. */
   public record Unreadable(String cause) implements Verdict {}
+
+  /** Two sources of one log, of which the second takes over events from the first. */
+  public record Move(RelationId from, RelationId to) {}
 
   private record Check(RelationId build, Move move, boolean early) {}
 
