@@ -3,8 +3,23 @@
 The journal says why Tidemark is built as it is. Each page covers one design decision. It opens with the problem and today's choice, and
 then gives the options with their numbers, what failed, and the wrong guesses. [The manual](../README.md) describes the product itself.
 
-To begin, read [the starting points](starting-points.md), [committing an epoch](commit-and-recovery.md) and [the shard store](shard-store.md).
-The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) says which parts have had a tester since release 0.4.0.
+The [bugs](bugs/README.md) have a short page each, and reports of runs are in [runs/](runs). These fifteen decisions shape the rest:
+
+1. [Starting points](starting-points.md)
+2. [Committing an epoch](commit-and-recovery.md)
+3. [Keeping epochs rising](rising-epochs.md)
+4. [The restart rule](restart-rule.md)
+5. [The shard store](shard-store.md)
+6. [An aggregate's state as its table](state-as-the-table.md)
+7. [Combining before the exchange](combining-before-the-exchange.md)
+8. [Stored graphs](stored-graphs.md)
+9. [Keeping state through a replacement](keeping-state.md)
+10. [Views that fall behind alone](falling-behind.md)
+11. [One scheduler](scheduler.md)
+12. [Watermarks](watermarks.md)
+13. [The short path of a query](short-path.md)
+14. [Continuous backup](continuous-backup.md)
+15. [The fault checker](fault-checker.md)
 
 ## Reading a page
 
@@ -12,7 +27,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
   any later page that changed it.
 - Figures belong to the commit and the machine named beside them, so compare them only within a table. [Performance](../docs/performance.md)
   has the current ones. A machine's *load* is its load average, and most machines here were virtual ones with 32 AMD EPYC cores.
-- Release 0.1.0 is commit d2c1bdf, 0.2.0 is 14958fd2, and 0.3.0 is e16c34f8. Every change in [0.2.0](changes-in-0.2.0.md), [0.3.0](changes-in-0.3.0.md) and [0.4.0](changes-in-0.4.0.md) is listed.
+- Release 0.1.0 is commit d2c1bdf, 0.2.0 is 14958fd2, 0.3.0 is e16c34f8, 0.4.0 is 5b9c50d9, and 0.5.0 is cb1196576. Every change in [0.2.0](changes-in-0.2.0.md), [0.3.0](changes-in-0.3.0.md) and [0.4.0](changes-in-0.4.0.md) is listed.
 - The [glossary](../docs/glossary.md) explains the terms, and [Marrowgate](../examples/marrowgate/README.md) the workloads: the main job,
   the full and the standard load, the audit and the back office.
 - On the pages about the store and the operators, *the leader* is a shard's leader and *a follower* is one of its two other replicas. A
@@ -29,7 +44,6 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [What an idle epoch costs](idle-epochs.md) | An epoch costs only what changed, and a quiet cluster rests. |
 | [The state of a relation](relation-states.md) | Each epoch counts typed states, and no behaviour goes by a message's text. |
 | [Views that fall behind alone](falling-behind.md) | A view that would hold others back has its input stored, and takes it in the time that they leave. |
-| [Why views that are behind catch up slowly](catching-up.md) | Five limits leave cores idle. Equal shares of a longer epoch showed no gain on a busy machine, and were taken out. |
 | [Critical sources go first](critical-sources.md) | Each lane keeps room for what the sources of critical views lately needed. |
 | [How much time views get to catch up](catching-up.md) | Views that are behind get equal shares of the time that events leave. |
 | [Opening hundreds of sources](opening-sources.md) | Topics share threads and requests, and a busy voter causes no election. |
@@ -80,7 +94,7 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [Who compacts](who-compacts.md) | Each replica compacts for itself, because sharing segments saved little and cost much traffic. |
 | [Reading fsync and rename](fsync.md) | A file counts only once its folder is synced, and a failed fsync is never repeated. |
 | [Backup and restore](backup.md) | A client pages through a pinned epoch, and a restore writes those pages straight into segments. |
-| [The peak day](peak-day.md) | It does not fit on 22 cores, and its benchmark reports whatever the engine does. |
+| [The peak day](runs/peak-day.md) | It does not fit on 22 cores, and its benchmark reports whatever the engine does. |
 | [Continuous backup](continuous-backup.md) | Workers upload exports of their shards, and manifests that are only ever created hold all progress. |
 
 ## Operators of views
@@ -211,10 +225,10 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 | [Model checking](model-checking.md) | Spin searches several small models, each also with its guards turned off. |
 | [SQL oracles](sql-oracles.md) | Random views and sqllogictest run on real nodes beside PostgreSQL. |
 | [Where the manual promised less](weaker-promises.md) | Each of eleven caveats of release 0.2.0 is gone, cannot go, or is a known issue, but for one missed goal of speed. |
-| [The promises of the next release](promises-of-the-next-release.md) | The last check under faults found no wrong answer, but missed limits of time. The page says which promises held, broke or were not checked. |
-| [The promises of 0.4.0](promises-of-0.4.0.md) | Fifteen promises are new. The page says what checked each under faults, and where the manual promises less. |
+| [The promises of 0.5.0](runs/promises-of-0.5.0.md) | The last check under faults found no wrong answer, but missed limits of time. The page says which promises held, broke or were not checked. |
+| [The promises of 0.4.0](runs/promises-of-0.4.0.md) | Fifteen promises are new. The page says what checked each under faults, and where the manual promises less. |
 | [Tests on a stalling machine](tests-on-a-stalling-machine.md) | Eight tests wait for events or count CPU time, where they went by the wall clock. |
-| [Restoring the tests](restoring-the-tests.md) | Four weakened tests have their sizes and loads back, except for one hop and one share of a fast path. |
+| [Restoring the tests](runs/restoring-the-tests.md) | Four weakened tests have their sizes and loads back, except for one hop and one share of a fast path. |
 | [Time zone rules that ship](shipped-zone-rules.md) | Named zones have the rules of ICU, so an update of the JDK changes no view. |
 | [The drill of a rolling upgrade](rolling-upgrades.md) | A kept patch plays the next release, and a node's next process warms up before the present one stops. |
 | [Messages that can gain fields](messages-that-gain-fields.md) | Added fields go ahead of a message with their lengths, so earlier builds skip them. |
@@ -226,15 +240,15 @@ The [bugs](bugs.md) have a short page each, and [one table](tested-parts.md) say
 
 | Page | What was decided or shown |
 | --- | --- |
-| [What the foundations cost](cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
-| [What the fixes cost](cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
+| [What the foundations cost](runs/cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
+| [What the fixes cost](runs/cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
 | [The manual's contradictions](contradictions-of-the-manual.md) | Which of them changed the product, and which only words. |
 | [Streams that go unread](streams-unread-while-nodes-die.md) | Why a test of subscriptions failed now and then, and what it does instead. |
-| [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.0.md) | No cost to the main job stands out, and the upgrade takes a full stop. |
+| [What the fixes after 0.4.0 cost](runs/cost-of-the-fixes-after-0.4.0.md) | No cost to the main job stands out, and the upgrade takes a full stop. |
 | [The baseline](baseline.md) | Progress is measured against a fixed commit, in turn on one machine. |
 | [Where the main job's CPU goes](main-job-cpu.md) | The profile is flat, so the fixed costs were cut. Half of release 0.1.0's CPU time was not reached. |
 | [Giving Flink its best chance](flink-peer.md) | Flink runs rewritten SQL with the best settings that we found. |
-| [Runs under overload](overload-runs.md) | Every checked answer was right, and unsteady machines missed several targets for freshness. |
-| [Release 0.1.0: the main job and queries](release-0.1.0.md) | It held the full load for 15 minutes on one machine, and did not keep up on another. |
-| [Release 0.1.0: the store](release-0.1.0-storage.md) | It held pins at the standard load, and state of ten times its memory. |
-| [Release 0.1.0: scaling, failures and membership](cluster-0.1.0.md) | It scaled in line up to 64 workers, and ran with 1,000. |
+| [Runs under overload](runs/overload-runs.md) | Every checked answer was right, and unsteady machines missed several targets for freshness. |
+| [Release 0.1.0: the main job and queries](runs/release-0.1.0.md) | It held the full load for 15 minutes on one machine, and did not keep up on another. |
+| [Release 0.1.0: the store](runs/release-0.1.0-storage.md) | It held pins at the standard load, and state of ten times its memory. |
+| [Release 0.1.0: scaling, failures and membership](runs/cluster-0.1.0.md) | It scaled in line up to 64 workers, and ran with 1,000. |

@@ -108,7 +108,7 @@ take in 2.5 million events a second, and do they still roll back without a fault
 **The smallest cluster that can.** The same 100 machines of 2 cores for the workers, three of 4 cores for the coordinators, and one for the benchmark, for about ten minutes.
 It sends only 100 queries a second, so no machines for senders are needed.
 
-**Answer. They take in all the events, and nothing rolls back without a fault. They are still not fresh.** [The manual](../docs/performance.md#1000-workers) has the figures.
+**Answer. They take in all the events, and nothing rolls back without a fault. They are still not fresh.** [The manual](runs/performance-up-to-0.5.0.md#1000-workers) has the figures.
 All 39 million rows, 17 audits and 18,000 answers were right. The cluster was held for about ten minutes.
 
 | | First run | Second run |
@@ -141,4 +141,4 @@ These were the manual's figures until now. They had the same layout on other mac
 | Stall after a machine was destroyed | 5.4 s | Not tried |
 | The leading coordinator, cores | About 0.27 | 0.29 |
 
-Release 0.1.0 took in only 0.85 million events a second on those 99 machines, although it had [held the load](cluster-0.1.0.md#1000-workers) on others.
+Release 0.1.0 took in only 0.85 million events a second on those 99 machines, although it had [held the load](runs/cluster-0.1.0.md#1000-workers) on others.

@@ -13,7 +13,7 @@ The reader works this out, so the statement rewrites nothing and stays instant.
 | Read the topic again | It gives the value, but only while Kafka has it, and needs a second reader that is merged with the live one. A new source and a move do the same already. |
 | Store the other fields' values | It gives the value, but stores large and personal data that the user chose to leave out. |
 | A Bloom filter of 64 bits | With 30 other fields and two probes, 37% of all new columns would be unknown for nothing. |
-| Two bytes for each other field | Chosen. With 30 fields that is 0.1%, so it [became four](bug-R66-needless-stops-of-sources.md). |
+| Two bytes for each other field | Chosen. With 30 fields that is 0.1%, so it [became four](bugs/R66-needless-stops-of-sources.md). |
 
 The figures are computed, and only the last option was built.
 

@@ -75,10 +75,10 @@ an option, and without looking at other records. Ids of two types can have one t
 collections whose ids are all such strings, so only a `jsonb` key keeps them apart.
 In any other column, each key stores its id's type in three spare bits of its note, and a key that meets a second type is unknown (K41). Allowing one type
 for each column would need no state, but would refuse numbers or UUIDs in a `text` column, although they collide with nothing. At first no deletion ended the doubt, since
-the two ids may lie in different partitions. Now [the key follows both](bug-R80-real-changes-withheld.md).
+the two ids may lie in different partitions. Now [the key follows both](bugs/R80-real-changes-withheld.md).
 
 **Values that are lost before Kafka (K40).** A flattened event with `"__op": "u"` is now doubted like any update. In each case that is left, two situations give the same bytes.
-The second is ordinary input, so a refusal would stop most sources. They are a [known issue](bug-K40-null-array-without-op.md).
+The second is ordinary input, so a refusal would stop most sources. They are a [known issue](bugs/K40-null-array-without-op.md).
 
 | The event | Either | Or |
 | --- | --- | --- |

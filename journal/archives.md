@@ -52,7 +52,7 @@ never changed. Pins cannot share rows either: six epochs took 7.4 times the live
 fifth of it with the network's tunnel. Ingest kept up, also through the kill. But at times half of the point queries were refused, and
 scans of pins had started over 28 times and were piling up. That was my sizing, so the second run had twice the CPUs for gateways.
 
-**[The second](release-0.1.0-storage.md#pins-at-the-standard-load) met every target for the disk, and lost one rescan.** A pin lasted 12
+**[The second](runs/release-0.1.0-storage.md#pins-at-the-standard-load) met every target for the disk, and lost one rescan.** A pin lasted 12
 minutes, and the last rescan begins at 11. The other four took 28 to 49 s. This one was refused with `53000` after 15 s, began again,
 and got `72000` between two tables. No promise was broken, but a job that is reading a pin should not lose it.
 

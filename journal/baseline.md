@@ -164,7 +164,7 @@ machine and the commits were not run in turn, so a regression from the fixes bet
 
 ## Superseded series
 
-These stood in the manual until [newer runs](../docs/performance.md#against-earlier-releases) replaced them. They used the same command, and the slow machine is an EPYC of family 25.
+These stood in the manual until [newer runs](runs/performance-up-to-0.5.0.md#against-earlier-releases) replaced them. They used the same command, and the slow machine is an EPYC of family 25.
 Figures in bold missed their goal.
 
 On the slow machine, the build 58c0ce24 ran in turn with release 0.3.0. All runs held the full load, and refused nothing.

@@ -38,6 +38,6 @@ to make every epoch slow, which it did not. In the model of `PacedSharesTest`, w
 
 ## What is left
 
-- Where other work takes over 300 ms of each epoch, or 190 ms while epochs are sized for bystanders, paced views still get only [the floor](bug-R40-slow-catching-up.md).
+- Where other work takes over 300 ms of each epoch, or 190 ms while epochs are sized for bystanders, paced views still get only [the floor](bugs/R40-slow-catching-up.md).
 - Workers' deadline still cuts the last shards off, if a view's cost lies in its first stage.
 - A window in a burst still gets ever more rows, even while sources are catching up.

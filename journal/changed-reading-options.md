@@ -19,6 +19,6 @@ Only the last was built. It costs one list of offsets in each commit, for a sour
 has accepted no event yet. Clearing the list ends either refusal.
 
 **What cannot be told apart.** If `ALTER` and the producer change at different offsets, the live reader misreads what lies between, unless a number is
-implausible. That is [a known issue](bug-K42-value-of-a-former-unit.md).
+implausible. That is [a known issue](bugs/K42-value-of-a-former-unit.md).
 
 **Tests.** `changed-reading-options.case` and `timestamp-units.case`.

@@ -1,13 +1,13 @@
 # Every change in 0.2.0
 
-These needed no action. [The upgrade guide](../docs/upgrading-from-0.1.0.md) has the others.
+These needed no action. [The upgrade guide](../releases/upgrading-from-0.1.0.md) has the others.
 
 ## Sources
 
 New:
 
-- `envelope = 'debezium'` reads [Debezium's change events](../docs/sources.md#debezium), in JSON with or without schemas, and in Avro.
-- Sources can have `jsonb`, `json` and array columns. See [nested data](../docs/nested.md).
+- `envelope = 'debezium'` reads [Debezium's change events](../docs/change-capture.md#debezium), in JSON with or without schemas, and in Avro.
+- Sources can have `jsonb`, `json` and array columns. See [nested data](../docs/functions.md#nested-data).
 - `start_at` chooses where a Kafka source begins: at the earliest record, the latest, or a timestamp.
 - `ALTER SOURCE … RESUME WITH (history = 'available')` goes on past lost events, and records them in `tidemark.source_gaps`.
 - `timestamp_unit` reads numbers as timestamps. Without it, a number in a timestamp or date column is rejected, except a date
@@ -44,7 +44,7 @@ Fixed and improved:
 
 New:
 
-- `CREATE OR REPLACE` [keeps the state](../docs/retention.md#what-a-replacement-keeps) of every operator that it leaves unchanged, also
+- `CREATE OR REPLACE` [keeps the state](../docs/changing-views.md#what-a-replacement-keeps) of every operator that it leaves unchanged, also
   in views that 0.1.0 stored. A new formula, select list, `HAVING`, ranking or join over the same aggregates needs no history in
   Kafka. Replacing a view with the same definition changes nothing.
 - `tidemark.view_offsets` shows the offsets from which each view counts, and a replacement starts there.
@@ -57,7 +57,7 @@ New:
 
 Fixed and improved:
 
-- [Bursts of output](../docs/views.md#bursts-of-output), as from mass expiry, ties in a ranking or a hopping window with many steps,
+- [Bursts of output](../docs/views.md#bursts), as from mass expiry, ties in a ranking or a hopping window with many steps,
   are spread over several epochs, and no longer stop commits or kill nodes. Above about 200,000 rows on one key, reads of that view
   fail with `57P03` until it has caught up. A backlog that lasts over a second makes the view's sources and writers wait.
 - Events that a view makes far larger, as with `repeat('*', stars)`, are read more slowly instead of exhausting the heap.
@@ -82,7 +82,7 @@ The following gains need a new layout. To get them for a view or an index that 0
 
 - `jsonb` and `json` are new, with PostgreSQL's usual operators, functions and aggregates. So are `LATERAL`, `unnest`,
   `jsonb_array_elements`, `jsonb_each` and `jsonb_to_recordset`. Arrays have `@>`, `<@`, `&&`, `||` and more functions.
-- [Time zones](../docs/time-zones.md) work as in PostgreSQL. A materialized view keeps the zone that it was created in.
+- [Time zones](../docs/time.md#time-zones) work as in PostgreSQL. A materialized view keeps the zone that it was created in.
 - Dates and timestamps can be `infinity`, and numerics can be `NaN` or `Infinity`.
 - Queries have window aggregates with frames, named windows, `lag`, `lead` and the other window functions, `percentile_cont`,
   `percentile_disc` and `mode`. `stddev`, `variance`, `corr` and related aggregates also work in materialized views.
@@ -128,7 +128,7 @@ The following gains need a new layout. To get them for a view or an index that 0
 
 - Epochs last 80 ms instead of 200 ms while the cluster keeps up, so results are fresher and epoch numbers rise faster.
 - An idle cluster commits an epoch only every 5 s. An event, a write, a query or a scrape of the metrics brings the next one at once.
-- A new cluster with at least 2 GiB for each node [warms up](../docs/operations.md#warm-up) for up to 20 s before it serves.
+- A new cluster with at least 2 GiB for each node [warms up](../docs/operations.md#cpus) for up to 20 s before it serves.
   `--no-warm-up` skips that.
 - Nodes no longer use Linux's idle class, so `ulimit -e 20`, `LimitNICE` and `CAP_SYS_NICE` are not needed.
 - Restarting, adding, draining and rebalancing workers no longer rolls epochs back, and a failure moves only the failed worker's share.

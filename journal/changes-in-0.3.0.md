@@ -1,6 +1,6 @@
 # Every fix in 0.3.0
 
-These needed no action. [The upgrade guide](../docs/upgrading-from-0.2.0.md) has the others.
+These needed no action. [The upgrade guide](../releases/upgrading-from-0.2.0.md) has the others.
 
 **Clusters that stopped or could not start.**
 
@@ -40,7 +40,7 @@ These needed no action. [The upgrade guide](../docs/upgrading-from-0.2.0.md) has
 
 **Timeouts.**
 
-- `statement_timeout` and cancels now end [costly rows](../docs/overload.md#costly-rows), regular expressions and long planning, and other
+- `statement_timeout` and cancels now end [costly rows](../docs/internals/flow-control.md), regular expressions and long planning, and other
   sessions are served meanwhile. So they are while a large replacement is planned. A page of a scan that takes 5 s gets `54000`.
 - `pin_epoch()` no longer waits for as long as large writes overlap. New ones wait for it.
 
@@ -109,29 +109,29 @@ These needed no action. [The upgrade guide](../docs/upgrading-from-0.2.0.md) has
 - A [suspended view](../docs/views.md#views-that-are-suspended) keeps its state and stores its input, so `RESUME` needs no history. Views that an
   earlier release suspended are built again whole. Two suspended views under a third can be resumed in turn. A replacement that mends one of two
   joined aggregates keeps the other.
-- A view that needs too much memory or time is [slowed](../docs/overload.md#costly-input) instead of suspended. Bursts of wide rows, also deletes of
+- A view that needs too much memory or time is [slowed](../docs/internals/flow-control.md#costly-views) instead of suspended. Bursts of wide rows, also deletes of
   wide upserts, are spread over epochs.
 - A top N also keeps its state when it is suspended, and deleting the rows that broke it or a join is enough for `RESUME`, even in the middle of
   a burst. A replacement keeps a ranking of an aggregate's groups if it feeds other operators.
 - An event of which a view's formulas make too much for the heap [fails as a row](../docs/views.md#views-that-are-suspended), and the view keeps its totals.
 - A `UNION ALL` of joins with over 2⁶³ rows suspends its view, or fails its query with `22003`. Counts, sums, ranks and a row's copies used to wrap around.
 - A `sum` of intervals whose days or months pass 2⁶³ fails with `22008`. It could wrap around too.
-- Bursts and wide events [give way while epochs are slow](../docs/overload.md#costly-input), so other views wait less. `min` and `max` over wide values
+- Bursts and wide events [give way while epochs are slow](../docs/internals/flow-control.md#costly-views), so other views wait less. `min` and `max` over wide values
   and `row_number()` over copies of a wide row no longer suspend their view.
 - A view no longer fails for a row that its query never reaches, or for another view's formula that it does not read, and an index
   no longer makes such a read fail. `sum(n * price)` over a join gives `NaN` where its query does. A skipped right row of two
   joined aggregates leaves the left row. To get these fixes for an existing view or index, drop it and create it again.
 - Kept operators no longer fail on rows or columns that the new query excludes. Reordering columns no longer suspends a dependent,
   and a top N that kept its state on over 512 shards has its rows again.
-- More replacements [need no history](../docs/retention.md#what-a-replacement-keeps): reordered aggregates after skipped events, a
+- More replacements [need no history](../docs/changing-views.md#what-a-replacement-keeps): reordered aggregates after skipped events, a
   comparison on a `numeric` key, and switching `on_error = 'skip'` on for a long hopping window.
 - A view may use a `WITH` query twice that has a `LIMIT` over a subquery with `OFFSET 0`. It got `0A000`.
 - A view on a paused source whose unread events are gone fails instead of waiting for ever.
 - `tidemark.failures` no longer counts rows that are gone.
 - A replacement fails with `55000` if it moves to a source that has rejected events which the view has counted, or to an upsert
   source that does not know values which the view has. Among over 64 scattered rejections, it also fails
-  [unless checksums rule that out](../docs/retention.md#replacing-a-view). `history = 'discard'` gets past it.
-- A move to another upsert source fails with `55000` if it [may lose rows or bring deleted ones back](../docs/retention.md#moving-to-another-source).
+  [unless checksums rule that out](../docs/changing-views.md#replacing-a-view). `history = 'discard'` gets past it.
+- A move to another upsert source fails with `55000` if it [may lose rows or bring deleted ones back](../docs/changing-views.md#moving-to-another-source).
 - A transaction that creates many first views of a quiet source no longer waits for ever.
 - `tidemark.skipped_rows` has an example of the earlier pairs of a join that a replacement keeps. Most rankings in a `WITH` query that is
   used twice are kept after `ADD COLUMN`.

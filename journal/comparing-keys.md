@@ -1,7 +1,7 @@
 # Comparing an upsert source's keys with its topic
 
 A gap from compaction held an overwritten value or an expired delete. Release 0.4.0 guessed which from `delete.retention.ms`, and erred both ways:
-it [missed deletes](bug-K1-setting-between-two-looks.md), and [stopped after harmless outages](bug-K47-outage-stops-upserts.md).
+it [missed deletes](bugs/K1-setting-between-two-looks.md), and [stopped after harmless outages](bugs/K47-outage-stops-upserts.md).
 But a delete expires only after its key's earlier records are gone. So a missed one shows as a stored row without a record.
 
 **Today** a partition waits at a gap that the settings excuse (`Clearance`). Its reader first notes the deletes from there to the log's end. The leader then gets hashes of the partition's stored keys from the shards, and
@@ -15,7 +15,7 @@ Nothing of this is stored. After a failover the reader asks again.
 | Where | On a thread of the leader, with a 64th of its heap. Too many keys are split by partition first, since reading the topic costs more than listing the rows. | Sending every key through the dataflow, and sweeping the unmarked rows. It scales, but writes each row and needs stored phases. |
 | What matches | The decoded key, the partition and the hash of the key's bytes, as compaction goes by the last two. | The key alone, which an old record in another partition or spelling would stand in for. That hash alone, which has 32 bits, and which rows before 0.4.0 lack. |
 | A reader that stays behind | It waits once. Later gaps pass if the settings excuse them, which is committed as `keysChecked = false`, and one comparison follows when it has caught up. | A comparison after each cleaning, which could keep it from ever catching up. A survey that stays at the log's end, which doubles the traffic of a reader that may lag for want of bandwidth. |
-| A gap that the settings do not excuse | It still stops the source. | Trusting the comparison. That was built (b413ebb8), and [missed deletes](bug-K47-outage-stops-upserts.md) for which 0.4.0 stops. |
+| A gap that the settings do not excuse | It still stops the source. | Trusting the comparison. That was built (b413ebb8), and [missed deletes](bugs/K47-outage-stops-upserts.md) for which 0.4.0 stops. |
 
 The other options that were not chosen were reasoned about, and not built.
 

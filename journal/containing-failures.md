@@ -57,7 +57,7 @@ A write that does not fit one epoch is [staged and applied over several](staging
 | --- | --- |
 | Scan a piece in each epoch, at the leader | The leader would keep state between requests, and lose it when it moves. |
 | Make it an ordinary transaction, and retry on a conflict | It never ends if one of its rows is a hot counter. |
-| **Scan at the gateway, and have the leader run the statement again on the batches that have changed** | Built. It is PostgreSQL's `read committed`, so [a retry that reserves the table](bug-Q14-long-update-read-committed.md) has replaced it. |
+| **Scan at the gateway, and have the leader run the statement again on the batches that have changed** | Built. It is PostgreSQL's `read committed`, so [a retry that reserves the table](bugs/Q14-long-update-read-committed.md) has replaced it. |
 
 Every lone statement first tries the old way, with a budget of rows, so short ones still cannot conflict and cost nothing more.
 

@@ -3,7 +3,7 @@
 **Problem.** A backup was a full copy through one gateway, started by hand, with secrets in plain text. A lost site cost all writes since then.
 
 **Today.** Workers upload what they would send to a replica that is behind, and the leader writes a manifest every 3 s.
-[Performance](../docs/performance.md#continuous-backup) has the figures. The other options below were ruled out by reading, not built.
+[Performance](runs/performance-up-to-0.5.0.md#continuous-backup) has the figures. The other options below were ruled out by reading, not built.
 
 ## What is uploaded
 

@@ -4,9 +4,9 @@ A review listed 24 places. Where one page promised more, the product was to keep
 
 | Subject | Outcome |
 | --- | --- |
-| Pins against `55000` (two places) | The product: [B34](bug-B34-pin-never-reads-a-view.md) |
-| The check after `40003` | The product: [R1](bug-R1-check-after-40003.md) |
-| Refusals in a rolling upgrade | The product: [R41](bug-R41-moving-clients-taken-for-a-spike.md) |
+| Pins against `55000` (two places) | The product: [B34](bugs/B34-pin-never-reads-a-view.md) |
+| The check after `40003` | The product: [R1](bugs/R1-check-after-40003.md) |
+| Refusals in a rolling upgrade | The product: [R41](bugs/R41-moving-clients-taken-for-a-spike.md) |
 | With groups, staleness needed 3 s for an incident | The product: it needs 2 s everywhere (`IncidentsAndCostsTest`) |
 | Conditions that hid wrong answers, silent losses and Debezium's repeats (three places) | Partly the product. The rest are known issues, which the README names. |
 | Two clusters that mix, and `DROP` on a full disk | The promises stand. L21 and H26 are bugs. |

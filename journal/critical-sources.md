@@ -1,6 +1,6 @@
 # Critical sources go first
 
-**Problem.** On [the peak day](peak-day.md), stock and revenue grew stale along with the fraud rules (B42). A lane gave each source a batch in turn, until the epoch was full.
+**Problem.** On [the peak day](runs/peak-day.md), stock and revenue grew stale along with the fraud rules (B42). A lane gave each source a batch in turn, until the epoch was full.
 
 **Decision.** Each lane keeps free what the critical sources lately used, and a quarter more, in events and in bytes (`CriticalShare`). The others get the rest, and at least a sixteenth.
 They also skip their turn after a full critical batch, since a lane may run out of time before it runs out of budget.

@@ -58,7 +58,7 @@ I did not try filters with a cache line for each key, which are more exact for t
 ## The store alone at ten times the budget
 
 `LargeStateBenchmark FOLDER 200 510 20` runs a leader and a follower in one process, each with 200 million rows (5.18 GB) and a budget of
-510 MB. The files were cached. [Whole clusters](release-0.1.0-storage.md#ten-times-the-budget) take 12.5 µs of CPU for an insert on nodes of
+510 MB. The files were cached. [Whole clusters](runs/release-0.1.0-storage.md#ten-times-the-budget) take 12.5 µs of CPU for an insert on nodes of
 512m, whose stores get a fifth of this budget.
 
 | | Inserts | Updates, Zipf 0.99 | Updates, uniform |
@@ -99,7 +99,7 @@ for ever on a quiet node. With 1.08 GB of live data the floor did not matter at 
 The floor is now [20 s](write-path.md#the-logs-size). The allowance first aimed right at the limits: 1.96 times the live data in simulated
 time, and 2.79 with a pin. A real cluster with small tables then reached 2.20 and 3.13. My guess is the seconds by which the horizon and the
 compactor trail, so the allowance now leaves room for them. In simulated time that gives 1.85 and 2.69, for 40.4 bytes written a row instead
-of 38.3. A cluster at the standard load then had [1.82 and 2.71](release-0.1.0-storage.md#pins-at-the-standard-load).
+of 38.3. A cluster at the standard load then had [1.82 and 2.71](runs/release-0.1.0-storage.md#pins-at-the-standard-load).
 
 ## Reads of one batch overlap
 

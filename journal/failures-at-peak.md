@@ -1,7 +1,7 @@
 # Failures at peak
 
 **Problem.** Failures had been timed at half of a cluster's best rate, and one at a time. The goals are set for 70%, and for a second fault 8 s after the first.
-[Performance](../docs/performance.md#losing-a-machine) has the commands and today's figures.
+[Performance](runs/performance-up-to-0.5.0.md#losing-a-machine) has the commands and today's figures.
 
 **Today.** Other workers stand in for a failed one's replicas after a second. Lost rows and deltas are sent again. A restart of all nodes still misses its goal.
 

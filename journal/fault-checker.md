@@ -5,7 +5,7 @@ between threads, the gateway's protocol or real Kafka.
 
 **Today.** A checker records what clients of real processes send and get while nodes fail, and compares the record with its own
 computation. It was written from the documents alone, by a model that had not written or read the engine. The engine was opened only
-afterwards, to plant bugs and to find causes. [Testing](../docs/testing.md) lists the promises that it checks, those that it does not, and the latest results.
+afterwards, to plant bugs and to find causes. [Testing](../docs/internals/testing.md) lists the promises that it checks, those that it does not, and the latest results.
 
 ## Choices
 
@@ -114,7 +114,7 @@ missed time limits.** Each ran once. On one machine, the nodes share its cores w
     check local --seed 7004 --nodes 4 --rate 15000 --keys 300000 --memory 300m --faults 8 \
       --kinds kill,kill-all,old-disk,damage-file,wipe-disk,replace-in-trouble,two-at-once,kill-for-long
 
-The first two runs had each of the [30 kinds](../docs/testing.md) once, with a `restart` for each node. Their slowest return to
+The first two runs had each of the [30 kinds](../docs/internals/testing.md) once, with a `restart` for each node. Their slowest return to
 health took 31 s, after `kill-all`. The five machines had two power cuts of one and two of all, two partitions and
 a one-way one, packet loss, a slow disk, a full disk, and a coordinator's machine destroyed and replaced by an empty one.
 
@@ -183,7 +183,7 @@ The option `--changes` added these clients, again from the documents. As with re
 version fixes the rest of the row. Each write sets the whole table, so one of unknown outcome can land late without making the
 right answer ambiguous. It is an option so that the suite's own run keeps its load and its time.
 
-These runs came before the ones in [Testing](../docs/testing.md). Each ran once. On one machine, three nodes shared 6 cores with Kafka and the
+These runs came before the ones in [Testing](../docs/internals/testing.md). Each ran once. On one machine, three nodes shared 6 cores with Kafka and the
 clients, and builds ran beside them.
 
 | Seed | Commit | Events a second | Faults | Events | Requests | Result |
@@ -240,7 +240,7 @@ No answer was wrong and no confirmed write was lost, but every run missed a time
 | Separate machines | 4 machines with 2 cores, TLS | 10,000 | 8 | 5.2 million | 264,600 | 2.4 million |
 | Overload | 3 nodes of 1 GB on 2 cores | 300,000 | 1 | 25.5 million | 26,346 | 0.2 million |
 
-Each of the [30 kinds of fault](../docs/testing.md#the-faults) occurred at least once:
+Each of the [30 kinds of fault](../docs/internals/testing.md) occurred at least once:
 
 | Faults | Count |
 | --- | --- |
@@ -298,7 +298,7 @@ faults, 3.6 million epochs read in full and 1.3 million confirmed inserts.
 
 ## The runs on 2d39999b
 
-[Testing](../docs/testing.md#results) has their results. The two mixed runs are again the commands of seeds 9002 and 9005. The others are:
+[Testing](runs/promises-of-0.5.0.md) has their results. The two mixed runs are again the commands of seeds 9002 and 9005. The others are:
 
     check local --kinds kill-leader,isolate-leader,pause,old-disk,kill-all --faults 5 --seed 1 --rate 4000 --keys 2000
 

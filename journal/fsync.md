@@ -29,4 +29,4 @@ All five were outside the simulated disk, and all broke one rule: a name is dura
 | A backup's own folder was never synced into its parent. | A backup that had been reported as done. |
 | Credentials were never synced. | Keys, and the verifier of a password that is shown once. |
 
-None was seen to happen: on ext4 almost any later fsync hides the mistake. So [their tests](restoring-the-tests.md#new) follow each sync instead.
+None was seen to happen: on ext4 almost any later fsync hides the mistake. So [their tests](runs/restoring-the-tests.md#new) follow each sync instead.

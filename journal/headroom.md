@@ -1,7 +1,7 @@
 # Holding the room that freeing space takes
 
-**Problem.** After another program had filled a disk, `DROP TABLE` freed nothing ([H26](bug-H26-old-versions-fill-the-disk.md)), and commits used up the
-reserve within two minutes ([B35](bug-B35-commits-use-up-the-reserve.md)). Both have one cause. The log and dropped rows go only after a checkpoint, and the
+**Problem.** After another program had filled a disk, `DROP TABLE` freed nothing ([H26](bugs/H26-old-versions-fill-the-disk.md)), and commits used up the
+reserve within two minutes ([B35](bugs/B35-commits-use-up-the-reserve.md)). Both have one cause. The log and dropped rows go only after a checkpoint, and the
 room for it was free space that anyone could take.
 
 **Today.** `MergeRoom` measures one round of checkpoints: what they add to the segments, and the most that one of them holds twice. Tables may not grow into

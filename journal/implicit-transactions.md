@@ -4,7 +4,7 @@
 
 - F1: each read got the newest epoch, and a last `UPDATE` or `DELETE` ran on the latest state. `SELECT n FROM queue; DELETE FROM
   queue` deleted confirmed rows unread, and two sales from a stock of 10 left 9.
-- [Q14](bug-Q14-half-an-implicit-transaction.md): a statement that needed the DDL before it committed the first half of its string.
+- [Q14](bugs/Q14-half-an-implicit-transaction.md): a statement that needed the DDL before it committed the first half of its string.
 
 **Rule.** A statement is *alone* if it is the last before the string's end or the Sync, and its transaction has no epoch yet. Every
 other statement keeps its epoch, by the same code as after `BEGIN`. That replaced a list of the writes that an earlier read "bears

@@ -1,7 +1,7 @@
 # Old state is judged once, by its definitions
 
-**Problem.** Releases 0.1.0 and 0.2.0 could store wrong state: [Q41](bug-Q41-rejections-of-earlier-releases.md), [V15](bug-V15-retraction-after-upgrade.md) and
-[V17](bug-V17-old-views-known-to-be-wrong.md). Release 0.3.0 looked for it while it ran, with five classes on the path of every poll and of
+**Problem.** Releases 0.1.0 and 0.2.0 could store wrong state: [Q41](bugs/Q41-rejections-of-earlier-releases.md), [V15](bugs/V15-retraction-after-upgrade.md) and
+[V17](bugs/V17-old-views-known-to-be-wrong.md). Release 0.3.0 looked for it while it ran, with five classes on the path of every poll and of
 old views' batches. It still served wrong rows where the evidence was gone.
 
 **Decision.** The upgrade marks each operator and source that those bugs can have touched. The mark lies in the catalog, and a query

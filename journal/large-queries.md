@@ -4,7 +4,7 @@
 took about 8 times DuckDB's time. Sizes were guessed, so a join of ten million rows looked each partner up.
 
 **Today.** An operator that outgrows a *part* puts all its rows into a spool, divides them by hash or range, and has threads of the lowest
-priority run its ordinary form on each part. Only a spool's pages reach the disk. [The manual](../docs/large-queries.md) has the limits.
+priority run its ordinary form on each part. Only a spool's pages reach the disk. [The manual](../docs/sql.md#large-queries) has the limits.
 
 ## One mechanism
 | Option | Verdict |

@@ -34,6 +34,6 @@ Each row is one run. Lifting is enough for this load. The turns help where plans
 **Tests.** `SubscribeTest` and `FingerprintTest`.
 
 **What is left.** Thousands of queries that differ in shape still cost what "turns alone" shows, and newcomers that the thread
-has no time for [get `53000`](bug-R42-overload-waits-instead-of-refusing.md). A feed could keep its operators, charged to the subscriptions'
-memory, and planning could leave that thread. Neither is built. [H22](bug-H22-large-subscription-never-catches-up.md) concerns
+has no time for [get `53000`](bugs/R42-overload-waits-instead-of-refusing.md). A feed could keep its operators, charged to the subscriptions'
+memory, and planning could leave that thread. Neither is built. [H22](bugs/H22-large-subscription-never-catches-up.md) concerns
 one feed that scans, and was not examined.

@@ -9,7 +9,7 @@ of it rejected (`Coverage`, `Handovers`). Anything else needs `history = 'discar
 
 | Option | Result |
 | --- | --- |
-| Compare the two sources' keys in the shards, as 0.3.0 did ([K36](bug-K36-move-revives-deleted-keys.md), [K39](bug-K39-move-loses-keys-after-retention.md)) | Five reproductions got past it: an idle source, a source of 0.2.0, a reordered key, a key in another spelling, and a move from events to upserts. It held up an epoch for up to 4 million keys, and needed a field in every plan and result. |
+| Compare the two sources' keys in the shards, as 0.3.0 did ([K36](bugs/K36-move-revives-deleted-keys.md), [K39](bugs/K39-move-loses-keys-after-retention.md)) | Five reproductions got past it: an idle source, a source of 0.2.0, a reordered key, a key in another spelling, and a move from events to upserts. It held up an epoch for up to 4 million keys, and needed a field in every plan and result. |
 | Close those five, and keep the comparison | Not built. Three came from deciding when the comparison could be skipped, so it would have had to run always, and it cannot compare events with keys. |
 | Refuse a source that has a hole | Chosen. All five get `55000`, and two classes of 236 lines are gone. |
 

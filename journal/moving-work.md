@@ -5,7 +5,7 @@ a replica began again, and every reader took other partitions. Because a move co
 worth it, and they [set each other off](balancing.md).
 
 **Today.** A barrier names the members and the shards' leaders of the next epoch, and each epoch's plan names the reader of every partition.
-A move costs no pause, so [one rule](../docs/recovery.md) can make small moves all the time. A generation ends only with a failure or a new
+A move costs no pause, so [one rule](../docs/internals/flow-control.md) can make small moves all the time. A generation ends only with a failure or a new
 leading coordinator.
 
 The options below were reasoned through unless they have a figure.

@@ -4,7 +4,7 @@
 A row was interned, and its state copied out, decoded, merged, encoded, compared and copied back. A prototype that added to bit fields in the store
 took 0.49 of the time. It had fixed widths, keys of whole words, no NULLs, no retractions and no readers downstream.
 
-**Today.** Rows that travel in blocks are added to [packed groups](../docs/store-layout.md#packed-groups) where the store has them. The store's inner loops
+**Today.** Rows that travel in blocks are added to [packed groups](../docs/internals/store.md#packed-groups) where the store has them. The store's inner loops
 are shorter too. The write path takes 0.71 to 0.74 of its former time and the whole job about 0.94, so **the prototype's gain is not reached**.
 
 ## The design

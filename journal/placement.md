@@ -42,7 +42,7 @@ nothing to undo. In 6 restarts of a local node by SIGTERM, new events reached th
 
 ## Doubling and halving
 
-[Another page](cluster-0.1.0.md#growing-and-shrinking) has the method and the release's figures. The worst lag of each
+[Another page](runs/cluster-0.1.0.md#growing-and-shrinking) has the method and the release's figures. The worst lag of each
 earlier run, in milliseconds:
 
 | Build | Workers | Doubling | Halving | Removed |

@@ -7,7 +7,7 @@ of a silent failure, and queries should go on meanwhile.
 before it rejoins, and then takes its share in steps. The rules for balancing and for refusing queries that appear below have been replaced
 by [moves at a barrier](moving-work.md) and [a queue](admission.md).
 
-These runs of `bench failover`, at the standard load on separate machines, led up to [release 0.1.0](cluster-0.1.0.md#failures). They show
+These runs of `bench failover`, at the standard load on separate machines, led up to [release 0.1.0](runs/cluster-0.1.0.md#failures). They show
 that a worker's return did more harm than its loss, because its code was not yet compiled. They also show a kill's stall falling from about
 1.9 s to 0.5 to 1.3 s, and defects that only long runs or separate machines revealed. [Losing a machine under
 load](losing-a-machine.md) has later runs.

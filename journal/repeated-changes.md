@@ -56,7 +56,7 @@ were dropped (O23). That order now only raises a doubt.
   Together they outvoted a later GTID. Now only PostgreSQL's changes may disagree with their commits.
 - *A hole in the log is soon passed.* One from retention never ends, so every repeated tombstone deleted its row. Now only a hole after the row counts.
 
-**What no reader can decide.** Each pair gives the same bytes and needs different answers. They are the known issues [O5](bug-O5-repeats-that-showed-signs.md) and [O23](bug-O23-new-change-equals-an-old-one.md).
+**What no reader can decide.** Each pair gives the same bytes and needs different answers. They are the known issues [O5](bugs/O5-repeats-that-showed-signs.md) and [O23](bugs/O23-new-change-equals-an-old-one.md).
 
 | A key's records | One situation | The other | Chosen |
 | --- | --- | --- | --- |

@@ -41,7 +41,7 @@ Both runs with a kill pass 2 s. In the first I did not record when. I made the s
 there it was only from 1.2 to 1.3 s after the kill, which is the failover and not the build. A pin from
 before the build gave the same `top_sellers` afterwards both times.
 
-**At the standard load**, on the [machines of the overload runs](overload-runs.md#figures), with 205 million orders of history:
+**At the standard load**, on the [machines of the overload runs](runs/overload-runs.md#figures), with 205 million orders of history:
 
 | commit | took | lag | how it ended |
 | --- | --- | --- | --- |

@@ -36,7 +36,7 @@ A node that a service manager restarts gets no such warm-up.
 
 ## What is still missed
 
-- [At the full load](../docs/performance.md#a-rolling-upgrade) no gap passed 609 ms, but gateways refused 3,301 queries in the first three restarts, and none in the other six. We have not found out why.
+- [At the full load](runs/performance-up-to-0.5.0.md#a-rolling-upgrade) no gap passed 609 ms, but gateways refused 3,301 queries in the first three restarts, and none in the other six. We have not found out why.
 - The fault checker did not pass on the mixed cluster, in one run on four busy CPUs. In 24 faults and 500,072 requests no answer was wrong and no write lost.
   It broke the limits on freshness and recovery, as a cluster of one build did on those CPUs.
   One open transaction also got `72000`, on a node that was replaced while it was cut off. The leader ended a removed gateway's lease as soon as it was silent,

@@ -7,7 +7,7 @@ coordinator that hears from every worker twenty times a second. At 1,000 workers
 page calls that the *grid* (a04b270, 88779c7). It costs further hops for the rows, so smaller clusters still talk in pairs. [A later page](stages-and-wake-ups.md)
 has today's routes.
 
-[The figures of release 0.1.0](cluster-0.1.0.md) have the results, the machines and the network's limits. Every figure here is from one run,
+[The figures of release 0.1.0](runs/cluster-0.1.0.md) have the results, the machines and the network's limits. Every figure here is from one run,
 made while moving a lead still paused commits. It [no longer does](moving-work.md).
 
 ## The curve
@@ -75,7 +75,7 @@ backlog needs minutes. The run was ended unchecked. The next should warm up for 
 | --- | --- | --- | --- |
 | 6 | 20,000 | 101 | Fell behind, on 180 of the 196 workers. Why the others did not return was not found. Stopped unchecked. |
 | 8 | 20,000 | 54, 80, 86 | A p99 of 9.6 s in the first. The others fell behind, starting from the 100 s of events that came while the job was being defined. |
-| 8 | 2,000 and 10,000 | 55 to 85 | [Six runs](cluster-0.1.0.md#200-nodes-on-one-machine). One had a p99 within 2 s. |
+| 8 | 2,000 and 10,000 | 55 to 85 | [Six runs](runs/cluster-0.1.0.md#200-nodes-on-one-machine). One had a p99 within 2 s. |
 | 18, of which other work left 6 to 8 | 20,000 | 51 | Fell behind. Stopped unchecked. |
 | 20 | 10,000 | 30 | A p99 of 762 ms on 15 busy cores, all answers right (9d4e37b). The machine's other 12 CPUs were overloaded. |
 

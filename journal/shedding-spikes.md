@@ -4,7 +4,7 @@
 refused queries come back, and a gateway could not tell a spike from the backlog after a pause. And one `count(DISTINCT)` held a loop for over 600 ms.
 
 **Today.** A backlog is at most the usual rate times the time since the loop last kept up. So `Demand` allows twice that, and calls the rest a spike. Only
-then is a statement refused after 18 ms. Twice the usual rate is always answered, and so is a sixth of all tries. [The manual](../docs/overload.md#admission) has the rule.
+then is a statement refused after 18 ms. Twice the usual rate is always answered, and so is a sixth of all tries. [The manual](../docs/internals/flow-control.md#admission) has the rule.
 
 `RetryPace`, `LongStatementQueue`, the excuse after a futile rest and the refusal of a 65th costly query are gone. Long statements take their turns in `Admission`, and their threads'
 time counts towards the same share. Of twelve classes that throttled queries ten are left, and `Demand` is new. Those for scans, workers and coordinators were not touched.

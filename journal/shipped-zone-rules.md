@@ -1,7 +1,7 @@
 # Time zone rules that ship with the product
 
 **The problem.** Named zones had the JDK's rules. An update of the JDK changed the protocol version, so the whole cluster had to stop, and it
-failed the views in the zones that had changed ([V24](bug-V24-new-zone-rules.md)).
+failed the views in the zones that had changed ([V24](bugs/V24-new-zone-rules.md)).
 
 We compared each candidate's offsets, at every change up to 2200, with those of 2026a in the JDK that stored our clusters.
 

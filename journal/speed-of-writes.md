@@ -27,7 +27,7 @@ The bound is the syncs that follow each other: of the replicas' log, the Raft lo
 | | s | Lanes' CPU, s | Longest read of the table, s | The view's worst age, s |
 | --- | --- | --- | --- | --- |
 | Before | 29.4, 28.2 | 25.7, 25.3 | 16.2, 14.2 | 1.0, 0.9 |
-| After, and with [the table readable](bug-B34-large-change-cannot-be-read.md) | 24.9, 27.5 | 21.0, 22.4 | 0.4, 0.7 | 1.1, 1.1 |
+| After, and with [the table readable](bugs/B34-large-change-cannot-be-read.md) | 24.9, 27.5 | 21.0, 22.4 | 0.4, 0.7 | 1.1, 1.1 |
 
 On nodes of 1 GiB it took 41 s, and the view's worst age was 2.5 s.
 

@@ -79,4 +79,4 @@ straight to their receivers, over a connection for each pair. Groups would need 
 
 ## Afterwards
 
-Two of these changes made [H42](bug-H42-busy-is-not-dead.md), and the option for method handles is gone. [Many nodes on few cores](many-nodes-on-few-cores.md) goes on from here.
+Two of these changes made [H42](bugs/H42-busy-is-not-dead.md), and the option for method handles is gone. [Many nodes on few cores](many-nodes-on-few-cores.md) goes on from here.

@@ -5,7 +5,7 @@ by the heap: a `COPY` of 600,000 rows into five indexes got `54000`. A dimension
 atomically at all.
 
 **Today.** A large transaction sends its rows ahead to a hidden table. Its commit then locks the tables that it writes, and applies the rows
-over as many epochs as they need. Those tables are [read without it](bug-B34-large-change-cannot-be-read.md), readers of their views wait, and all other views stay fresh.
+over as many epochs as they need. Those tables are [read without it](bugs/B34-large-change-cannot-be-read.md), readers of their views wait, and all other views stay fresh.
 
 ## The three parts
 
@@ -28,7 +28,7 @@ Only the first was built then.
 | **Lock, apply in place, and undo on failure** | It reuses the checks of small writes, and works for views that join the table with a stream. Readers of the table wait. |
 | Check all pieces first, then apply | It needs a second table of keys to find duplicates among the pieces, and makes every good load pay for the rare bad one. |
 | Load a new table, and replace its views as a build does | The old version stays readable. But a view that joins it with a source needs that source's history, which Kafka no longer has. |
-| Let readers see the epoch from before the lock | That epoch would have to be kept for every pin taken meanwhile, and one query would read two epochs. It was [added later](bug-B34-large-change-cannot-be-read.md). |
+| Let readers see the epoch from before the lock | That epoch would have to be kept for every pin taken meanwhile, and one query would read two epochs. It was [added later](bugs/B34-large-change-cannot-be-read.md). |
 | Keep the old rows in an overlay, which readers merge | It triples the work, and the point reads, the shared results and the subscriptions would each have to know of it. A miss is a wrong answer.  |
 | Spill to the gateway's disk | The lock would last as long as the gateway takes, and its failure would have to be noticed before anything could go on. |
 

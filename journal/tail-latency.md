@@ -132,7 +132,7 @@ a held query (cf2062a; 3 s in these runs). Two runs took a pin of 44 s every 50 
 
 Run 1 as a whole had p99s of 801 and 2.8 ms, and run 2 of 1,567 and 6.4 ms. An earlier run with two pins had 918 and 3.2 ms. The rows say more about new
 memory than about the options, so the evidence for those that stayed is weak. Checkpoints that rest while lanes and scans work (7d99b82) showed
-no gain, and were removed. The worst of [the release's short runs](release-0.1.0.md#short-runs) still had them.
+no gain, and were removed. The worst of [the release's short runs](runs/release-0.1.0.md#short-runs) still had them.
 
 Two things were not tried then: touching the history's pages ahead of need on a bulk thread, and writing the archive straight from the horizon so that no history
 builds up. The latter was [built later](archives.md#what-a-new-pin-costs).

@@ -3,7 +3,7 @@
 **Problem.** Each window of the [fraud rules](../examples/marrowgate/fraud.sql) took 5 to 9 µs an order, where a plain sum takes under 1. The full load has 750,000 orders a second.
 Three runs of `bench fraud` at that size had timed out while waiting for `timed_orders`, and their output was lost.
 
-**Today** the operator costs 37 to 57% less. The rules [still miss their goal](../docs/performance.md#with-the-fraud-rules) at full size.
+**Today** the operator costs 37 to 57% less. The rules [still miss their goal](runs/performance-up-to-0.5.0.md#with-the-fraud-rules) at full size.
 
 ## The timeouts
 

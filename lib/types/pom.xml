@@ -18,7 +18,7 @@
       <artifactId>fastdoubleparser</artifactId>
       <version>2.0.1</version>
     </dependency>
-    <!-- For its time zone rules. New ones need a full stop and can fail views: docs/time-zones.md. -->
+    <!-- For its time zone rules. New ones need a full stop and can fail views: docs/time.md. -->
     <dependency>
       <groupId>com.ibm.icu</groupId>
       <artifactId>icu4j</artifactId>

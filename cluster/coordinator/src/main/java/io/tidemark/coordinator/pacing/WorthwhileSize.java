@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Finds the budget of events below which epochs get smaller but hardly shorter, as when fixed costs
  * or one machine make them slow. Cutting further would only lower the intake. While ingest gains no
  * ground, it tries twice the size, and keeps that if the rate rises. See
- * journal/bug-R38-intake-collapses.md.
+ * journal/bugs/R38-intake-collapses.md.
  */
 final class WorthwhileSize {
   /** Those in flight have the earlier budget, and an equal number is then measured. */

@@ -197,7 +197,7 @@ final class NodeCommand implements Callable<Integer> {
 
   // Lets a cluster start again without some workers. It is off because only they may know that the
   // other disks are old. Turn it on for workers that are gone for good. See
-  // journal/bug-L5-mixed-histories.md.
+  // journal/bugs/L5-mixed-histories.md.
   @Option(
       names = "--lost-workers",
       converter = NameConverter.class,

@@ -21,7 +21,7 @@ class DocumentedFunctionsTest {
   @Test
   void theManualListsJustTheFunctionsThatExist() throws IOException {
     List<String> listed = namesIn("functions.md", "## Operators and functions", "\n`CASE`");
-    List<String> ofTheCatalog = namesIn("catalog.md", "| functions", "\n\n");
+    List<String> ofTheCatalog = namesIn("system-tables.md", "| functions", "\n\n");
     List<String> existing =
         Library.names().stream()
             .filter(name -> name.matches("\\w+"))

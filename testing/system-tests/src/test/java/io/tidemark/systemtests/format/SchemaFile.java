@@ -17,7 +17,7 @@ record SchemaFile(SortedMap<String, Map<String, String>> types) {
   private static final Pattern BETWEEN_NAMES = Pattern.compile("(?=[<>,\\[])|(?<=[<,])");
   private static final String HEADER =
       """
-      # The stored formats. docs/contributing.md says how to change them.
+      # The stored formats. docs/internals/contributing.md says how to change them.
       # The indented names are in the bytes: fields, |variants and =constants. A type's label is not.
       """;
 

@@ -1,26 +1,0 @@
-# R28: a subquery changed which tied row an as-of join took
-
-**Found by** the review of 5b9c50d9.
-
-**How it showed.** Two prices had one time. The join gave 30, and 20 once the query also had a correlated subquery on another table. `lag` changed
-in the same way, and so did both in a `WITH` query that is used twice.
-
-**Cause.** Such a subquery computes the outer rows again. To make the copies agree, the binder added tie-breaking keys, before it knew what the query reads.
-It took all columns that any call of the window could read, and put the subquery's own first.
-
-**Fix.** `WindowTies` settles copied windows once the whole query is bound. All copies go by the columns that any of them reads, in their relations' order,
-as a single window does. A shared `WITH` query goes by what its outputs depend on. Dropping just the unread columns was my first plan, but a subquery on a later column
-would still have put that first.
-
-**Test.** `asof-ties-beside-a-subquery.case`.
-
-**Cost.** Stored views with the old order are [marked](bug-R34-stored-plans-differ-from-their-text.md).
-
-**Left.** A lone `row_number`, `DISTINCT ON` or `LIMIT` takes the columns that it reads in no stated order, and a join or a subquery can change that order. In a shared `WITH` query,
-unread columns decide too. PostgreSQL leaves these ties open. One order for all would change nearly every stored ranking, and each would then need its history.
-
-**Tried and undone.** I let only the columns that a shared `WITH` query reads break its ties. The expected failure then passed. But an upgrade from 0.4.0 marked an ordinary view of each day's latest row, which then
-gave `55000` and would have needed its history. Its rows were as right as PostgreSQL's, so that is worse than the bug.
-
-**Why no other fix is left.** The upgrade could accept the old order without a mark. But such a view would go on choosing by the unread column while its own query no longer did,
-and today the two agree. It cannot be repaired in place either: a ranking over events has dropped the rows that lost a tie. So any other order marks right views or parts them from their queries.
