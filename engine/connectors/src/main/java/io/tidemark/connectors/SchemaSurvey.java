@@ -1,8 +1,6 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.source.UnfilledColumn;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

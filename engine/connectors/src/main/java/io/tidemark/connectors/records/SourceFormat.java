@@ -28,7 +28,6 @@ import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
-import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.FormerLengths;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.DecodingNotes;

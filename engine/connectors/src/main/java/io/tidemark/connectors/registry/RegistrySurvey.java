@@ -2,7 +2,6 @@ package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
-import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
