@@ -74,7 +74,7 @@ final class SchemaReviews {
     Catalog catalog = proposer.history().newestCatalog();
     SourceProgress read = proposer.history().latest().sources().get(source.id());
     if (read == null || Arrays.equals(read.offsets(), read.origins())) {
-      proposer.define(catalog.updating(source.reviewed(SchemaReview.NONE)));
+      proposer.define(catalog.updating(source.withSchemaReview(SchemaReview.NONE)));
       return;
     }
     List<RelationId> views = catalog.views().map(Relation::id).toList();
@@ -85,7 +85,7 @@ final class SchemaReviews {
             Upserts.feed(source)
                 ? UnfilledReads.NONE
                 : new Ledger(catalog, source.id()).add(found.unfilled(), views).total());
-    proposer.define(catalog.updating(source.reviewed(review)));
+    proposer.define(catalog.updating(source.withSchemaReview(review)));
   }
 
   private void review(Relation.Source source, Findings found) {
@@ -109,7 +109,7 @@ final class SchemaReviews {
       return;
     }
     UnfilledReads unmarked = new Ledger(catalog, id).add(wrong).subtract(before.marked()).total();
-    Catalog next = catalog.updating(source.reviewed(review));
+    Catalog next = catalog.updating(source.withSchemaReview(review));
     for (String column : unmarked.columns().map(UnfilledColumn::column).distinct().toList()) {
       String cause =
           "source %s read events before a rename or an alias changed which field of theirs fills column \"%s\""

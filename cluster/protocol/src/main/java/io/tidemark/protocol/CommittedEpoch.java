@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param stoppedSources those that had stopped when the epoch was planned, and why
  * @param isTimeAhead whether its time is so far ahead of the clocks that nothing may go by it
  */
+@RecordBuilder
 public record CommittedEpoch(
     Stamp stamp,
     long timeMicros,
@@ -42,7 +44,8 @@ public record CommittedEpoch(
     boolean precedesRest,
     SortedMap<RelationId, String> stoppedSources,
     List<SinkProgress> sinks,
-    boolean isTimeAhead) {
+    boolean isTimeAhead)
+    implements CommittedEpochBuilder.With {
   /** After a smaller correction of the clocks, the time only stands still for a moment. */
   private static final long TOLERATED_LEAD_MILLIS = 10_000;
 
@@ -163,84 +166,16 @@ public record CommittedEpoch(
   }
 
   public CommittedEpoch beforeRest() {
-    return new CommittedEpoch(
-        stamp,
-        timeMicros,
-        wallMillis,
-        lagMillis,
-        catalogVersion,
-        sources,
-        builds,
-        errors,
-        true,
-        stoppedSources,
-        sinks,
-        isTimeAhead);
+    return withPrecedesRest(true);
   }
 
   public CommittedEpoch withStopped(SortedMap<RelationId, String> stopped) {
-    return new CommittedEpoch(
-        stamp,
-        timeMicros,
-        wallMillis,
-        lagMillis,
-        catalogVersion,
-        sources,
-        builds,
-        errors,
-        precedesRest,
-        stopped,
-        sinks,
-        isTimeAhead);
-  }
-
-  public CommittedEpoch withErrors(List<ViewError> others) {
-    return new CommittedEpoch(
-        stamp,
-        timeMicros,
-        wallMillis,
-        lagMillis,
-        catalogVersion,
-        sources,
-        builds,
-        others,
-        precedesRest,
-        stoppedSources,
-        sinks,
-        isTimeAhead);
-  }
-
-  public CommittedEpoch withSinks(List<SinkProgress> others) {
-    return new CommittedEpoch(
-        stamp,
-        timeMicros,
-        wallMillis,
-        lagMillis,
-        catalogVersion,
-        sources,
-        builds,
-        errors,
-        precedesRest,
-        stoppedSources,
-        others,
-        isTimeAhead);
+    return withStoppedSources(stopped);
   }
 
   /** Compares its time with the one that the cluster's clocks agree on. */
   public CommittedEpoch comparedWith(long agreedMillis) {
-    return new CommittedEpoch(
-        stamp,
-        timeMicros,
-        wallMillis,
-        lagMillis,
-        catalogVersion,
-        sources,
-        builds,
-        errors,
-        precedesRest,
-        stoppedSources,
-        sinks,
-        timeMicros / 1000 - agreedMillis > TOLERATED_LEAD_MILLIS);
+    return withIsTimeAhead(timeMicros / 1000 - agreedMillis > TOLERATED_LEAD_MILLIS);
   }
 
   /** Returns why what depends on {@code now()} is refused, if its time is ahead. */

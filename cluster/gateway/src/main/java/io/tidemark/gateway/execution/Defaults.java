@@ -72,17 +72,7 @@ final class Defaults {
         throw SqlException.unsupported("adding a NOT NULL column whose DEFAULT is null");
       }
     }
-    return new Statement.AddColumns(
-        new Relation.Table(
-            table.id(),
-            table.name(),
-            table.columns(),
-            table.primaryKey(),
-            table.notNull(),
-            false,
-            defaults,
-            table.givenKeyName()),
-        earlierWidth);
+    return new Statement.AddColumns(table.withBuilding(false).withDefaults(defaults), earlierWidth);
   }
 
   private static Vector valueOf(Expr value, LongSupplier timeMicros) {

@@ -49,7 +49,7 @@ final class OldCatalogGuard {
     Footprint footprint = OldTransactions.footprintOf(catalog, build);
     requireClear(catalog, footprint);
     return OldTransactions.restaged(
-        catalog, build, staged.in(StagedTransaction.Phase.WRITING).covering(footprint));
+        catalog, build, staged.in(StagedTransaction.Phase.WRITING).withFootprint(footprint));
   }
 
   /**
@@ -67,7 +67,7 @@ final class OldCatalogGuard {
               .isPresent()) {
         after =
             OldTransactions.restaged(
-                after, build, staged.covering(OldTransactions.footprintOf(catalog, build)));
+                after, build, staged.withFootprint(OldTransactions.footprintOf(catalog, build)));
       }
     }
     return after;

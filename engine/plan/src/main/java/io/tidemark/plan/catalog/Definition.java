@@ -57,10 +57,9 @@ public record Definition(String sql, List<Input> inputs, String timeZone) {
   public record Repair(Definition definition, List<Column> columns) {
     private Relation of(Relation relation) {
       return switch (relation) {
-        case Relation.PlainView(var id, var name, _, _, boolean building) ->
-            new Relation.PlainView(id, name, columns, definition, building);
-        case Relation.SqlFunction(var id, var name, _, var result, _, boolean building) ->
-            new Relation.SqlFunction(id, name, columns, result, definition, building);
+        case Relation.PlainView view -> view.withColumns(columns).withDefinition(definition);
+        case Relation.SqlFunction function ->
+            function.withColumns(columns).withDefinition(definition);
         default -> relation;
       };
     }

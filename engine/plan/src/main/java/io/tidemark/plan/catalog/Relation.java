@@ -1,6 +1,7 @@
 package io.tidemark.plan.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -94,6 +95,7 @@ public sealed interface Relation {
    * @param schemaReview is null for a source of a release before 0.5.0 until its registry has
    *     answered
    */
+  @RecordBuilder
   record Source(
       RelationId id,
       String name,
@@ -107,7 +109,7 @@ public sealed interface Relation {
       List<String> formerNames,
       List<Defect> defects,
       @Nullable SchemaReview schemaReview)
-      implements Relation {
+      implements Relation, RelationSourceBuilder.With {
     /** Makes a source that has skipped nothing. */
     public Source(
         RelationId id,
@@ -133,135 +135,36 @@ public sealed interface Relation {
 
     @Override
     public Source renumbered(UnaryOperator<RelationId> ids) {
-      return new Source(
-          ids.apply(id),
-          name,
-          columns,
-          primaryKey,
-          options,
-          paused,
-          gaps,
-          building,
-          defaults,
-          formerNames,
-          defects,
-          schemaReview);
+      return withId(ids.apply(id));
     }
 
     @Override
     public Source withBuilding(boolean hidden) {
-      return new Source(
-          id,
-          name,
-          columns,
-          primaryKey,
-          options,
-          paused,
-          gaps,
-          hidden,
-          defaults,
-          formerNames,
-          defects,
-          schemaReview);
+      return with().building(hidden).build();
     }
 
     @Override
     public Source renamed(String otherName) {
-      List<String> names = Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList();
-      return new Source(
-          id,
-          otherName,
-          columns,
-          primaryKey,
-          options,
-          paused,
-          gaps,
-          building,
-          defaults,
-          names,
-          defects,
-          schemaReview);
+      return withName(otherName)
+          .withFormerNames(
+              Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList());
     }
 
     public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
-      return new Source(
-          id,
-          name,
-          all,
-          primaryKey,
-          options,
-          paused,
-          gaps,
-          building,
-          allDefaults,
-          formerNames,
-          defects,
-          schemaReview);
+      return withColumns(all).withDefaults(allDefaults);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
-      return new Source(
-          id,
-          name,
-          columns,
-          primaryKey,
-          newOptions,
-          nowPaused,
-          gaps,
-          building,
-          defaults,
-          formerNames,
-          defects,
-          schemaReview);
+      return withOptions(newOptions).withPaused(nowPaused);
     }
 
     @Override
     public Source withDefects(List<Defect> others) {
-      return new Source(
-          id,
-          name,
-          columns,
-          primaryKey,
-          options,
-          paused,
-          gaps,
-          building,
-          defaults,
-          formerNames,
-          others,
-          schemaReview);
+      return with().defects(others).build();
     }
 
     public Source skipping(SourceGaps more) {
-      return new Source(
-          id,
-          name,
-          columns,
-          primaryKey,
-          options,
-          paused,
-          gaps.then(more),
-          building,
-          defaults,
-          formerNames,
-          defects,
-          schemaReview);
-    }
-
-    public Source reviewed(SchemaReview review) {
-      return new Source(
-          id,
-          name,
-          columns,
-          primaryKey,
-          options,
-          paused,
-          gaps,
-          building,
-          defaults,
-          formerNames,
-          defects,
-          review);
+      return withGaps(gaps.then(more));
     }
 
     /** Returns whether it begins wherever its log ends when it is first looked at. */
@@ -282,6 +185,7 @@ public sealed interface Relation {
   }
 
   /** A table that users write. */
+  @RecordBuilder
   record Table(
       RelationId id,
       String name,
@@ -291,7 +195,7 @@ public sealed interface Relation {
       boolean building,
       List<ColumnDefault> defaults,
       @Nullable String givenKeyName)
-      implements Relation {
+      implements Relation, RelationTableBuilder.With {
     public Table(
         RelationId id,
         String name,
@@ -310,19 +214,17 @@ public sealed interface Relation {
 
     @Override
     public Table withBuilding(boolean hidden) {
-      return new Table(id, name, columns, primaryKey, notNull, hidden, defaults, givenKeyName);
+      return with().building(hidden).build();
     }
 
     @Override
     public Table renamed(String otherName) {
-      return new Table(
-          id, otherName, columns, primaryKey, notNull, building, defaults, givenKeyName);
+      return withName(otherName);
     }
 
     @Override
     public Table renumbered(UnaryOperator<RelationId> ids) {
-      return new Table(
-          ids.apply(id), name, columns, primaryKey, notNull, building, defaults, givenKeyName);
+      return withId(ids.apply(id));
     }
   }
 
@@ -352,6 +254,7 @@ public sealed interface Relation {
    * @param oldOperators those that are wrong if 0.3.0 or earlier gave them certain rows, counted
    *     from 1
    */
+  @RecordBuilder
   record View(
       RelationId id,
       String name,
@@ -368,7 +271,7 @@ public sealed interface Relation {
       @Nullable StoredGraph graph,
       List<Defect> defects,
       List<Integer> oldOperators)
-      implements Derived {
+      implements Derived, RelationViewBuilder.With {
     /** The layout of new views. Those of release 0.1.0 have 0, and those of 0.2.0 have 1. */
     public static final int LAYOUT_VERSION = 2;
 
@@ -463,26 +366,22 @@ public sealed interface Relation {
 
     @Override
     public View renumbered(UnaryOperator<RelationId> ids) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.id = ids.apply(id);
-      copy.definition = definition.renumbered(ids);
-      copy.plan = Rels.rescanned(plan, ids);
-      copy.inheritance = inheritance == null ? null : inheritance.renumbered(ids);
-      copy.graph = graph == null ? null : graph.renumbered(ids);
-      return copy.view();
+      return with()
+          .id(ids.apply(id))
+          .definition(definition.renumbered(ids))
+          .plan(Rels.rescanned(plan, ids))
+          .inheritance(inheritance == null ? null : inheritance.renumbered(ids))
+          .graph(graph == null ? null : graph.renumbered(ids))
+          .build();
     }
 
     @Override
     public View withBuilding(boolean hidden) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.building = hidden;
-      return copy.view();
+      return with().building(hidden).build();
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.starts = offsets;
-      return copy.view();
+      return withStarts(offsets);
     }
 
     /**
@@ -490,52 +389,21 @@ public sealed interface Relation {
      * has yet to be compiled.
      */
     public View inheriting(Rel fitted, int layout, @Nullable KeptState state) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.plan = fitted;
-      copy.layoutVersion = layout;
-      copy.inheritance = state;
-      copy.graph = null;
-      return copy.view();
+      return with().plan(fitted).layoutVersion(layout).inheritance(state).graph(null).build();
     }
 
     @Override
     public View renamed(String otherName) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.name = otherName;
-      return copy.view();
-    }
-
-    public View withOptions(Map<String, String> others) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.options = others;
-      return copy.view();
-    }
-
-    public View withGraph(@Nullable StoredGraph compiled) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.graph = compiled;
-      return copy.view();
+      return withName(otherName);
     }
 
     @Override
     public View withDefects(List<Defect> others) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.defects = others;
-      return copy.view();
-    }
-
-    public View withOldOperators(List<Integer> others) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.oldOperators = others;
-      return copy.view();
+      return with().defects(others).build();
     }
 
     public View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
-      ViewDraft copy = new ViewDraft(this);
-      copy.columns = all;
-      copy.plan = scan;
-      copy.defaults = added;
-      return copy.view();
+      return with().columns(all).plan(scan).defaults(added).build();
     }
 
     /** Returns the relations that its build has to read from their beginning. */
@@ -570,22 +438,23 @@ public sealed interface Relation {
   }
 
   /** A view without rows of its own. Statements that name it get its query instead. */
+  @RecordBuilder
   record PlainView(
       RelationId id, String name, List<Column> columns, Definition definition, boolean building)
-      implements Derived {
+      implements Derived, RelationPlainViewBuilder.With {
     @Override
     public PlainView renumbered(UnaryOperator<RelationId> ids) {
-      return new PlainView(ids.apply(id), name, columns, definition.renumbered(ids), building);
+      return withId(ids.apply(id)).withDefinition(definition.renumbered(ids));
     }
 
     @Override
     public PlainView renamed(String otherName) {
-      return new PlainView(id, otherName, columns, definition, building);
+      return withName(otherName);
     }
 
     @Override
     public PlainView withBuilding(boolean hidden) {
-      return new PlainView(id, name, columns, definition, hidden);
+      return with().building(hidden).build();
     }
   }
 
@@ -596,6 +465,7 @@ public sealed interface Relation {
    * @param name its {@link #signature}
    * @param columns its parameters, whose names may be empty
    */
+  @RecordBuilder
   record SqlFunction(
       RelationId id,
       String name,
@@ -603,7 +473,7 @@ public sealed interface Relation {
       SqlType result,
       Definition definition,
       boolean building)
-      implements Derived {
+      implements Derived, RelationSqlFunctionBuilder.With {
     public static String signature(String bareName, List<Column> parameters) {
       return parameters.stream()
           .map(each -> TypeNames.of(each.type()))
@@ -616,8 +486,7 @@ public sealed interface Relation {
 
     @Override
     public SqlFunction renumbered(UnaryOperator<RelationId> ids) {
-      return new SqlFunction(
-          ids.apply(id), name, columns, result, definition.renumbered(ids), building);
+      return withId(ids.apply(id)).withDefinition(definition.renumbered(ids));
     }
 
     @Override
@@ -630,20 +499,22 @@ public sealed interface Relation {
 
     @Override
     public SqlFunction withBuilding(boolean hidden) {
-      return new SqlFunction(id, name, columns, result, definition, hidden);
+      return with().building(hidden).build();
     }
   }
 
   /** A system table that is not stored in shards. The gateway supplies its rows. */
-  record Virtual(RelationId id, String name, List<Column> columns) implements Relation {
+  @RecordBuilder
+  record Virtual(RelationId id, String name, List<Column> columns)
+      implements Relation, RelationVirtualBuilder.With {
     @Override
     public Virtual renamed(String otherName) {
-      return new Virtual(id, otherName, columns);
+      return withName(otherName);
     }
 
     @Override
     public Virtual renumbered(UnaryOperator<RelationId> ids) {
-      return new Virtual(ids.apply(id), name, columns);
+      return withId(ids.apply(id));
     }
   }
 }

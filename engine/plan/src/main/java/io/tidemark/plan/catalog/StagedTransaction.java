@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.SortedMap;
@@ -12,6 +13,7 @@ import java.util.SortedMap;
  * @param ids the real id for each provisional one
  * @param footprint what its statements touch, from the time at which its writes may run
  */
+@RecordBuilder
 public record StagedTransaction(
     long token,
     List<Statement.Step> steps,
@@ -19,7 +21,8 @@ public record StagedTransaction(
     SortedMap<RelationId, RelationId> ids,
     boolean writes,
     Phase phase,
-    Footprint footprint) {
+    Footprint footprint)
+    implements StagedTransactionBuilder.With {
   /** How far the transaction has come. */
   public enum Phase {
     /** Its views catch up with history. */
@@ -31,10 +34,6 @@ public record StagedTransaction(
   }
 
   public StagedTransaction in(Phase next) {
-    return new StagedTransaction(token, steps, firstId, ids, writes, next, footprint);
-  }
-
-  public StagedTransaction covering(Footprint touched) {
-    return new StagedTransaction(token, steps, firstId, ids, writes, phase, touched);
+    return withPhase(next);
   }
 }

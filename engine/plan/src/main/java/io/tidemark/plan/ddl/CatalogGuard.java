@@ -35,7 +35,7 @@ public final class CatalogGuard {
     Footprint footprint = Transactions.footprintOf(catalog, build);
     requireClear(catalog, footprint);
     return Transactions.restaged(
-        catalog, build, staged.in(StagedTransaction.Phase.WRITING).covering(footprint));
+        catalog, build, staged.in(StagedTransaction.Phase.WRITING).withFootprint(footprint));
   }
 
   private static void requireClear(Catalog catalog, Footprint footprint) {

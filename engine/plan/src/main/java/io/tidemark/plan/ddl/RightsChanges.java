@@ -64,9 +64,7 @@ final class RightsChanges {
   }
 
   private static Catalog needingGrants(Catalog catalog, User user, boolean needsGrants) {
-    return catalog.withUser(
-        user.name(),
-        new User(user.name(), user.administrator(), user.password(), needsGrants, user.id()));
+    return catalog.withUser(user.name(), user.withNeedsGrants(needsGrants));
   }
 
   private static Stream<Relation> relationsOf(Catalog catalog, ChangeRights change) {

@@ -47,11 +47,7 @@ final class UserChanges {
                     change.id()));
     return catalog.withUser(
         name,
-        new User(
-            name,
-            requireNonNullElse(change.administrator(), old.administrator()),
-            change.password() == null ? old.password() : change.password(),
-            old.needsGrants(),
-            old.id()));
+        old.withAdministrator(requireNonNullElse(change.administrator(), old.administrator()))
+            .withPassword(change.password() == null ? old.password() : change.password()));
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.plan.rights;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param id tells the user from earlier and later ones of the same name. Releases up to 0.2.0 gave
  *     all users 0.
  */
+@RecordBuilder
 public record User(
-    String name, boolean administrator, @Nullable Password password, boolean needsGrants, long id) {
+    String name, boolean administrator, @Nullable Password password, boolean needsGrants, long id)
+    implements UserBuilder.With {
   /** The administrator that every cluster has. It is not in the catalog. */
   public static final String BUILT_IN = "tidemark";
 

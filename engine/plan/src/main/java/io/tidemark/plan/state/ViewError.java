@@ -2,6 +2,7 @@ package io.tidemark.plan.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param stalledBuild the transaction with DDL that a large write is part of, once that write has
  *     stood still for being in doubt
  */
+@RecordBuilder
 public record ViewError(
     RelationId view,
     SqlState state,
@@ -42,7 +44,8 @@ public record ViewError(
     @Nullable RelationState kind,
     @Nullable PriorVersion prior,
     long awaitedMicros,
-    @Nullable RelationId stalledBuild) {
+    @Nullable RelationId stalledBuild)
+    implements ViewErrorBuilder.With {
 
   public ViewError {
     kind = kind == null ? UntypedErrors.stateOf(message) : kind;
@@ -88,54 +91,12 @@ public record ViewError(
         otherView, state, message, example, rows, otherOperator, nowConfined, kind);
   }
 
-  public ViewError withRows(long count) {
-    return new ViewError(
-        view,
-        state,
-        message,
-        example,
-        count,
-        operator,
-        confined,
-        kind,
-        prior,
-        awaitedMicros,
-        stalledBuild);
-  }
-
-  public ViewError withPrior(@Nullable PriorVersion version) {
-    return new ViewError(
-        view,
-        state,
-        message,
-        example,
-        rows,
-        operator,
-        confined,
-        kind,
-        version,
-        awaitedMicros,
-        stalledBuild);
-  }
-
   public ViewError awaitedAt(long timeMicros) {
-    return new ViewError(
-        view,
-        state,
-        message,
-        example,
-        rows,
-        operator,
-        confined,
-        kind,
-        prior,
-        timeMicros,
-        stalledBuild);
+    return withAwaitedMicros(timeMicros);
   }
 
   public ViewError stalling(RelationId build) {
-    return new ViewError(
-        view, state, message, example, rows, operator, confined, kind, prior, awaitedMicros, build);
+    return withStalledBuild(build);
   }
 
   /** Returns whether it is a large write that is {@linkplain WriteDoubt in doubt} at a time. */
@@ -145,18 +106,12 @@ public record ViewError(
 
   /** Returns the error after a later change of it. */
   public ViewError plus(ViewError change) {
-    return new ViewError(
-        view,
-        state,
-        message,
-        change.rows > 0 ? change.example : example,
-        rows + change.rows,
-        operator,
-        confined,
-        kind,
-        prior,
-        Math.max(awaitedMicros, change.awaitedMicros),
-        change.stalledBuild == null ? stalledBuild : change.stalledBuild);
+    return with()
+        .example(change.rows > 0 ? change.example : example)
+        .rows(rows + change.rows)
+        .awaitedMicros(Math.max(awaitedMicros, change.awaitedMicros))
+        .stalledBuild(change.stalledBuild == null ? stalledBuild : change.stalledBuild)
+        .build();
   }
 
   /** Returns whether it counts rows, and not a state of the view. */
@@ -335,18 +290,8 @@ public record ViewError(
   /** Returns the error as a read under a pin gets it, which no retry can help. */
   public ViewError underPin() {
     return passes() || kind == RelationState.AHEAD_OF_TIME
-        ? new ViewError(
-            view,
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "at the pinned epoch, " + message,
-            example,
-            rows,
-            operator,
-            confined,
-            kind,
-            prior,
-            awaitedMicros,
-            stalledBuild)
+        ? withState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+            .withMessage("at the pinned epoch, " + message)
         : this;
   }
 

@@ -109,15 +109,13 @@ final class AlterBinder {
               relation instanceof Relation.Source));
     }
     if (relation instanceof Relation.Table table) {
-      return new Relation.Table(
-          table.id(),
-          table.name(),
-          columns,
-          table.primaryKey(),
-          Stream.concat(table.notNull().stream(), elements.notNull().stream()).toList(),
-          false,
-          List.copyOf(defaults),
-          table.givenKeyName());
+      return table
+          .with()
+          .columns(columns)
+          .notNull(Stream.concat(table.notNull().stream(), elements.notNull().stream()).toList())
+          .building(false)
+          .defaults(List.copyOf(defaults))
+          .build();
     }
     return ((Relation.Source) relation).widened(columns, List.copyOf(defaults));
   }
