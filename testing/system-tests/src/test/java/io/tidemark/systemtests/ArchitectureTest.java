@@ -3,12 +3,29 @@ package io.tidemark.systemtests;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import com.google.common.graph.Graph;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.MutableGraph;
+import com.google.common.io.Resources;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tidemark.server.node.Roles;
+import io.tidemark.testkit.Commands;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +33,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Maven lets a module use whatever its dependencies use. These rules say what it may. */
 class ArchitectureTest {
+  private static final int MOST_IN_A_CYCLE = 5;
+  private static final int MOST_LINES_IN_A_PACKAGE = 6500;
   private static final JavaClasses CODE =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
@@ -74,6 +93,62 @@ class ArchitectureTest {
   }
 
   @Test
+  void noNewCycleHasOverFiveClasses() throws IOException {
+    List<Set<String>> known =
+        Stream.of(Resources.toString(Resources.getResource("known-cycles.txt"), UTF_8).split("\n\n", -1))
+            .filter(paragraph -> !paragraph.startsWith("#"))
+            .map(paragraph -> Set.of(paragraph.strip().split("\\s+", -1)))
+            .toList();
+
+    assertThat(ClassCycles.beyond(MOST_IN_A_CYCLE, known, ClassCycles.usesIn(CODE)))
+        .as("these classes all use each other; pass one of them less, or an interface")
+        .isEmpty();
+  }
+
+  @Test
+  void aKnownCycleMayGainFewClassesAndSwallowNoOther() {
+    List<Set<String>> known = List.of(Set.of("A", "B", "C", "D"), Set.of("W", "X", "Y"));
+
+    assertThat(ClassCycles.beyond(2, known, ring("MN"))).isEmpty();
+    assertThat(ClassCycles.beyond(2, known, ring("ABC"))).isEmpty();
+    assertThat(ClassCycles.beyond(2, known, ring("ABCDMN"))).isEmpty();
+    assertThat(ClassCycles.beyond(2, known, ring("MNO"))).containsExactly(Set.of("M", "N", "O"));
+    assertThat(ClassCycles.beyond(2, known, ring("ABCDMNO"))).hasSize(1);
+    assertThat(ClassCycles.beyond(2, known, ring("ABCDWXY"))).hasSize(1);
+  }
+
+  @Test
+  void noPackageHasOver6500Lines() throws IOException {
+    Map<Path, Integer> lines = new TreeMap<>();
+    for (String group : List.of("lib", "engine", "cluster")) {
+      PathMatcher product = FileSystems.getDefault().getPathMatcher("glob:*/src/main/java/**.java");
+      Path root = Commands.home().resolve(group);
+      try (Stream<Path> files = Files.walk(root)) {
+        for (Path file : files.filter(each -> product.matches(root.relativize(each))).toList()) {
+          lines.merge(file.getParent(), Files.readAllLines(file).size(), Integer::sum);
+        }
+      }
+    }
+
+    assertThat(lines).isNotEmpty();
+    assertThat(Maps.filterValues(lines, count -> count > MOST_LINES_IN_A_PACKAGE))
+        .as("split these packages by their jobs")
+        .isEmpty();
+  }
+
+  @Test
+  void decodersKnowNoBroker() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            packages("connectors.records connectors.decoding connectors.json connectors.avro connectors.protobuf connectors.registry"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("io.tidemark.connectors.kafka..", "org.apache.kafka.clients..", "org.apache.kafka.common.record..")
+        .check(CODE);
+  }
+
+  @Test
   void simulatedModulesReachTheWorldOnlyThroughThePlatform() {
     noClasses()
         .that()
@@ -88,6 +163,15 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
         .check(CODE);
+  }
+
+  /** Returns classes with these letters for names, of which each uses the next. */
+  private static Graph<String> ring(String names) {
+    MutableGraph<String> uses = GraphBuilder.directed().build();
+    for (int i = 0; i < names.length(); i++) {
+      uses.putEdge("p." + names.charAt(i), "p." + names.charAt((i + 1) % names.length()));
+    }
+    return uses;
   }
 
   private static String[] packages(String modules) {
