@@ -95,7 +95,9 @@ class ArchitectureTest {
   @Test
   void noNewCycleHasOverFiveClasses() throws IOException {
     List<Set<String>> known =
-        Stream.of(Resources.toString(Resources.getResource("known-cycles.txt"), UTF_8).split("\n\n", -1))
+        Stream.of(
+                Resources.toString(Resources.getResource("known-cycles.txt"), UTF_8)
+                    .split("\n\n", -1))
             .filter(paragraph -> !paragraph.startsWith("#"))
             .map(paragraph -> Set.of(paragraph.strip().split("\\s+", -1)))
             .toList();

@@ -14,7 +14,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 
-/** Finds the classes that all use each other, directly or not. A nested class is part of its file. */
+/**
+ * Finds the classes that all use each other, directly or not. A nested class is part of its file.
+ */
 final class ClassCycles {
   private ClassCycles() {}
 
