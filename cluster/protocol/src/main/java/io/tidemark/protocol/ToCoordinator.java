@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Messages to coordinators. Statuses go to all of them, so a new leader has them at once. */
@@ -321,6 +322,11 @@ public sealed interface ToCoordinator {
    */
   record Confirm(long round, Knowledge knowledge, SortedMap<Long, Long> ancestry)
       implements ToCoordinator {
+    public Confirm {
+      // Several threads encode one request, and a view of a map counts its size without a lock.
+      ancestry = ancestry.isEmpty() ? Collections.emptySortedMap() : new TreeMap<>(ancestry);
+    }
+
     /** Returns whether the gateway's epoch lies before a placement, in it or after it. */
     public boolean sharesHistoryWith(Placement placement) {
       long generation = placement.generation();
