@@ -473,3 +473,8 @@ Further work on older bugs is on their pages above.
 - [R111: the partner of a source that waited for a view ran ahead](R111-partner-of-a-held-source-runs-ahead.md)
 - [R112: one worker's fast clock stopped a sink](R112-fast-clock-stopped-a-sink.md)
 - [A checkpoint held a shard of small tables on the heap](checkpoints-of-many-small-tables.md)
+
+## Found in release 0.5.0
+
+- [A backup did not work on an S3 directory bucket](directory-buckets.md)
+- [A gateway could send a malformed `Confirm`](malformed-confirm.md)

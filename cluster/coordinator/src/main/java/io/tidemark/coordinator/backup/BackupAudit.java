@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class BackupAudit {
   private static final long PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
+  /** A failure that should pass is shown once so many passes in a row have had one. */
+  private static final int LASTING_FAILURES = 3;
+
   private final BackupContext context;
   private final BackupPrefix prefix;
   private final ObjectChecks checks;
@@ -27,6 +30,7 @@ final class BackupAudit {
   private long passedNanos;
   private Audited reached;
   private @Nullable String error;
+  private int failuresInARow;
 
   private record Pass(Point oldest, Point newest, CompletableFuture<Optional<Loss>> found) {}
 
@@ -43,7 +47,7 @@ final class BackupAudit {
     return reached;
   }
 
-  /** Returns why the store refused the last pass, if it did. */
+  /** Returns why the store refused the last pass or keeps failing, if it does. */
   @Nullable String error() {
     return error;
   }
@@ -67,6 +71,7 @@ final class BackupAudit {
     error = null;
     try {
       Optional<Loss> loss = ObjectStoreFailure.resultOf(ended.found);
+      failuresInARow = 0;
       if (loss.isEmpty()
           || (loss.get().next() == null
               ? ended.newest.firstNeeded() == newest.firstNeeded()
@@ -76,7 +81,8 @@ final class BackupAudit {
       // The object may have been collected, so the present points are checked at once.
       passedNanos -= PAUSE_NANOS;
     } catch (ObjectStoreFailure e) {
-      error = e.isPassing() ? null : "it cannot be read back: " + e.getMessage();
+      failuresInARow++;
+      error = e.isPassing() && failuresInARow < LASTING_FAILURES ? null : "it cannot be read back: " + e.getMessage();
     }
     return Optional.empty();
   }

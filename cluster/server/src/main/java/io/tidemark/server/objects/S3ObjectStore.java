@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.Md5Utils;
@@ -43,6 +45,7 @@ final class S3ObjectStore implements ObjectStore {
   private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
   private static final int MISSING = 404;
   private static final int EXISTS = 412;
+  private static final int NOT_IMPLEMENTED = 501;
   private static final Set<Integer> BUSY = Set.of(408, 409, 429);
 
   private final String bucket;
@@ -51,6 +54,15 @@ final class S3ObjectStore implements ObjectStore {
 
   /** Making it takes most of a second, so that waits for the first call, which may block. */
   private final Supplier<S3Client> client;
+
+  /** What the server has answered with 501, as directory buckets do, and is no longer sent. */
+  private final Set<Extra> lacking = ConcurrentHashMap.newKeySet();
+
+  /** The parts of requests that a backup can do without. */
+  private enum Extra {
+    CONTENT_MD5,
+    START_AFTER
+  }
 
   S3ObjectStore(String bucketAndPrefix, BackupDefinition backup) {
     String[] parts = (bucketAndPrefix + "/").split("/", 2);
@@ -100,12 +112,7 @@ final class S3ObjectStore implements ObjectStore {
         name,
         s3 -> {
           try {
-            s3.putObject(
-                put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
-                RequestBody.fromContentProvider(
-                    () -> new ByteArrayInputStream(contents),
-                    contents.length,
-                    "application/octet-stream"));
+            var _ = with(Extra.CONTENT_MD5, md5, sum -> put(s3, name, contents, sum));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() != EXISTS) {
@@ -114,6 +121,13 @@ final class S3ObjectStore implements ObjectStore {
             return false;
           }
         });
+  }
+
+  private PutObjectResponse put(S3Client s3, String name, byte[] contents, @Nullable String md5) {
+    return s3.putObject(
+        put -> put.bucket(bucket).key(prefix + name).ifNoneMatch("*").contentMD5(md5),
+        RequestBody.fromContentProvider(
+            () -> new ByteArrayInputStream(contents), contents.length, "application/octet-stream"));
   }
 
   @Override
@@ -153,20 +167,17 @@ final class S3ObjectStore implements ObjectStore {
     return call(
         "list",
         folder,
-        s3 ->
+        s3 -> with(Extra.START_AFTER, after.isEmpty() ? null : start + after, from ->
             s3
                 .listObjectsV2Paginator(list ->
-                    list.bucket(bucket)
-                        .prefix(start)
-                        .delimiter("/")
-                        .startAfter(after.isEmpty() ? null : start + after))
+                    list.bucket(bucket).prefix(start).delimiter("/").startAfter(from))
                 .contents()
                 .stream()
                 .map(object -> listed(object, start))
                 // A server may ignore where it is to start.
                 .filter(each -> each.name().compareTo(after) > 0)
                 .limit(limit)
-                .toList());
+                .toList()));
   }
 
   private static Listed listed(S3Object object, String start) {
@@ -184,6 +195,21 @@ final class S3ObjectStore implements ObjectStore {
             s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
   }
 
+  /** Makes a request with an extra's value, or with null if the server lacks that extra. */
+  private <T> T with(Extra extra, @Nullable String value, Function<@Nullable String, T> request) {
+    if (value != null && !lacking.contains(extra)) {
+      try {
+        return request.apply(value);
+      } catch (S3Exception e) {
+        if (e.statusCode() != NOT_IMPLEMENTED) {
+          throw e;
+        }
+        lacking.add(extra);
+      }
+    }
+    return request.apply(null);
+  }
+
   private <T> T call(String verb, String name, Function<S3Client, T> request) {
     try {
       return request.apply(client.get());
@@ -199,7 +225,7 @@ final class S3ObjectStore implements ObjectStore {
       }
       boolean isRefusal =
           e instanceof S3Exception answer
-              && answer.statusCode() < 500
+              && (answer.statusCode() < 500 || answer.statusCode() == NOT_IMPLEMENTED)
               && !BUSY.contains(answer.statusCode());
       throw new ObjectStoreFailure(message, !isRefusal);
     }

@@ -24,6 +24,9 @@ class S3ObjectStoreTest {
   private final HttpServer server;
   private final List<String> checksums = new CopyOnWriteArrayList<>();
 
+  /** The headers and parameters that the server answers with 501. */
+  private final List<String> lacking = new CopyOnWriteArrayList<>();
+
   S3ObjectStoreTest() throws IOException {
     server =
         HttpServer.create(
@@ -50,6 +53,24 @@ class S3ObjectStoreTest {
   }
 
   @Test
+  void aDirectoryBucketIsWrittenAndListedWithoutWhatItLacks() {
+    lacking.addAll(List.of("Content-md5", "start-after"));
+    ObjectStore store = store("token");
+
+    assertThat(store.create("f/a", "abc".getBytes(UTF_8))).isTrue();
+    assertThat(store.list("f", "a", 2)).containsExactly("b", "c");
+  }
+
+  @Test
+  void aServerThatLacksWhatABackupNeedsHasRefusedForGood() {
+    lacking.add("If-none-match");
+
+    assertThatThrownBy(() -> store("token").create("f/a", "abc".getBytes(UTF_8)))
+        .isInstanceOfSatisfying(
+            ObjectStoreFailure.class, failure -> assertThat(failure.isPassing()).isFalse());
+  }
+
+  @Test
   void aTokenThatCannotBeSentIsNotShown() {
     assertThatThrownBy(() -> store("upper\nlower").read("f/a"))
         .isInstanceOf(ObjectStoreFailure.class)
@@ -68,6 +89,11 @@ class S3ObjectStoreTest {
 
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
+      String request = exchange.getRequestURI() + " " + exchange.getRequestHeaders().keySet();
+      if (lacking.stream().anyMatch(request::contains)) {
+        exchange.sendResponseHeaders(501, -1);
+        return;
+      }
       if (exchange.getRequestMethod().equals("PUT")) {
         checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-md5", List.of()));
         exchange.sendResponseHeaders(200, -1);
