@@ -82,7 +82,10 @@ final class BackupAudit {
       passedNanos -= PAUSE_NANOS;
     } catch (ObjectStoreFailure e) {
       failuresInARow++;
-      error = e.isPassing() && failuresInARow < LASTING_FAILURES ? null : "it cannot be read back: " + e.getMessage();
+      error =
+          e.isPassing() && failuresInARow < LASTING_FAILURES
+              ? null
+              : "it cannot be read back: " + e.getMessage();
     }
     return Optional.empty();
   }

@@ -167,17 +167,21 @@ final class S3ObjectStore implements ObjectStore {
     return call(
         "list",
         folder,
-        s3 -> with(Extra.START_AFTER, after.isEmpty() ? null : start + after, from ->
-            s3
-                .listObjectsV2Paginator(list ->
-                    list.bucket(bucket).prefix(start).delimiter("/").startAfter(from))
-                .contents()
-                .stream()
-                .map(object -> listed(object, start))
-                // A server may ignore where it is to start.
-                .filter(each -> each.name().compareTo(after) > 0)
-                .limit(limit)
-                .toList()));
+        s3 ->
+            with(
+                Extra.START_AFTER,
+                after.isEmpty() ? null : start + after,
+                from ->
+                    s3
+                        .listObjectsV2Paginator(list ->
+                            list.bucket(bucket).prefix(start).delimiter("/").startAfter(from))
+                        .contents()
+                        .stream()
+                        .map(object -> listed(object, start))
+                        // A server may ignore where it is to start.
+                        .filter(each -> each.name().compareTo(after) > 0)
+                        .limit(limit)
+                        .toList()));
   }
 
   private static Listed listed(S3Object object, String start) {
