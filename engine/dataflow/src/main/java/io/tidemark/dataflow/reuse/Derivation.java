@@ -394,8 +394,8 @@ record Derivation(List<Expr> conditions, List<Expr> outputs) {
     Rel.Join mirror =
         new Rel.Join(
             want.kind(),
-            want.right(),
-            want.left(),
+            /* left= */ want.right(),
+            /* right= */ want.left(),
             want.rightKeys(),
             want.leftKeys(),
             want.nullsMatch(),
