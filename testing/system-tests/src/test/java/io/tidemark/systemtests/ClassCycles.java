@@ -30,7 +30,9 @@ final class ClassCycles {
           .forEach(used -> uses.putEdge(fileOf(user), fileOf(used)));
     }
     // A record's generated builder has this interface, and is part of the record to a reader.
-    code.stream().filter(type -> type.getName().endsWith("Builder$With")).forEach(type -> uses.removeNode(fileOf(type)));
+    code.stream()
+        .filter(type -> type.getName().endsWith("Builder$With"))
+        .forEach(type -> uses.removeNode(fileOf(type)));
     return uses;
   }
 
