@@ -1,9 +1,11 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogRewrite;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
@@ -24,36 +26,54 @@ public record RestorePoint(
    * can be read.
    */
   public RestorePoint restored() {
-    Catalog published =
-        catalog
-            .removing(catalog.builds().stream().map(Build::id).toList())
-            .rewriting(relation ->
-                relation instanceof Relation.View view && view.isSink()
-                    ? view.withOptions(Sink.of(view).restored().options())
-                    : relation)
-            .rewritingBackups(backup -> backup.withPaused(true));
-    return new RestorePoint(
-        shards,
+    Catalog published = new Restoring().applyTo(catalog);
+    // This names every component, so that a new one has to pass here.
+    CommittedEpoch first =
         new CommittedEpoch(
-                new Stamp(Stamp.ORIGIN.generation(), epoch.epoch()),
-                epoch.timeMicros(),
-                epoch.wallMillis(),
-                0,
-                published.version(),
-                within(published, epoch.sources()),
-                Collections.emptySortedMap(),
-                epoch.errors().stream()
-                    .filter(error -> published.find(error.view()).isPresent())
-                    .map(error -> error.withPrior(null))
-                    .toList())
-            .withSinks(
-                epoch.sinks().stream()
-                    .filter(sink -> published.find(sink.version()).isPresent())
-                    .map(sink -> sink.restoredAt(epoch.epoch()))
-                    .toList())
-            .withStopped(within(published, epoch.stoppedSources())),
-        published,
-        stateFormat);
+            new Stamp(Stamp.ORIGIN.generation(), epoch.epoch()),
+            epoch.timeMicros(),
+            epoch.wallMillis(),
+            /* lagMillis= */ 0,
+            published.version(),
+            within(published, epoch.sources()),
+            /* builds= */ Collections.emptySortedMap(),
+            epoch.errors().stream()
+                .filter(error -> published.find(error.view()).isPresent())
+                .map(error -> error.withPrior(null))
+                .toList(),
+            /* precedesRest= */ false,
+            within(published, epoch.stoppedSources()),
+            epoch.sinks().stream()
+                .filter(sink -> published.find(sink.version()).isPresent())
+                .map(sink -> sink.restoredAt(epoch.epoch()))
+                .toList(),
+            /* isTimeAhead= */ false);
+    return new RestorePoint(shards, first, published, stateFormat);
+  }
+
+  /** The original may still run, so whatever changes anything outside the cluster is paused. */
+  private static final class Restoring implements CatalogRewrite {
+    @Override
+    public Relation relation(Relation relation) {
+      return switch (relation) {
+        case Relation.View view ->
+            view.isSink() ? view.withOptions(Sink.of(view).restored().options()) : view;
+        // Reading a topic leaves it as it is.
+        case Relation.Source source -> source;
+        case Relation.Table _, Relation.PlainView _, Relation.SqlFunction _, Relation.Virtual _ ->
+            relation;
+      };
+    }
+
+    @Override
+    public User user(User user) {
+      return user;
+    }
+
+    @Override
+    public BackupDefinition backup(BackupDefinition backup) {
+      return backup.withPaused(true);
+    }
   }
 
   private static <T> SortedMap<RelationId, T> within(

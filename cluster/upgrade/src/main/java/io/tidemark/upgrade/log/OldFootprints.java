@@ -5,8 +5,8 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Footprint;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Subject;
 import io.tidemark.plan.rights.User;
-import io.tidemark.types.RelationId;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -22,12 +22,12 @@ final class OldFootprints {
     noteOwnOf(found.changed(), after, before);
     for (Relation relation : after.userRelations()) {
       if (before.find(relation.id()).isEmpty()) {
-        relation.dependencies().forEach(input -> found.used().add(ofRelation(input)));
+        relation.dependencies().forEach(input -> found.used().add(new Subject.OfRelation(input)));
       }
     }
     for (Build build : after.builds()) {
       if (before.find(build.id()).isEmpty()) {
-        build.replaces().forEach(old -> found.changed().add(ofRelation(old)));
+        build.replaces().forEach(old -> found.changed().add(new Subject.OfRelation(old)));
       }
     }
     return found;
@@ -38,11 +38,16 @@ final class OldFootprints {
     Footprint found = between(before, after);
     step.targets()
         .forEach((name, id) ->
-            found.used().add(id.equals(Statement.Step.ABSENT) ? ofName(name) : ofRelation(id)));
+            found
+                .used()
+                .add(
+                    id.equals(Statement.Step.ABSENT)
+                        ? new Subject.OfName(name)
+                        : new Subject.OfRelation(id)));
     switch (step.ddl()) {
       case Statement.ChangeRights change ->
-          change.grantees().forEach(name -> found.used().add(ofUser(name)));
-      case Statement.ChangeUser change -> found.changed().add(ofUser(change.name()));
+          change.grantees().forEach(name -> found.used().add(new Subject.OfUser(name)));
+      case Statement.ChangeUser change -> found.changed().add(new Subject.OfUser(change.name()));
       default -> {}
     }
     return found;
@@ -58,12 +63,12 @@ final class OldFootprints {
   }
 
   /** Notes what one catalog has, and the other lacks or has in another state. */
-  private static void noteOwnOf(Set<String> changed, Catalog catalog, Catalog other) {
+  private static void noteOwnOf(Set<Subject> changed, Catalog catalog, Catalog other) {
     for (Relation relation : catalog.userRelations()) {
       if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
-        changed.add(ofRelation(relation.id()));
+        changed.add(new Subject.OfRelation(relation.id()));
         if (OldCatalogChanges.holdsItsName(catalog, relation)) {
-          changed.add(ofName(relation.name()));
+          changed.add(new Subject.OfName(relation.name()));
         }
       }
     }
@@ -71,19 +76,7 @@ final class OldFootprints {
       Set<User> others = Set.copyOf(other.users());
       catalog.users().stream()
           .filter(user -> !others.contains(user))
-          .forEach(user -> changed.add(ofUser(user.name())));
+          .forEach(user -> changed.add(new Subject.OfUser(user.name())));
     }
-  }
-
-  private static String ofRelation(RelationId id) {
-    return "relation " + id;
-  }
-
-  private static String ofName(String name) {
-    return "name " + name;
-  }
-
-  private static String ofUser(String name) {
-    return "user " + name;
   }
 }

@@ -15,29 +15,23 @@ import java.util.stream.Stream;
  * @param changed what it adds, alters or removes
  * @param used what it needs to stay as it is
  */
-public record Footprint(SortedSet<String> changed, SortedSet<String> used) {
+public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
   public static final Footprint NONE =
       new Footprint(Collections.emptySortedSet(), Collections.emptySortedSet());
-
-  /** They count as one, since no two may have the same URL. */
-  private static final String BACKUPS = "backups";
 
   /** Returns the footprint of the change that leads from one catalog to another. */
   public static Footprint between(Catalog before, Catalog after) {
     Footprint found = new Footprint(new TreeSet<>(), new TreeSet<>());
     found.noteOwnOf(before, after);
     found.noteOwnOf(after, before);
-    if (!before.backups().equals(after.backups())) {
-      found.changed.add(BACKUPS);
-    }
     for (Relation relation : after.userRelations()) {
       if (before.find(relation.id()).isEmpty()) {
-        relation.dependencies().forEach(input -> found.used.add(ofRelation(input)));
+        relation.dependencies().forEach(input -> found.used.add(new Subject.OfRelation(input)));
       }
     }
     for (Build build : after.builds()) {
       if (before.find(build.id()).isEmpty()) {
-        build.replaces().forEach(old -> found.changed.add(ofRelation(old)));
+        build.replaces().forEach(old -> found.changed.add(new Subject.OfRelation(old)));
       }
     }
     return found;
@@ -48,20 +42,38 @@ public record Footprint(SortedSet<String> changed, SortedSet<String> used) {
     Footprint found = between(before, after);
     step.targets()
         .forEach((name, id) ->
-            found.used.add(id.equals(Statement.Step.ABSENT) ? ofName(name) : ofRelation(id)));
+            found.used.add(
+                id.equals(Statement.Step.ABSENT)
+                    ? new Subject.OfName(name)
+                    : new Subject.OfRelation(id)));
     switch (step.ddl()) {
       case Statement.ChangeRights change ->
-          change.grantees().forEach(name -> found.used.add(ofUser(name)));
-      case Statement.ChangeUser change -> found.changed.add(ofUser(change.name()));
-      case Statement.ChangeBackup _ -> found.changed.add(BACKUPS);
-      default -> {}
+          change.grantees().forEach(name -> found.used.add(new Subject.OfUser(name)));
+      case Statement.ChangeUser change -> found.changed.add(new Subject.OfUser(change.name()));
+      case Statement.ChangeBackup _ -> found.changed.add(Subject.BACKUPS);
+      case Statement.Create _,
+          Statement.Replace _,
+          Statement.Drop _,
+          Statement.Rename _,
+          Statement.AddColumns _,
+          Statement.WidenColumns _,
+          Statement.ReconnectSource _,
+          Statement.PauseSource _,
+          Statement.AlterSink _,
+          Statement.AcceptState _,
+          Statement.SetPriority _ -> {
+        // They touch only their targets, and what differs between the catalogs.
+      }
+      case Statement.FinalizeUpgrade _, Statement.ResetTime _, Statement.Steps _ -> {
+        // No transaction with writes has one as a step.
+      }
     }
     return found;
   }
 
   /** Returns whether the change adds, drops, renames, replaces or alters a relation. */
   public boolean changes(RelationId relation) {
-    return changed.contains(ofRelation(relation));
+    return changed.contains(new Subject.OfRelation(relation));
   }
 
   public boolean overlaps(Footprint other) {
@@ -81,31 +93,27 @@ public record Footprint(SortedSet<String> changed, SortedSet<String> used) {
 
   /** Notes what one catalog has, and the other lacks or has in another state. */
   private void noteOwnOf(Catalog catalog, Catalog other) {
-    for (Relation relation : catalog.userRelations()) {
-      if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
-        changed.add(ofRelation(relation.id()));
-        if (catalog.holdsItsName(relation)) {
-          changed.add(ofName(relation.name()));
+    // The pattern names every component, so that a new kind of object has to pass here. Grants,
+    // suspensions and earlier versions follow the relations and users, and merge in any order.
+    if (catalog
+        instanceof Catalog(_, _, var relations, _, var users, _, _, _, _, _, _, var backups, _)) {
+      for (Relation relation : relations) {
+        if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
+          changed.add(new Subject.OfRelation(relation.id()));
+          if (catalog.holdsItsName(relation)) {
+            changed.add(new Subject.OfName(relation.name()));
+          }
         }
       }
+      if (!users.equals(other.users())) {
+        Set<User> others = Set.copyOf(other.users());
+        users.stream()
+            .filter(user -> !others.contains(user))
+            .forEach(user -> changed.add(new Subject.OfUser(user.name())));
+      }
+      if (!backups.equals(other.backups())) {
+        changed.add(Subject.BACKUPS);
+      }
     }
-    if (!catalog.users().equals(other.users())) {
-      Set<User> others = Set.copyOf(other.users());
-      catalog.users().stream()
-          .filter(user -> !others.contains(user))
-          .forEach(user -> changed.add(ofUser(user.name())));
-    }
-  }
-
-  private static String ofRelation(RelationId id) {
-    return "relation " + id;
-  }
-
-  private static String ofName(String name) {
-    return "name " + name;
-  }
-
-  private static String ofUser(String name) {
-    return "user " + name;
   }
 }

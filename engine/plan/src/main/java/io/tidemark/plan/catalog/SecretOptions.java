@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.plan.rights.User;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -22,17 +23,32 @@ public final class SecretOptions {
    * Returns a catalog without its secrets, and without its builds, whose statements may hold more.
    */
   public static Catalog leaveOut(Catalog catalog) {
-    return catalog
-        .removing(catalog.builds().stream().map(Build::id).toList())
-        .asVersion(catalog.version())
-        .rewriting(relation ->
-            switch (relation) {
-              case Relation.Source source ->
-                  source.with(leaveOut(source.options()), source.paused());
-              case Relation.View view -> view.withOptions(leaveOut(view.options()));
-              default -> relation;
-            })
-        .rewritingBackups(backup -> backup.withOptions(leaveOut(backup.options())));
+    return new WithoutSecrets().applyTo(catalog).asVersion(catalog.version());
+  }
+
+  private static final class WithoutSecrets implements CatalogRewrite {
+    @Override
+    public Relation relation(Relation relation) {
+      return switch (relation) {
+        case Relation.Source source -> source.withOptions(leaveOut(source.options()));
+        case Relation.View view -> view.withOptions(leaveOut(view.options()));
+        case Relation.Table _, Relation.PlainView _, Relation.SqlFunction _, Relation.Virtual _ ->
+            relation;
+      };
+    }
+
+    /**
+     * Only a verifier of its password is stored, without which it could not log in after a restore.
+     */
+    @Override
+    public User user(User user) {
+      return user;
+    }
+
+    @Override
+    public BackupDefinition backup(BackupDefinition backup) {
+      return backup.withOptions(leaveOut(backup.options()));
+    }
   }
 
   private static Map<String, String> leaveOut(Map<String, String> options) {

@@ -76,7 +76,22 @@ public sealed interface Statement {
       return switch (this) {
         case ChangeRights change -> change.grantees();
         case ChangeUser change -> List.of(change.name());
-        default -> List.of();
+        case Create _,
+            Replace _,
+            Drop _,
+            Rename _,
+            AddColumns _,
+            WidenColumns _,
+            ReconnectSource _,
+            PauseSource _,
+            AlterSink _,
+            AcceptState _,
+            SetPriority _,
+            ChangeBackup _,
+            FinalizeUpgrade _,
+            ResetTime _,
+            Steps _ ->
+            List.of();
       };
     }
 

@@ -60,7 +60,7 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
           case Relation.Table _, Relation.Virtual _ -> 'r';
           case Relation.Source _ -> 'f';
           case Relation.View _ -> 'm';
-          case Relation.Derived _ -> 'v';
+          case Relation.PlainView _, Relation.SqlFunction _ -> 'v';
         };
     ClassEntry own = new ClassEntry(oid, name, kind, relation, List.of());
     List<SortKey> key = SortKey.ascending(primaryKey(relation));

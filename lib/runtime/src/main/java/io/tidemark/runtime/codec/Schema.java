@@ -2,9 +2,11 @@ package io.tidemark.runtime.codec;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -23,7 +25,8 @@ import java.util.zip.CRC32C;
 
 /**
  * What {@link Codec} writes for some types: the encoded names of all their fields, variants and
- * constants. {@code @JsonProperty} and {@code @JsonTypeName} set those names apart from Java's.
+ * constants. {@code @JsonProperty} and {@code @JsonTypeName} set those names apart from Java's. A
+ * type with {@code @JsonValue} counts as what that method returns.
  */
 public final class Schema {
   /** These records are written as one string or number. */
@@ -40,17 +43,20 @@ public final class Schema {
 
   private final Function<Class<?>, String> labels;
   private final Predicate<AnnotatedElement> listed;
+  private final boolean ofMessages;
   private final Set<Class<?>> seen = new HashSet<>();
   private final Map<String, Map<String, String>> types = new LinkedHashMap<>();
 
   /** Takes what to call each record, enum and sealed interface. Those labels are never encoded. */
   public Schema(Function<Class<?>, String> labels) {
-    this(labels, _ -> true);
+    this(labels, _ -> true, false);
   }
 
-  private Schema(Function<Class<?>, String> labels, Predicate<AnnotatedElement> listed) {
+  private Schema(
+      Function<Class<?>, String> labels, Predicate<AnnotatedElement> listed, boolean ofMessages) {
     this.labels = labels;
     this.listed = listed;
+    this.ofMessages = ofMessages;
   }
 
   /**
@@ -58,24 +64,27 @@ public final class Schema {
    * Members with {@link io.tidemark.types.Since} count in no checksum.
    */
   public static int checksum(List<Class<?>> roots) {
-    return checksum(roots, members -> members);
+    return checksum(roots, false);
   }
 
   /** Returns a checksum of the types and their order alone, which is all that messages hold. */
   public static int checksumWithoutNames(List<Class<?>> roots) {
-    return checksum(roots, Map::values);
+    return checksum(roots, true);
   }
 
-  private static int checksum(List<Class<?>> roots, Function<Map<String, String>, Object> counted) {
+  private static int checksum(List<Class<?>> roots, boolean ofMessages) {
     Map<Class<?>, String> numbers = new LinkedHashMap<>();
     Schema schema =
         new Schema(
             type -> numbers.computeIfAbsent(type, _ -> "#" + numbers.size()),
-            member -> !Members.isAdded(member));
+            member -> !Members.isAdded(member),
+            ofMessages);
     String text =
         roots.stream().map(schema::add).toList()
             + " "
-            + schema.types.values().stream().map(counted).toList();
+            + schema.types.values().stream()
+                .map(members -> ofMessages ? members.values() : members)
+                .toList();
     CRC32C checksum = new CRC32C();
     checksum.update(text.getBytes(StandardCharsets.UTF_8));
     return (int) checksum.getValue();
@@ -102,6 +111,12 @@ public final class Schema {
     }
     if (SCALARS.containsKey(plain) || plain.getClassLoader() == null) {
       return SCALARS.getOrDefault(plain, plain.getSimpleName());
+    }
+    for (Method method : plain.getDeclaredMethods()) {
+      // Messages hold such a type's components.
+      if (!ofMessages && method.isAnnotationPresent(JsonValue.class)) {
+        return add(method.getGenericReturnType());
+      }
     }
     String label = labels.apply(plain);
     if (seen.add(plain)) {
