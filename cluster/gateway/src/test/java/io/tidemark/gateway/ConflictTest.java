@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.types.RelationId;
 import java.io.IOException;
@@ -160,7 +161,9 @@ class ConflictTest extends GatewayFixture {
 
   private Catalog rotate() {
     Relation.Table notes = (Relation.Table) FakeCluster.NOTES;
-    Relation old = new Relation.Table(notes.id(), "old", notes.columns(), List.of(0), List.of(0));
+    Relation old =
+        new Relation.Table(
+            notes.id(), RelationHeader.inPublic("old"), notes.columns(), List.of(0), List.of(0));
     cluster.catalog =
         new Catalog(2, 1003, List.of(old, notes.renumbered(_ -> new RelationId(1002))));
     return cluster.catalog;

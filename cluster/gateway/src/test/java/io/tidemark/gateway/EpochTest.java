@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -155,7 +156,9 @@ class EpochTest extends GatewayFixture {
   }
 
   private void replaceNumbers(int version, List<Column> columns) {
-    Relation table = new Relation.Virtual(new RelationId(2000 + version), "numbers", columns);
+    Relation table =
+        new Relation.Virtual(
+            new RelationId(2000 + version), RelationHeader.inPublic("numbers"), columns);
     cluster.catalog = new Catalog(version, 3000, List.of(table));
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.QueryMemory;
@@ -47,9 +48,11 @@ import org.jspecify.annotations.Nullable;
 final class FakeCluster implements Cluster {
   private static final List<Column> COLUMNS =
       List.of(new Column("n", SqlType.BIGINT), new Column("label", SqlType.TEXT));
-  static final Relation NUMBERS = new Relation.Virtual(new RelationId(1000), "numbers", COLUMNS);
+  static final Relation NUMBERS =
+      new Relation.Virtual(new RelationId(1000), RelationHeader.inPublic("numbers"), COLUMNS);
   static final Relation NOTES =
-      new Relation.Table(new RelationId(1001), "notes", COLUMNS, List.of(0), List.of(0));
+      new Relation.Table(
+          new RelationId(1001), RelationHeader.inPublic("notes"), COLUMNS, List.of(0), List.of(0));
 
   volatile boolean diskFull;
   final AtomicLong epoch = new AtomicLong();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.state.PriorVersion;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
@@ -62,6 +63,13 @@ class PinsBesideLargeWritesTest extends GatewayFixture {
 
   private static Relation view(int id, Relation input) {
     Rel scan = new Rel.Scan(input.id(), List.of());
-    return new Relation.View(new RelationId(id), "v" + id, List.of(), "", scan, Map.of(), false);
+    return new Relation.View(
+        new RelationId(id),
+        RelationHeader.inPublic("v" + id),
+        List.of(),
+        "",
+        scan,
+        Map.of(),
+        false);
   }
 }

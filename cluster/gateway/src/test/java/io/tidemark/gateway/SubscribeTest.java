@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.state.ViewError;
@@ -167,7 +168,8 @@ class SubscribeTest extends GatewayFixture {
   @Timeout(20)
   void stalenessIsJudgedByWhatAPlainViewReadsNow() throws Exception {
     Relation other =
-        new Relation.Virtual(new RelationId(1002), "others", FakeCluster.NUMBERS.columns());
+        new Relation.Virtual(
+            new RelationId(1002), RelationHeader.inPublic("others"), FakeCluster.NUMBERS.columns());
     Catalog base = new Catalog(1, 1003, List.of(FakeCluster.NUMBERS, other));
     cluster.catalog = with(base, "CREATE VIEW shown AS SELECT * FROM numbers");
     cluster.staleness = Duration.ofSeconds(3);

@@ -8,6 +8,7 @@ import io.tidemark.dataflow.reuse.StateReuse;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
@@ -241,13 +242,13 @@ final class DefinitionChanges {
 
   /** A source that starts at its log's end must not miss what is sent after its CREATE returns. */
   private CompletableFuture<Void> awaitStarts(Statement.Ddl ddl) {
-    Set<String> names = new HashSet<>();
+    Set<QualifiedName> names = new HashSet<>();
     for (Statement.Ddl part : ddl.parts()) {
       if (part instanceof Statement.Create(Relation.Source source, _, _)
           && source.startsAtLatest()) {
-        names.add(source.name());
+        names.add(source.qualifiedName());
       } else if (part instanceof Statement.Rename rename && names.remove(rename.name())) {
-        names.add(rename.newName());
+        names.add(rename.name().sibling(rename.newName()));
       }
     }
     if (names.isEmpty()) {
@@ -256,7 +257,7 @@ final class DefinitionChanges {
     // From here on they go by id, since other sessions may rename them meanwhile.
     List<RelationId> ids =
         cluster.newest().catalog().sources().stream()
-            .filter(source -> !source.building() && names.contains(source.name()))
+            .filter(source -> !source.building() && names.contains(source.qualifiedName()))
             .map(Relation::id)
             .toList();
     return visibility.await(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
@@ -19,7 +20,14 @@ class FailuresTest {
   void onlyAViewThatHasAlwaysCountedItsFailingRowsClaimsToHaveNone(int layout) {
     Rel plan = new Rel.Values(List.of(), List.of());
     Relation view =
-        new Relation.View(new RelationId(1000), "v", List.of(), "", plan, Map.of(), false)
+        new Relation.View(
+                new RelationId(1000),
+                RelationHeader.inPublic("v"),
+                List.of(),
+                "",
+                plan,
+                Map.of(),
+                false)
             .inheriting(plan, layout, null);
     Vector failingRows =
         HistoryRows.failures(CommittedEpoch.ORIGIN, new Catalog(1, 1001, List.of(view))).column(2);

@@ -87,7 +87,8 @@ final class SplitTies {
       return true;
     }
     Set<String> ranked = new HashSet<>();
-    inlined.forEach(plain -> ranked.add(view.definition().input(plain.id()).orElseThrow().name()));
+    inlined.forEach(
+        plain -> ranked.add(view.definition().input(plain.id()).orElseThrow().name().toString()));
     List<String> named = tablesIn(text);
     for (ParseTree part : Trees.getDescendants(text)) {
       if (part instanceof SqlParser.CommonTableContext query

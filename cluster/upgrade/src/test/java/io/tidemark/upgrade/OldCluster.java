@@ -5,6 +5,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.KeptState;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.Transactions;
@@ -97,7 +98,13 @@ final class OldCluster {
         catalog.updating(
             aged(
                 new Relation.View(
-                    view.id(), name, view.columns(), sql, view.plan(), Map.of(), false)));
+                    view.id(),
+                    RelationHeader.inPublic(name),
+                    view.columns(),
+                    sql,
+                    view.plan(),
+                    Map.of(),
+                    false)));
     return this;
   }
 
@@ -115,7 +122,11 @@ final class OldCluster {
       }
       case Relation.Table table when release < 3 ->
           new Relation.Table(
-              table.id(), table.name(), table.columns(), table.primaryKey(), table.notNull());
+              table.id(),
+              RelationHeader.inPublic(table.name()),
+              table.columns(),
+              table.primaryKey(),
+              table.notNull());
       case Relation.Source source -> {
         read(source.id(), release == 3 ? RejectedOffsets.NONE : null);
         Map<String, String> options = new TreeMap<>(source.options());

@@ -1,6 +1,7 @@
 package io.tidemark.connectors;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import java.util.BitSet;
@@ -19,7 +20,8 @@ public final class Sources {
       String[] parts = option.split("=", 2);
       parsed.put(parts[0], parts[1]);
     }
-    return new Relation.Source(new RelationId(100), "s", columns, List.of(), parsed, false);
+    return new Relation.Source(
+        new RelationId(100), RelationHeader.inPublic("s"), columns, List.of(), parsed, false);
   }
 
   public static BitSet allColumns(Relation.Source source) {

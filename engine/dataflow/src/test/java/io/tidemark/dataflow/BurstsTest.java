@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +113,7 @@ class BurstsTest {
     Relation.View released =
         new Relation.View(
             fixed.id(),
-            "v",
+            RelationHeader.inPublic("v"),
             fixed.columns(),
             fixed.definition(),
             fixed.plan(),

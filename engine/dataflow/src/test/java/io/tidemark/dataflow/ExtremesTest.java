@@ -3,6 +3,7 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -34,7 +35,7 @@ class ExtremesTest {
             .updating(
                 new Relation.View(
                     made.id(),
-                    "v",
+                    RelationHeader.inPublic("v"),
                     made.columns(),
                     made.definition(),
                     made.plan(),

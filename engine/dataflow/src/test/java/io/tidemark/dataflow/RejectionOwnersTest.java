@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.catalog.QualifiedName;
 import org.junit.jupiter.api.Test;
 
 /** A dropped source takes its own rejected events with it, whoever has its name by then. */
@@ -36,6 +37,7 @@ class RejectionOwnersTest {
   }
 
   private void rename(String from, String to) {
-    engine.adopt(engine.catalog().updating(engine.relation(from).renamed(to)));
+    engine.adopt(
+        engine.catalog().updating(engine.relation(from).renamed(QualifiedName.inPublic(to))));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.dataflow;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.RelationId;
@@ -48,9 +49,16 @@ final class Sql {
   private static Relation withId(Relation relation, RelationId id) {
     return switch (relation) {
       case Relation.Source s ->
-          new Relation.Source(id, s.name(), s.columns(), s.primaryKey(), s.options(), false);
+          new Relation.Source(
+              id,
+              RelationHeader.inPublic(s.name()),
+              s.columns(),
+              s.primaryKey(),
+              s.options(),
+              false);
       case Relation.Table t ->
-          new Relation.Table(id, t.name(), t.columns(), t.primaryKey(), t.notNull());
+          new Relation.Table(
+              id, RelationHeader.inPublic(t.name()), t.columns(), t.primaryKey(), t.notNull());
       case Relation.View v -> v.renumbered(old -> old.equals(v.id()) ? id : old);
       case Relation.Virtual _, Relation.SqlFunction _, Relation.PlainView _ ->
           relation.renumbered(_ -> id);

@@ -8,6 +8,7 @@ import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -351,7 +352,7 @@ class ViewsTest {
         catalog.updating(
             new Relation.View(
                 view.id(),
-                view.name(),
+                RelationHeader.inPublic(view.name()),
                 view.columns(),
                 view.definition(),
                 view.plan(),

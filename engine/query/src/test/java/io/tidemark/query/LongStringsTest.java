@@ -6,6 +6,7 @@ import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.query.spill.SpillDisk;
@@ -59,7 +60,7 @@ class LongStringsTest {
     Relation.Table widened =
         new Relation.Table(
             table.id(),
-            table.name(),
+            RelationHeader.inPublic(table.name()),
             List.of(table.columns().getFirst(), new Column("s", SqlType.TEXT)),
             table.primaryKey(),
             table.notNull(),

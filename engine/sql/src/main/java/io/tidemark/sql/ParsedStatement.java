@@ -1,6 +1,7 @@
 package io.tidemark.sql;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.Parameters;
@@ -45,7 +46,7 @@ public final class ParsedStatement {
   }
 
   /** Returns the name of the view, if it is CREATE OR REPLACE. */
-  public Optional<String> replacedName() {
+  public Optional<QualifiedName> replacedName() {
     try {
       return switch (tree.definition()) {
         case CreateViewContext view when view.replace != null ->

@@ -3,6 +3,7 @@ package io.tidemark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.Column;
@@ -100,8 +101,13 @@ class StatementTest {
             Map.entry(
                 "drop materialized view if exists a, public.b cascade",
                 new Statement.Drop(
-                    Statement.ObjectKind.MATERIALIZED_VIEW, List.of("a", "b"), true, true)),
-            Map.entry("alter source s resume", new Statement.PauseSource("s", false)),
+                    Statement.ObjectKind.MATERIALIZED_VIEW,
+                    List.of(QualifiedName.inPublic("a"), QualifiedName.inPublic("b")),
+                    true,
+                    true)),
+            Map.entry(
+                "alter source s resume",
+                new Statement.PauseSource(QualifiedName.inPublic("s"), false)),
             Map.entry(
                 "start transaction isolation level serializable, read only",
                 new Statement.Begin(new Statement.Modes(true, "serializable"))),

@@ -7,6 +7,7 @@ import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.copy.CopyReader;
 import io.tidemark.gateway.copy.CopyWriter;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -67,7 +68,8 @@ final class CopyTarget {
   private static Optional<List<List<@Nullable String>>> read(
       CopyOptions options, List<Column> columns, byte[] data, int chunkBytes, ByteBuf written) {
     Relation.Table table =
-        new Relation.Table(new RelationId(1000), "t", columns, List.of(), List.of());
+        new Relation.Table(
+            new RelationId(1000), RelationHeader.inPublic("t"), columns, List.of(), List.of());
     CopyWriter writer = new CopyWriter(options, columns, Zone.UTC);
     if (writer.hasHeader()) {
       writer.writeHeader(written);

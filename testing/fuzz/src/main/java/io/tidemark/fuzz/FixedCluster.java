@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.query.QueryMemory;
@@ -75,7 +76,10 @@ final class FixedCluster implements Cluster, Snapshot {
     for (Sample sample : SAMPLES) {
       List<Column> columns = define(sample.definition(), Catalog.EMPTY).columns();
       relations.add(
-          new Relation.Virtual(new RelationId(1000 + relations.size()), sample.name(), columns));
+          new Relation.Virtual(
+              new RelationId(1000 + relations.size()),
+              RelationHeader.inPublic(sample.name()),
+              columns));
       Vector[] vectors = Batch.vectorsOf(relations.getLast().types());
       for (String row : sample.rows()) {
         String[] values = row.split("\\|", -1);

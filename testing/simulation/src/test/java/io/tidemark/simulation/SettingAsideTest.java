@@ -10,6 +10,7 @@ import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.FailureCause;
@@ -266,7 +267,7 @@ class SettingAsideTest {
     Relation.View view =
         new Relation.View(
             new RelationId(0),
-            "broken",
+            RelationHeader.inPublic("broken"),
             virtual.columns(),
             "",
             new Rel.Scan(virtual.id(), virtual.types()),

@@ -3,6 +3,7 @@ package io.tidemark.bench.reading;
 import io.tidemark.connectors.marketplace.EventField;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -18,7 +19,12 @@ final class Definitions {
 
   static Relation.Source source(EventStream stream, Map<String, String> options) {
     return new Relation.Source(
-        new RelationId(0), stream.sqlName(), columns(stream), List.of(), options, false);
+        new RelationId(0),
+        RelationHeader.inPublic(stream.sqlName()),
+        columns(stream),
+        List.of(),
+        options,
+        false);
   }
 
   static List<Column> columns(EventStream stream) {

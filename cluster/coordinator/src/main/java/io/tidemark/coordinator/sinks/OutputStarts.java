@@ -2,6 +2,7 @@ package io.tidemark.coordinator.sinks;
 
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.Statement;
@@ -36,7 +37,7 @@ final class OutputStarts {
   private void follow(Statement.Ddl ddl) {
     switch (ddl) {
       case Statement.Create(Relation.View view, _, _)
-          when view.isSink() && catalog.find(view.name()).isEmpty() ->
+          when view.isSink() && catalog.find(view.qualifiedName()).isEmpty() ->
           newSinks.add(Sink.of(view));
       case Statement.AlterSink alter -> {
         var _ = apply(alter);
@@ -64,7 +65,7 @@ final class OutputStarts {
     }
   }
 
-  private List<RelationId> idOf(String name) {
+  private List<RelationId> idOf(QualifiedName name) {
     return catalog.find(name).map(Relation::id).stream().toList();
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.state;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import java.util.stream.IntStream;
  * @param ungranted the grantees of the earlier catalog that this one lacks
  */
 public record CatalogDelta(
-    Catalog own, List<Run> relations, List<Run> builds, List<Run> users, List<String> ungranted) {
+    Catalog own, List<Run> relations, List<Run> builds, List<Run> users, List<Grantee> ungranted) {
   private static final int OWN = -1;
 
   /** So many items in a row, from a position in the earlier list or else from {@code own}. */
@@ -45,7 +46,7 @@ public record CatalogDelta(
         split(earlier.userRelations(), later.userRelations(), Relation::id, relations);
     List<Run> buildRuns = split(earlier.builds(), later.builds(), Build::id, builds);
     List<Run> userRuns = split(earlier.users(), later.users(), User::name, users);
-    SortedMap<String, List<RelationId>> granted = new TreeMap<>(later.granted());
+    SortedMap<Grantee, List<RelationId>> granted = new TreeMap<>(later.granted());
     granted
         .entrySet()
         .removeIf(each -> each.getValue().equals(earlier.granted().get(each.getKey())));
@@ -75,7 +76,7 @@ public record CatalogDelta(
   }
 
   Catalog after(Catalog earlier) {
-    SortedMap<String, List<RelationId>> granted = earlier.granted();
+    SortedMap<Grantee, List<RelationId>> granted = earlier.granted();
     if (!ungranted.isEmpty() || !own.granted().isEmpty()) {
       granted = new TreeMap<>(granted);
       ungranted.forEach(granted::remove);

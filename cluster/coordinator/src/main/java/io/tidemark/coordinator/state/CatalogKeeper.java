@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.plan.catalog.Statement;
@@ -110,7 +111,7 @@ final class CatalogKeeper {
     draft.define(after);
     draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
-      if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _, _)
+      if (step.ddl() instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _)
           && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {

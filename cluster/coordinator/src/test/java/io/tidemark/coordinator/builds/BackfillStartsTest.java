@@ -7,6 +7,7 @@ import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
@@ -123,7 +124,7 @@ class BackfillStartsTest {
     Relation.View late =
         new Relation.View(
             NEW,
-            "late",
+            RelationHeader.inPublic("late"),
             COLUMNS,
             "",
             definition("late", source).plan(),
@@ -184,7 +185,9 @@ class BackfillStartsTest {
   private RelationId source(
       String name, List<Integer> key, Map<String, String> options, long origin) {
     RelationId id = next();
-    catalog = catalog.adding(new Relation.Source(NEW, name, COLUMNS, key, options, false));
+    catalog =
+        catalog.adding(
+            new Relation.Source(NEW, RelationHeader.inPublic(name), COLUMNS, key, options, false));
     long[] origins = {origin};
     progress.put(
         id, new SourceProgress(log.identity(), origins, log.ends(), new int[0], 0, 0, 0, 0));
@@ -215,6 +218,7 @@ class BackfillStartsTest {
     Rel rows =
         new Rel.Union(
             Stream.of(inputs).<Rel>map(id -> new Rel.Scan(id, List.of(SqlType.BIGINT))).toList());
-    return new Relation.View(NEW, name, COLUMNS, "", rows, Map.of(), false);
+    return new Relation.View(
+        NEW, RelationHeader.inPublic(name), COLUMNS, "", rows, Map.of(), false);
   }
 }

@@ -17,6 +17,7 @@ import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.protocol.Assignment;
@@ -43,11 +44,19 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
   private final ManualClock clock = new ManualClock();
   private final ClusterState state = ClusterState.empty();
   private final RelationId source =
-      create(new Relation.Source(NEW, "orders", List.of(), List.of(), Map.of(), false));
+      create(
+          new Relation.Source(
+              NEW, RelationHeader.inPublic("orders"), List.of(), List.of(), Map.of(), false));
   private final RelationId view =
       create(
           new Relation.View(
-              NEW, "sales", List.of(), "", new Rel.Scan(source, List.of()), Map.of(), false));
+              NEW,
+              RelationHeader.inPublic("sales"),
+              List.of(),
+              "",
+              new Rel.Scan(source, List.of()),
+              Map.of(),
+              false));
 
   @Test
   void itsSourceIsNotReadUntilItHasItsListOfRejections() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.ViewCost;
 import io.tidemark.plan.state.ViewError;
@@ -28,7 +29,9 @@ class CostlyViewsTest {
   private final CostlyViews costly = new CostlyViews(backlogs);
   private final List<Relation> relations =
       new ArrayList<>(
-          List.of(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false)));
+          List.of(
+              new Relation.Source(
+                  SOURCE, RelationHeader.inPublic("s"), List.of(), List.of(), Map.of(), false)));
   private final Map<RelationId, ViewCost> costs = new HashMap<>();
 
   @Test
@@ -43,7 +46,9 @@ class CostlyViewsTest {
 
   @Test
   void aCostlyViewOverATableIsLeftBehindOnceAnotherHasToWait() {
-    relations.set(0, new Relation.Table(SOURCE, "t", List.of(), List.of(), List.of()));
+    relations.set(
+        0,
+        new Relation.Table(SOURCE, RelationHeader.inPublic("t"), List.of(), List.of(), List.of()));
     views("critical", 5);
     views("normal", 500);
     backlogs.observeTables(catalog(), List.of(), Set.of());
@@ -149,7 +154,7 @@ class CostlyViewsTest {
       relations.add(
           new Relation.View(
               id,
-              "v" + id,
+              RelationHeader.inPublic("v" + id),
               List.of(),
               "",
               new Rel.Scan(SOURCE, List.of()),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.CatchUp;
@@ -36,7 +37,9 @@ class PacedSharesTest {
   private final EpochSizer sizer = new EpochSizer();
   private final List<Relation> relations =
       new ArrayList<>(
-          List.of(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false)));
+          List.of(
+              new Relation.Source(
+                  SOURCE, RelationHeader.inPublic("s"), List.of(), List.of(), Map.of(), false)));
   private final Map<RelationId, Demand> demands = new HashMap<>();
 
   private record Demand(long microsPerRow, int rows) {}
@@ -80,7 +83,9 @@ class PacedSharesTest {
     RelationId id = new RelationId(SOURCE.value() + 1);
     Rel window =
         new Rel.Window(new Rel.Scan(SOURCE, List.of()), List.of(), List.of(), 0, List.of());
-    relations.add(new Relation.View(id, "w", List.of(), "", window, Map.of(), false));
+    relations.add(
+        new Relation.View(
+            id, RelationHeader.inPublic("w"), List.of(), "", window, Map.of(), false));
     sizer.paced().addCostly(relations.getLast(), 0);
     pace("normal", 5, ENDLESS);
     CommittedEpoch bursting = EPOCH.withErrors(List.of(ViewError.bursts(id, 1)));
@@ -128,7 +133,9 @@ class PacedSharesTest {
     RelationId id = new RelationId(SOURCE.value() + relations.size());
     Rel scan = new Rel.Scan(SOURCE, List.of());
     Map<String, String> options = Map.of(ViewOptions.PRIORITY, priority);
-    relations.add(new Relation.View(id, "v" + id, List.of(), "", scan, options, false));
+    relations.add(
+        new Relation.View(
+            id, RelationHeader.inPublic("v" + id), List.of(), "", scan, options, false));
     demands.put(id, new Demand(microsPerRow, rows));
     sizer.paced().addCostly(relations.getLast(), 0);
   }

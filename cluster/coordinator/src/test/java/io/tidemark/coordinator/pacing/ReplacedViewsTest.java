@@ -8,6 +8,7 @@ import io.tidemark.coordinator.state.LoggedDdl;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.ViewOptions;
@@ -148,7 +149,7 @@ class ReplacedViewsTest {
         new Statement.Create(
             new Relation.View(
                 new RelationId(0),
-                name,
+                RelationHeader.inPublic(name),
                 List.of(),
                 "",
                 new Rel.Scan(log.id(input), List.of()),

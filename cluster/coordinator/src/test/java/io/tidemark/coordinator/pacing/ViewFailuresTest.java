@@ -6,6 +6,7 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.ToCoordinator;
@@ -29,7 +30,7 @@ class ViewFailuresTest {
           List.of(
               new Relation.View(
                   VIEW,
-                  "v",
+                  RelationHeader.inPublic("v"),
                   List.of(),
                   "",
                   new Rel.Values(List.of(), List.of()),

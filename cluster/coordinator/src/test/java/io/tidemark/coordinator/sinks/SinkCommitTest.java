@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.SinkProgress.Span;
 import io.tidemark.types.RelationId;
@@ -17,7 +18,13 @@ class SinkCommitTest {
   private static final RelationId ID = new RelationId(2);
   private static final Relation.View SINK =
       new Relation.View(
-          ID, "out", List.of(), "", new Rel.Scan(new RelationId(1), List.of()), Map.of(), false);
+          ID,
+          RelationHeader.inPublic("out"),
+          List.of(),
+          "",
+          new Rel.Scan(new RelationId(1), List.of()),
+          Map.of(),
+          false);
 
   private SinkProgress progress =
       new SinkProgress(

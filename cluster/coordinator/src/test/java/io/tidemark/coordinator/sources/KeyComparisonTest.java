@@ -7,6 +7,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.KeyPrints;
 import io.tidemark.protocol.Placement;
@@ -52,7 +53,7 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
   private static final Relation.Source SOURCE =
       new Relation.Source(
           new RelationId(1),
-          "items",
+          RelationHeader.inPublic("items"),
           List.of(new Column("k", SqlType.BIGINT)),
           List.of(0),
           Map.of("format", "avro", "registry", "registry", "unknown_schema", "wait"),

@@ -7,6 +7,7 @@ import static io.tidemark.coordinator.state.LoggedDdl.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.NodeId;
@@ -84,7 +85,7 @@ class CatalogRoomTest {
               log.submit(
                   new Statement.Rename(
                       Statement.ObjectKind.MATERIALIZED_VIEW,
-                      "large" + name,
+                      QualifiedName.inPublic("large" + name),
                       false,
                       "large" + (name + 1))));
     }

@@ -17,6 +17,7 @@ import static io.tidemark.types.SqlState.SERIALIZATION_FAILURE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.Command;
@@ -38,7 +39,11 @@ class ConcurrentDdlTest {
         List.of(
             log.transaction(false, drop(TABLE, "log")),
             log.transaction(true, rename("log", "mine")),
-            log.transaction(false, _ -> new Statement.Drop(TABLE, List.of("old"), true, false)));
+            log.transaction(
+                false,
+                _ ->
+                    new Statement.Drop(
+                        TABLE, List.of(QualifiedName.inPublic("old")), true, false)));
     log.define(rename("log", "old"), table("log"));
 
     assertThat(stale.stream().map(log::submit).map(log::failureOf))
@@ -66,7 +71,7 @@ class ConcurrentDdlTest {
             log.transaction(
                 false,
                 view("v", "t"),
-                _ -> new Statement.Drop(TABLE, List.of("t"), true, true),
+                _ -> new Statement.Drop(TABLE, List.of(QualifiedName.inPublic("t")), true, true),
                 view("slow", "s")));
     log.define(rename("t", "kept"));
     log.finish(log.catalog().builds().getFirst());
@@ -197,7 +202,10 @@ class ConcurrentDdlTest {
     log.state.apply(new CommitLogRecord.StopSource(b, "stopped"));
     log.submit(
         log.transaction(
-            false, _ -> new Statement.PauseSource("a", false), rename("a", "x"), rename("b", "a")));
+            false,
+            _ -> new Statement.PauseSource(QualifiedName.inPublic("a"), false),
+            rename("a", "x"),
+            rename("b", "a")));
 
     assertThat(log.state.whyStopped(a)).isNull();
     assertThat(log.state.whyStopped(b)).isNotNull();

@@ -6,7 +6,9 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.protocol.Command;
@@ -128,19 +130,29 @@ public class LoggedDdl {
   public static Text table(String name) {
     return _ ->
         new Statement.Create(
-            new Relation.Table(NEW, name, List.of(), List.of(), List.of()), false, false);
+            new Relation.Table(NEW, RelationHeader.inPublic(name), List.of(), List.of(), List.of()),
+            false,
+            false);
   }
 
   public static Text source(String name) {
     return _ ->
         new Statement.Create(
-            new Relation.Source(NEW, name, List.of(), List.of(), Map.of(), false), false, false);
+            new Relation.Source(
+                NEW, RelationHeader.inPublic(name), List.of(), List.of(), Map.of(), false),
+            false,
+            false);
   }
 
   public static Text plainView(String name) {
     return _ ->
         new Statement.Create(
-            new Relation.PlainView(NEW, name, List.of(), new Definition("", List.of()), false),
+            new Relation.PlainView(
+                NEW,
+                RelationHeader.inPublic(name),
+                List.of(),
+                new Definition("", List.of()),
+                false),
             false,
             false);
   }
@@ -172,15 +184,23 @@ public class LoggedDdl {
   }
 
   public static Text rename(String from, String to) {
-    return _ -> new Statement.Rename(TABLE, from, false, to);
+    return _ -> new Statement.Rename(TABLE, QualifiedName.inPublic(from), false, to);
   }
 
   public static Text drop(Statement.ObjectKind kind, String... names) {
-    return _ -> new Statement.Drop(kind, Stream.of(names).toList(), false, false);
+    return _ ->
+        new Statement.Drop(
+            kind, Stream.of(names).map(QualifiedName::inPublic).toList(), false, false);
   }
 
   private static Relation viewOver(RelationId id, String name, RelationId input) {
     return new Relation.View(
-        id, name, List.of(), "", new Rel.Scan(input, List.of()), Map.of(), false);
+        id,
+        RelationHeader.inPublic(name),
+        List.of(),
+        "",
+        new Rel.Scan(input, List.of()),
+        Map.of(),
+        false);
   }
 }

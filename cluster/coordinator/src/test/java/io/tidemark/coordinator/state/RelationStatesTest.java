@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.RelationStates;
 import io.tidemark.plan.catalog.ViewErrors;
 import io.tidemark.plan.source.SourceFailure;
@@ -34,7 +35,8 @@ class RelationStatesTest {
   private record Untyped(RelationId view, SqlState state, String message, long rows) {}
 
   private static Relation view(RelationId id, Rel plan) {
-    return new Relation.View(id, "v" + id.value(), List.of(), "", plan, Map.of(), false);
+    return new Relation.View(
+        id, RelationHeader.inPublic("v" + id.value()), List.of(), "", plan, Map.of(), false);
   }
 
   private static ViewError stored(String message) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.coordinator.sources.Resumptions;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.fakes.ManualClock;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.Command;
@@ -22,7 +23,8 @@ import org.junit.jupiter.api.Test;
 /** A RESUME is decided for the source that it will act on, whatever is renamed around it. */
 class ResumptionsTest {
   private static final RequestId REQUEST = new RequestId(1, 1000, 0);
-  private static final Statement.Ddl RESUME = new Statement.PauseSource("orders", false);
+  private static final Statement.Ddl RESUME =
+      new Statement.PauseSource(QualifiedName.inPublic("orders"), false);
 
   private final LoggedDdl log = new LoggedDdl();
   private final List<CommitLogRecord> decided = new ArrayList<>();

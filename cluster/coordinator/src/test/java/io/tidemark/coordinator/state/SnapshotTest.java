@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.protocol.Command;
 import io.tidemark.runtime.codec.Codec;
 import java.util.List;
@@ -68,6 +69,9 @@ class SnapshotTest {
   private static LoggedDdl.Text rights(boolean grants, String relation, String user) {
     return _ ->
         new Statement.ChangeRights(
-            grants, Statement.ChangeRights.Scope.RELATIONS, List.of(relation), List.of(user));
+            grants,
+            Statement.ChangeRights.Scope.RELATIONS,
+            List.of(relation),
+            List.of(new Grantee.Named(user)));
   }
 }

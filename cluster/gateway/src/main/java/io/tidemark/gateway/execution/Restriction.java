@@ -75,7 +75,7 @@ public record Restriction(String user, Catalog newest, Plan plan) {
   void requireGrantsByName() {
     for (Relation relation : plan.named()) {
       newest
-          .find(relation.name())
+          .find(relation.qualifiedName())
           .ifPresentOrElse(
               found -> require(found, newest.grants()), () -> require(relation, plan.grants()));
     }
@@ -95,7 +95,7 @@ public record Restriction(String user, Catalog newest, Plan plan) {
   /** Checks the relations that the statement's names stand for in another epoch. */
   void requireGrantsIn(Catalog other) {
     for (Relation relation : plan.named()) {
-      other.find(relation.name()).ifPresent(found -> require(found, other.grants()));
+      other.find(relation.qualifiedName()).ifPresent(found -> require(found, other.grants()));
     }
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
@@ -158,7 +159,7 @@ public final class PendingDdl {
         .anyMatch(source -> !isProvisional(source) && read.contains(source))) {
       return true;
     }
-    return ddl instanceof Statement.PauseSource(String name, boolean paused, _, _)
+    return ddl instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _)
         && paused
         && catalog
             .find(name)

@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
@@ -31,7 +32,8 @@ class CopyFormatTest {
   private static final List<Column> COLUMNS =
       List.of(new Column("a", SqlType.TEXT), new Column("b", SqlType.TEXT));
   private static final Relation.Table TABLE =
-      new Relation.Table(new RelationId(1000), "t", COLUMNS, List.of(), List.of());
+      new Relation.Table(
+          new RelationId(1000), RelationHeader.inPublic("t"), COLUMNS, List.of(), List.of());
   private static final Map<String, String> TEXT = Map.of();
   private static final Map<String, String> CSV = Map.of("format", "csv");
 

@@ -20,7 +20,7 @@ final class OldAlterations {
         catalog.updating(
             now instanceof Relation.Source source
                 ? source.widened(wide.columns(), wide.defaults())
-                : wide.renamed(now.name()));
+                : wide.renamed(now.qualifiedName()));
     for (Relation.View view : catalog.views().toList()) {
       if (view.isIndex() && view.reads().contains(wide.id())) {
         after = after.updating(fitted(view, after));

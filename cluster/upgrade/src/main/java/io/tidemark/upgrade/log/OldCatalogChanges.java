@@ -3,6 +3,7 @@ package io.tidemark.upgrade.log;
 import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ObjectKind;
@@ -45,6 +46,11 @@ final class OldCatalogChanges {
   }
 
   /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
+  static Optional<Relation> named(Catalog catalog, QualifiedName name) {
+    return named(catalog, name.toString());
+  }
+
+  /** Those releases knew names only as they are shown. */
   static Optional<Relation> named(Catalog catalog, String name) {
     // A published relation comes before the one that is to replace it.
     return catalog
@@ -102,7 +108,7 @@ final class OldCatalogChanges {
     if (named(catalog, rename.newName()).isPresent()) {
       throw alreadyExists(rename.newName());
     }
-    return catalog.updating(relation.renamed(rename.newName()));
+    return catalog.updating(relation.renamed(QualifiedName.inPublic(rename.newName())));
   }
 
   private static Catalog replace(
@@ -241,7 +247,7 @@ final class OldCatalogChanges {
     throw changedMeanwhile(changed);
   }
 
-  private static Relation require(Catalog catalog, String name, ObjectKind kind) {
+  private static Relation require(Catalog catalog, QualifiedName name, ObjectKind kind) {
     Relation relation =
         named(catalog, name)
             .orElseThrow(() ->

@@ -9,6 +9,7 @@ import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.LoggedOutcomes;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.plan.catalog.Statement;
@@ -138,11 +139,11 @@ final class OldCatalogKeeper {
     draft.define(after);
     draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
-      if (step.ddl() instanceof Statement.PauseSource(String name, boolean paused, _, _)
+      if (step.ddl() instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _)
           && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {
-          after.find(name).ifPresent(named -> draft.stoppedSources().remove(named.id()));
+          after.find(name.toString()).ifPresent(named -> draft.stoppedSources().remove(named.id()));
         } else if (source.value() < steps.getFirst().firstId()) {
           // Any other is the transaction's own, whose id may be provisional.
           draft.stoppedSources().remove(source);

@@ -3,6 +3,7 @@ package io.tidemark.upgrade.log;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Subject;
@@ -46,7 +47,7 @@ final class OldFootprints {
                         : new Subject.OfRelation(id)));
     switch (step.ddl()) {
       case Statement.ChangeRights change ->
-          change.grantees().forEach(name -> found.used().add(new Subject.OfUser(name)));
+          change.userNames().forEach(name -> found.used().add(new Subject.OfUser(name)));
       case Statement.ChangeUser change -> found.changed().add(new Subject.OfUser(change.name()));
       default -> {}
     }
@@ -68,7 +69,7 @@ final class OldFootprints {
       if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
         changed.add(new Subject.OfRelation(relation.id()));
         if (OldCatalogChanges.holdsItsName(catalog, relation)) {
-          changed.add(new Subject.OfName(relation.name()));
+          changed.add(new Subject.OfName(QualifiedName.fromShown(relation.name())));
         }
       }
     }

@@ -6,6 +6,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement.ChangeRights;
 import io.tidemark.plan.catalog.Statement.ObjectKind;
 import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
@@ -25,8 +26,8 @@ final class OldRightsChanges {
   static Catalog apply(Catalog catalog, ChangeRights change, LogFormat rules) {
     List<RelationId> relations = relationsOf(catalog, change).map(Relation::id).toList();
     Catalog after = catalog;
-    for (String grantee : change.grantees()) {
-      if (!grantee.equals(User.BUILT_IN)) {
+    for (Grantee grantee : change.grantees()) {
+      if (!grantee.user().equals(User.BUILT_IN)) {
         after = apply(after, change, grantee, relations, rules);
       }
     }
@@ -36,22 +37,22 @@ final class OldRightsChanges {
   private static Catalog apply(
       Catalog catalog,
       ChangeRights change,
-      String grantee,
+      Grantee grantee,
       List<RelationId> relations,
       LogFormat rules) {
     Grants grants = catalog.grants();
-    if (!grantee.equals(Grants.PUBLIC)) {
+    if (grantee instanceof Grantee.Named(String name)) {
       User user =
           catalog
-              .user(grantee)
+              .user(name)
               .orElseThrow(() ->
                   new SqlException(
-                      SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(grantee)));
+                      SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
       if (change.scope() == ChangeRights.Scope.EVERYTHING) {
         Catalog after = needingGrants(catalog, user, !change.grants());
         return rules == LogFormat.REQUESTS_OF_0_2
             ? after
-            : after.withGrants(grants.withoutThoseForRole(grantee));
+            : after.withGrants(grants.without(new Grantee.InPlaceOfRole(name)));
       }
       if (!change.grants() && !user.needsGrants() && !change.names().isEmpty()) {
         // A REVOKE that left the user reading everything would be a trap. The other relations of
@@ -60,7 +61,7 @@ final class OldRightsChanges {
         Grants instead =
             rules == LogFormat.REQUESTS_OF_0_2
                 ? grants.adding(grantee, all)
-                : grants.addingForRole(grantee, all);
+                : grants.adding(new Grantee.InPlaceOfRole(name), all);
         return needingGrants(catalog, user, true).withGrants(instead.removing(grantee, relations));
       }
     }

@@ -8,7 +8,9 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.ViewError;
@@ -51,13 +53,14 @@ final class OldTransactions {
 
   /** Returns a single statement as a step, with the relations that its names stand for. */
   static Statement.Step step(Catalog before, Statement.Ddl ddl, Catalog after) {
-    SortedMap<String, RelationId> targets = new TreeMap<>();
-    ddl.targetNames().forEach(name -> targets.put(name, idOf(before, name)));
+    SortedMap<QualifiedName, RelationId> targets = new TreeMap<>();
+    ddl.targetNames()
+        .forEach(name -> targets.put(QualifiedName.fromShown(name.toString()), idOf(before, name)));
     return new Statement.Step(
         ddl, before.nextId(), after.nextId() - before.nextId(), null, targets);
   }
 
-  private static RelationId idOf(Catalog catalog, String name) {
+  private static RelationId idOf(Catalog catalog, QualifiedName name) {
     return OldCatalogChanges.named(catalog, name).map(Relation::id).orElse(ABSENT);
   }
 
@@ -83,7 +86,7 @@ final class OldTransactions {
                   ? ids.getOrDefault(id, id)
                   : new RelationId(id.value() + shift);
       Statement.Ddl ddl = step.ddl().renumbered(real);
-      SortedMap<String, RelationId> targets = new TreeMap<>(step.targets());
+      SortedMap<QualifiedName, RelationId> targets = new TreeMap<>(step.targets());
       targets.replaceAll((_, id) -> real.apply(id));
       after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets), errors, rules);
       int count = after.nextId() - before.nextId();
@@ -116,7 +119,11 @@ final class OldTransactions {
       // A build goes by the id of its first relation.
       added.add(
           new Relation.PlainView(
-              new RelationId(nextId++), "COMMIT", List.of(), new Definition("", List.of()), true));
+              new RelationId(nextId++),
+              RelationHeader.inPublic("COMMIT"),
+              List.of(),
+              new Definition("", List.of()),
+              true));
     }
     StagedTransaction staged =
         new StagedTransaction(
@@ -142,13 +149,13 @@ final class OldTransactions {
     Catalog after = applyAtOnce(catalog, step.ddl(), errors, rules);
     return step.gaps() != null
             && step.ddl() instanceof Statement.PauseSource resume
-            && after.find(resume.name()).orElse(null) instanceof Relation.Source source
+            && after.find(resume.name().toString()).orElse(null) instanceof Relation.Source source
         ? after.updating(source.skipping(step.gaps()))
         : after;
   }
 
   private static void requireTarget(
-      Catalog catalog, Statement.Ddl ddl, String name, RelationId target) {
+      Catalog catalog, Statement.Ddl ddl, QualifiedName name, RelationId target) {
     RelationId found = idOf(catalog, name);
     boolean droppedAlready =
         ddl instanceof Statement.Drop drop
@@ -156,7 +163,7 @@ final class OldTransactions {
             && found.equals(ABSENT)
             && catalog.find(target).isEmpty();
     if (!found.equals(target) && !droppedAlready) {
-      throw takenMeanwhile(name);
+      throw takenMeanwhile(name.toString());
     }
   }
 
@@ -254,9 +261,11 @@ final class OldTransactions {
           case Statement.Drop drop ->
               new Statement.Drop(drop.kind(), drop.names(), true, drop.cascade());
           case Statement.Create(Relation.Table table, _, _)
-              when !idOf(catalog, table.name()).equals(ABSENT) ->
+              when !idOf(catalog, table.qualifiedName()).equals(ABSENT) ->
               new Statement.Create(
-                  table.renamed(table.name() + "_" + step.firstId()), false, false);
+                  table.renamed(QualifiedName.inPublic(table.name() + "_" + step.firstId())),
+                  false,
+                  false);
           default -> step.ddl();
         };
     try {
@@ -321,7 +330,7 @@ final class OldTransactions {
 
   private static Relation published(Relation built, String name, Catalog done) {
     Relation relation = OldAlterations.fitted(built, done).withBuilding(false);
-    return relation.name().equals(name) ? relation : relation.renamed(name);
+    return relation.name().equals(name) ? relation : relation.renamed(QualifiedName.inPublic(name));
   }
 
   /** Returns the catalog in which a build's transaction is in another phase. */

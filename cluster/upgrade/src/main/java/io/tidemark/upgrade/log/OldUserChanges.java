@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ChangeUser.Verb;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -37,7 +38,7 @@ final class OldUserChanges {
       // Later records count on the version, which release 0.1.0 raised only once.
       return change.needsGrants() == null
           ? after
-          : after.withGrants(catalog.grants().without(name));
+          : after.withGrants(catalog.grants().without(new Grantee.Named(name)));
     }
     User old =
         catalog

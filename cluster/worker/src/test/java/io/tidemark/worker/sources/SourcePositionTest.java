@@ -6,6 +6,7 @@ import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -21,7 +22,9 @@ class SourcePositionTest implements Connectors, SourceReader.Sink {
 
   @Test
   void aReaderWhoseGuessesAreTooEarlySoonReportsManyEventsAhead() {
-    var source = new Relation.Source(new RelationId(0), "s", List.of(), List.of(), Map.of(), false);
+    var source =
+        new Relation.Source(
+            new RelationId(0), RelationHeader.inPublic("s"), List.of(), List.of(), Map.of(), false);
     try (SourcePosition position = new SourcePosition(this, source, () -> {})) {
       position.assign(
           "log", new WantedColumns(new BitSet()), new int[1], new long[1], new int[1], false);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
@@ -26,7 +27,7 @@ class SourceReadingTest {
         Catalog.EMPTY.adding(
             new Relation.Source(
                 new RelationId(0),
-                "orders",
+                RelationHeader.inPublic("orders"),
                 List.of(new Column("n", SqlType.INTEGER)),
                 List.of(),
                 Map.of(),

@@ -12,6 +12,7 @@ import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceGaps;
@@ -48,7 +49,9 @@ class WorkerSourcesTest {
   private final WorkerSources sources = new WorkerSources(new Log(), clock);
   private Duration openingTime = Duration.ZERO;
   private Catalog catalog =
-      Catalog.EMPTY.adding(new Relation.Source(SOURCE, "s", List.of(), List.of(), Map.of(), false));
+      Catalog.EMPTY.adding(
+          new Relation.Source(
+              SOURCE, RelationHeader.inPublic("s"), List.of(), List.of(), Map.of(), false));
   private long end = HISTORY;
   private long epoch;
   private int polls;
@@ -183,7 +186,8 @@ class WorkerSourcesTest {
     for (int i = 0; i < 4; i++) {
       catalog =
           catalog.adding(
-              new Relation.Source(SOURCE, "s" + i, List.of(), List.of(), Map.of(), false));
+              new Relation.Source(
+                  SOURCE, RelationHeader.inPublic("s" + i), List.of(), List.of(), Map.of(), false));
     }
 
     for (int opened : List.of(2, 4, 5)) {
@@ -199,7 +203,7 @@ class WorkerSourcesTest {
                 .<Relation>mapToObj(id ->
                     new Relation.View(
                         new RelationId(id),
-                        "v" + id,
+                        RelationHeader.inPublic("v" + id),
                         List.of(),
                         "",
                         new Rel.Scan(SOURCE, List.of()),

@@ -13,6 +13,7 @@ import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.WantedColumns;
@@ -296,7 +297,13 @@ class AvroDecoderTest {
             "format=avro topic=orders envelope=upsert key_version=%d registry=http://localhost:%d%s"
                 .formatted(keyVersion, registry.getAddress().getPort(), context));
     Relation.Source source =
-        new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
+        new Relation.Source(
+            plain.id(),
+            RelationHeader.inPublic(plain.name()),
+            COLUMNS,
+            List.of(0),
+            plain.options(),
+            false);
     return new SourceFormat(source, new SourceOptions(source.options()))
         .decoders(
             new WantedColumns(Sources.allColumns(source)),

@@ -8,6 +8,7 @@ import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.types.Column;
@@ -63,7 +64,13 @@ class KeyChangeTest {
     Relation.Source plain =
         Sources.source(COLUMNS, "format=json key_version=4 envelope=" + envelope);
     Relation.Source source =
-        new Relation.Source(plain.id(), plain.name(), COLUMNS, List.of(0), plain.options(), false);
+        new Relation.Source(
+            plain.id(),
+            RelationHeader.inPublic(plain.name()),
+            COLUMNS,
+            List.of(0),
+            plain.options(),
+            false);
     return new SourceFormat(source, new SourceOptions(source.options()))
         .decoders(
             new WantedColumns(Sources.allColumns(source)),

@@ -22,7 +22,7 @@ final class SinkGraphs {
   /** Returns a sink's node, or fails if its rows do not suit its envelope. */
   static OperatorNode.Sinking nodeOf(Relation.View view, Edge rows) {
     Sink sink = Sink.of(view);
-    String input = view.definition().inputs().getFirst().name();
+    String input = view.definition().inputs().getFirst().name().toString();
     if (sink.envelope() == Sink.Envelope.APPEND && rows.traits().retractable()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,

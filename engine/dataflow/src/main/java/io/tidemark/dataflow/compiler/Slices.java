@@ -40,7 +40,7 @@ record Slices(Catalog catalog, ViewGraphs graphs, int shardCount) {
             && band.shardKeyLength() > 0
             && grouping.input().edges().stream().allMatch(edge -> isSlice(edge, view, bands))
             // The views over an earlier version may have state that relies on where its groups lie.
-            && nodesOf(catalog.find(view.name()))
+            && nodesOf(catalog.find(view.qualifiedName()))
                 .map(nodes -> bandOf(nodes.getLast()).isPresent())
                 .orElse(true);
     return suits ? Optional.of(band) : Optional.empty();

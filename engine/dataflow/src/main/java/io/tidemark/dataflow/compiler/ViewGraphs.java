@@ -130,7 +130,7 @@ public final class ViewGraphs {
   /** Returns the key of the view that a new version replaces, if there is one. */
   Optional<InheritedKey> inheritedKeyOf(Relation.View view) {
     if (view.isOfEarlierRelease()
-        || !(catalog.find(view.name()).orElse(null) instanceof Relation.View old)
+        || !(catalog.find(view.qualifiedName()).orElse(null) instanceof Relation.View old)
         || old.graph() == null) {
       return Optional.empty();
     }

@@ -95,7 +95,7 @@ public interface RowReader {
     public SqlException in(Relation view) {
       String name =
           view instanceof Relation.View index && index.isIndex()
-              ? index.definition().inputs().getFirst().name()
+              ? index.definition().inputs().getFirst().name().toString()
               : view.name();
       // An index knows no more of its relation than the name.
       boolean isSource =

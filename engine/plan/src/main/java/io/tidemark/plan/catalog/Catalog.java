@@ -2,6 +2,7 @@ package io.tidemark.plan.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.ClusterVersion;
@@ -49,7 +50,7 @@ public record Catalog(
     List<Build> builds,
     List<User> users,
     SortedMap<RelationId, String> suspended,
-    SortedMap<String, List<RelationId>> granted,
+    SortedMap<Grantee, List<RelationId>> granted,
     SortedMap<RelationId, List<Integer>> failedOperators,
     SortedMap<RelationId, List<Integer>> heldOperators,
     SortedMap<RelationId, List<RelationId>> earlierVersions,
@@ -108,8 +109,16 @@ public record Catalog(
   }
 
   /** Finds a relation that statements may name, which one that is still building is not. */
-  public Optional<Relation> find(String name) {
+  public Optional<Relation> find(QualifiedName name) {
     return Optional.ofNullable(indexed().find(name));
+  }
+
+  /**
+   * Finds one by its {@linkplain Relation#name name as shown}, as a function's argument gives it.
+   */
+  public Optional<Relation> find(String shown) {
+    QualifiedName name = QualifiedName.fromShown(shown);
+    return find(name).or(() -> name.isInPublic() ? Optional.empty() : find(name.lookalike()));
   }
 
   public Optional<Relation> find(RelationId id) {
@@ -204,11 +213,14 @@ public record Catalog(
   }
 
   /** Returns the published functions of a name, whatever their parameters are. */
-  public Stream<Relation.SqlFunction> functionsNamed(String name) {
+  public Stream<Relation.SqlFunction> functionsNamed(QualifiedName name) {
     return userRelations.stream()
         .filter(Relation.SqlFunction.class::isInstance)
         .map(Relation.SqlFunction.class::cast)
-        .filter(function -> !function.building() && function.bareName().equals(name));
+        .filter(function ->
+            !function.building()
+                && function.qualifiedName().schema().equals(name.schema())
+                && function.bareName().equals(name.name()));
   }
 
   /** Finds the build that adds a relation. */

@@ -101,7 +101,7 @@ public final class CatalogBuilder {
         builds,
         users,
         suspensions.reasons(),
-        grants.byUser(),
+        grants.byGrantee(),
         suspensions.failed(),
         suspensions.held(),
         history.earlierVersions(),

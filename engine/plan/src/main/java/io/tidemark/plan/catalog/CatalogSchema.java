@@ -30,7 +30,7 @@ public final class CatalogSchema {
   private static final int FIRST_VIEW_ID = 700;
   private static final Pattern COLUMN = Pattern.compile("(\\w+)(?::(\\w+)(\\[])?)?(?:=(.*))?");
 
-  private static final Map<String, Relation> BY_NAME = new LinkedHashMap<>();
+  private static final Map<QualifiedName, Relation> BY_NAME = new LinkedHashMap<>();
   private static final Map<RelationId, Relation> BY_ID = new HashMap<>();
 
   /** By the column's name with its table's in front. */
@@ -40,7 +40,7 @@ public final class CatalogSchema {
     int id = FIRST_TABLE_ID;
     for (String paragraph : paragraphs("tables.txt")) {
       List<String> words = words("pg_catalog." + paragraph);
-      add(new Relation.Virtual(new RelationId(id++), words.getFirst(), columns(words)));
+      add(new Relation.Virtual(new RelationId(id++), headerOf(words), columns(words)));
     }
     id = FIRST_VIEW_ID;
     for (String paragraph : paragraphs("views.txt")) {
@@ -50,7 +50,7 @@ public final class CatalogSchema {
       add(
           new Relation.PlainView(
               new RelationId(id++),
-              words.getFirst(),
+              headerOf(words),
               columns(words),
               new Definition(sql, List.of()),
               false));
@@ -60,8 +60,10 @@ public final class CatalogSchema {
   private CatalogSchema() {}
 
   /** Finds a relation by its name, which needs no schema if that is pg_catalog. */
-  public static Optional<Relation> find(String name) {
-    return Optional.ofNullable(BY_NAME.getOrDefault(name, BY_NAME.get("pg_catalog." + name)));
+  public static Optional<Relation> find(QualifiedName name) {
+    return Optional.ofNullable(
+        BY_NAME.get(
+            name.isInPublic() ? new QualifiedName(QualifiedName.PG_CATALOG, name.name()) : name));
   }
 
   public static Optional<Relation> find(RelationId id) {
@@ -77,8 +79,12 @@ public final class CatalogSchema {
   }
 
   private static void add(Relation relation) {
-    BY_NAME.put(relation.name(), relation);
+    BY_NAME.put(relation.qualifiedName(), relation);
     BY_ID.put(relation.id(), relation);
+  }
+
+  private static RelationHeader headerOf(List<String> words) {
+    return RelationHeader.of(QualifiedName.fromShown(words.getFirst()));
   }
 
   private static List<Column> columns(List<String> words) {

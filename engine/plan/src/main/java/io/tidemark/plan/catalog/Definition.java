@@ -32,13 +32,13 @@ public record Definition(String sql, List<Input> inputs, String timeZone) {
    * @param columns those that it had when the definition was written. Later ones stay hidden from
    *     it, so that they cannot change what {@code *} or a bare name means.
    */
-  public record Input(RelationId relation, String name, List<Column> columns) {}
+  public record Input(RelationId relation, QualifiedName name, List<Column> columns) {}
 
   public Optional<Input> input(RelationId relation) {
     return inputs.stream().filter(input -> input.relation().equals(relation)).findFirst();
   }
 
-  public Optional<Input> input(String name) {
+  public Optional<Input> input(QualifiedName name) {
     return inputs.stream().filter(input -> input.name().equals(name)).findFirst();
   }
 

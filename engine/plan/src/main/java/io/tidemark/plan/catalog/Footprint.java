@@ -19,6 +19,9 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
   public static final Footprint NONE =
       new Footprint(Collections.emptySortedSet(), Collections.emptySortedSet());
 
+  /** They count as one, since no two may have the same URL. */
+  private static final Subject BACKUPS = new Subject.AllOf("backups");
+
   /** Returns the footprint of the change that leads from one catalog to another. */
   public static Footprint between(Catalog before, Catalog after) {
     Footprint found = new Footprint(new TreeSet<>(), new TreeSet<>());
@@ -48,9 +51,9 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
                     : new Subject.OfRelation(id)));
     switch (step.ddl()) {
       case Statement.ChangeRights change ->
-          change.grantees().forEach(name -> found.used.add(new Subject.OfUser(name)));
+          change.userNames().forEach(name -> found.used.add(new Subject.OfUser(name)));
       case Statement.ChangeUser change -> found.changed.add(new Subject.OfUser(change.name()));
-      case Statement.ChangeBackup _ -> found.changed.add(Subject.BACKUPS);
+      case Statement.ChangeBackup _ -> found.changed.add(BACKUPS);
       case Statement.Create _,
           Statement.Replace _,
           Statement.Drop _,
@@ -101,7 +104,7 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
         if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
           changed.add(new Subject.OfRelation(relation.id()));
           if (catalog.holdsItsName(relation)) {
-            changed.add(new Subject.OfName(relation.name()));
+            changed.add(new Subject.OfName(relation.qualifiedName()));
           }
         }
       }
@@ -112,7 +115,7 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
             .forEach(user -> changed.add(new Subject.OfUser(user.name())));
       }
       if (!backups.equals(other.backups())) {
-        changed.add(Subject.BACKUPS);
+        changed.add(BACKUPS);
       }
     }
   }

@@ -26,7 +26,9 @@ public final class LateEvents {
   /** Stands for the union of all sources' tables. */
   public static final Relation.Virtual OF_ALL_SOURCES =
       new Relation.Virtual(
-          new RelationId(44), "tidemark.late_events", after(new Column("source", SqlType.TEXT)));
+          new RelationId(44),
+          RelationHeader.inTidemark("late_events"),
+          after(new Column("source", SqlType.TEXT)));
 
   private LateEvents() {}
 
@@ -37,7 +39,7 @@ public final class LateEvents {
   public static Relation.Table of(RelationId source) {
     return new Relation.Table(
         new RelationId(-source.value()),
-        OF_ALL_SOURCES.name(),
+        OF_ALL_SOURCES.header(),
         after(new Column("slot", SqlType.INTEGER)),
         List.of(),
         List.of());

@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.plan.Expr;
@@ -22,14 +23,23 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An entry of the catalog. A system relation's name starts with its schema: {@code tidemark.nodes}.
- */
+/** An entry of the catalog. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Relation {
   RelationId id();
 
-  String name();
+  RelationHeader header();
+
+  default QualifiedName qualifiedName() {
+    return header().name();
+  }
+
+  /**
+   * Returns its name as messages and system tables show it: {@code orders}, {@code tidemark.nodes}.
+   */
+  default String name() {
+    return qualifiedName().toString();
+  }
 
   List<Column> columns();
 
@@ -77,7 +87,11 @@ public sealed interface Relation {
     return this;
   }
 
-  Relation renamed(String otherName);
+  Relation withHeader(RelationHeader other);
+
+  default Relation renamed(QualifiedName other) {
+    return withHeader(header().withName(other));
+  }
 
   /** Returns the relation with other ids, for itself and for what it depends on. */
   Relation renumbered(UnaryOperator<RelationId> ids);
@@ -98,7 +112,7 @@ public sealed interface Relation {
   @RecordBuilder
   record Source(
       RelationId id,
-      String name,
+      @JsonProperty("name") RelationHeader header,
       List<Column> columns,
       List<Integer> primaryKey,
       Map<String, String> options,
@@ -113,14 +127,14 @@ public sealed interface Relation {
     /** Makes a source that has skipped nothing. */
     public Source(
         RelationId id,
-        String name,
+        RelationHeader header,
         List<Column> columns,
         List<Integer> primaryKey,
         Map<String, String> options,
         boolean paused) {
       this(
           id,
-          name,
+          header,
           columns,
           primaryKey,
           options,
@@ -144,10 +158,15 @@ public sealed interface Relation {
     }
 
     @Override
-    public Source renamed(String otherName) {
-      return withName(otherName)
+    public Source withHeader(RelationHeader other) {
+      return with().header(other).build();
+    }
+
+    @Override
+    public Source renamed(QualifiedName other) {
+      return withHeader(header.withName(other))
           .withFormerNames(
-              Stream.concat(formerNames.stream(), Stream.of(name)).distinct().toList());
+              Stream.concat(formerNames.stream(), Stream.of(name())).distinct().toList());
     }
 
     public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
@@ -175,7 +194,7 @@ public sealed interface Relation {
     /** Leaves out the options, some of which are secrets. */
     @Override
     public String toString() {
-      return "source " + name;
+      return "source " + name();
     }
   }
 
@@ -188,7 +207,7 @@ public sealed interface Relation {
   @RecordBuilder
   record Table(
       RelationId id,
-      String name,
+      @JsonProperty("name") RelationHeader header,
       List<Column> columns,
       List<Integer> primaryKey,
       List<Integer> notNull,
@@ -198,18 +217,18 @@ public sealed interface Relation {
       implements Relation, RelationTableBuilder.With {
     public Table(
         RelationId id,
-        String name,
+        RelationHeader header,
         List<Column> columns,
         List<Integer> primaryKey,
         List<Integer> notNull) {
-      this(id, name, columns, primaryKey, notNull, false, List.of(), null);
+      this(id, header, columns, primaryKey, notNull, false, List.of(), null);
     }
 
     /**
      * Returns the name of its primary key. Earlier releases gave none, and it follows the table's.
      */
     public String keyName() {
-      return givenKeyName == null ? keyNameOf(name) : givenKeyName;
+      return givenKeyName == null ? keyNameOf(header.name().name()) : givenKeyName;
     }
 
     @Override
@@ -218,8 +237,8 @@ public sealed interface Relation {
     }
 
     @Override
-    public Table renamed(String otherName) {
-      return withName(otherName);
+    public Table withHeader(RelationHeader other) {
+      return with().header(other).build();
     }
 
     @Override
@@ -257,7 +276,7 @@ public sealed interface Relation {
   @RecordBuilder
   record View(
       RelationId id,
-      String name,
+      @JsonProperty("name") RelationHeader header,
       List<Column> columns,
       Definition definition,
       Rel plan,
@@ -278,7 +297,7 @@ public sealed interface Relation {
     /** Makes a view that has all of its state from its inputs. */
     public View(
         RelationId id,
-        String name,
+        RelationHeader header,
         List<Column> columns,
         Definition definition,
         Rel plan,
@@ -289,7 +308,7 @@ public sealed interface Relation {
         int layoutVersion) {
       this(
           id,
-          name,
+          header,
           columns,
           definition,
           plan,
@@ -308,7 +327,7 @@ public sealed interface Relation {
     /** Makes a view whose build has not started. */
     public View(
         RelationId id,
-        String name,
+        RelationHeader header,
         List<Column> columns,
         Definition definition,
         Rel plan,
@@ -317,7 +336,7 @@ public sealed interface Relation {
         boolean building) {
       this(
           id,
-          name,
+          header,
           columns,
           definition,
           plan,
@@ -331,13 +350,13 @@ public sealed interface Relation {
     /** Makes a view that is never bound again. */
     public View(
         RelationId id,
-        String name,
+        RelationHeader header,
         List<Column> columns,
         String sql,
         Rel plan,
         Map<String, String> options,
         boolean building) {
-      this(id, name, columns, new Definition(sql, List.of()), plan, options, List.of(), building);
+      this(id, header, columns, new Definition(sql, List.of()), plan, options, List.of(), building);
     }
 
     /**
@@ -393,8 +412,8 @@ public sealed interface Relation {
     }
 
     @Override
-    public View renamed(String otherName) {
-      return withName(otherName);
+    public View withHeader(RelationHeader other) {
+      return with().header(other).build();
     }
 
     @Override
@@ -433,14 +452,18 @@ public sealed interface Relation {
     /** Leaves out the options, since a sink's hold secrets. */
     @Override
     public String toString() {
-      return "view %s (%s)".formatted(name, id);
+      return "view %s (%s)".formatted(name(), id);
     }
   }
 
   /** A view without rows of its own. Statements that name it get its query instead. */
   @RecordBuilder
   record PlainView(
-      RelationId id, String name, List<Column> columns, Definition definition, boolean building)
+      RelationId id,
+      @JsonProperty("name") RelationHeader header,
+      List<Column> columns,
+      Definition definition,
+      boolean building)
       implements Derived, RelationPlainViewBuilder.With {
     @Override
     public PlainView renumbered(UnaryOperator<RelationId> ids) {
@@ -448,8 +471,8 @@ public sealed interface Relation {
     }
 
     @Override
-    public PlainView renamed(String otherName) {
-      return withName(otherName);
+    public PlainView withHeader(RelationHeader other) {
+      return with().header(other).build();
     }
 
     @Override
@@ -462,26 +485,29 @@ public sealed interface Relation {
    * A function in SQL. Statements that call it get its body instead, and depend on it as on a plain
    * view, so its replacement replaces them too.
    *
-   * @param name its {@link #signature}
+   * @param header has its {@link #signature} for a name
    * @param columns its parameters, whose names may be empty
    */
   @RecordBuilder
   record SqlFunction(
       RelationId id,
-      String name,
+      @JsonProperty("name") RelationHeader header,
       List<Column> columns,
       SqlType result,
       Definition definition,
       boolean building)
       implements Derived, RelationSqlFunctionBuilder.With {
-    public static String signature(String bareName, List<Column> parameters) {
-      return parameters.stream()
-          .map(each -> TypeNames.of(each.type()))
-          .collect(Collectors.joining(", ", bareName + "(", ")"));
+
+    public static QualifiedName signature(QualifiedName bare, List<Column> parameters) {
+      return bare.sibling(
+          parameters.stream()
+              .map(each -> TypeNames.of(each.type()))
+              .collect(Collectors.joining(", ", bare.name() + "(", ")")));
     }
 
     public String bareName() {
-      return name.substring(0, name.lastIndexOf('('));
+      String signature = header.name().name();
+      return signature.substring(0, signature.lastIndexOf('('));
     }
 
     @Override
@@ -490,8 +516,13 @@ public sealed interface Relation {
     }
 
     @Override
-    public SqlFunction renamed(String otherName) {
-      if (!otherName.equals(name)) {
+    public SqlFunction withHeader(RelationHeader other) {
+      return with().header(other).build();
+    }
+
+    @Override
+    public SqlFunction renamed(QualifiedName other) {
+      if (!other.equals(header.name())) {
         throw SqlException.unsupported("renaming a function");
       }
       return this;
@@ -505,11 +536,12 @@ public sealed interface Relation {
 
   /** A system table that is not stored in shards. The gateway supplies its rows. */
   @RecordBuilder
-  record Virtual(RelationId id, String name, List<Column> columns)
+  record Virtual(RelationId id, @JsonProperty("name") RelationHeader header, List<Column> columns)
       implements Relation, RelationVirtualBuilder.With {
+
     @Override
-    public Virtual renamed(String otherName) {
-      return withName(otherName);
+    public Virtual withHeader(RelationHeader other) {
+      return with().header(other).build();
     }
 
     @Override

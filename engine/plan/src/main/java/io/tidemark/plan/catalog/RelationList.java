@@ -34,7 +34,7 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
   /** The system relations are in these too. Only published relations have a name here. */
   private record Index(
       Map<RelationId, Relation> byId,
-      Map<String, Relation> byName,
+      Map<QualifiedName, Relation> byName,
       List<Relation.Source> sources) {}
 
   private RelationList(List<Relation> relations) {
@@ -59,10 +59,10 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
     return isWorthIndexing() ? index().byId.get(id) : search(each -> each.id().equals(id));
   }
 
-  @Nullable Relation find(String name) {
+  @Nullable Relation find(QualifiedName name) {
     return isWorthIndexing()
         ? index().byName.get(name)
-        : search(each -> !each.building() && each.name().equals(name));
+        : search(each -> !each.building() && each.qualifiedName().equals(name));
   }
 
   /** A transaction makes several catalogs for each statement, and hardly looks at most. */
@@ -121,11 +121,11 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
     Index known = index;
     if (known == null) {
       Map<RelationId, Relation> byId = new HashMap<>();
-      Map<String, Relation> byName = new HashMap<>();
+      Map<QualifiedName, Relation> byName = new HashMap<>();
       for (Relation relation : withSystemRelations()) {
         byId.putIfAbsent(relation.id(), relation);
         if (!relation.building()) {
-          byName.putIfAbsent(relation.name(), relation);
+          byName.putIfAbsent(relation.qualifiedName(), relation);
         }
       }
       List<Relation.Source> sources = new ArrayList<>();

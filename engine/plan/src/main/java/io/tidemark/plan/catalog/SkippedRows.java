@@ -22,7 +22,7 @@ public final class SkippedRows {
   public static final Relation.Virtual OF_ALL_VIEWS =
       new Relation.Virtual(
           new RelationId(40),
-          "tidemark.skipped_rows",
+          RelationHeader.inTidemark("skipped_rows"),
           Stream.concat(Stream.of(new Column("view", SqlType.TEXT)), COLUMNS.stream()).toList());
 
   private SkippedRows() {}
@@ -34,7 +34,7 @@ public final class SkippedRows {
 
   public static Relation.Table of(RelationId view) {
     return new Relation.Table(
-        new RelationId(-view.value()), OF_ALL_VIEWS.name(), COLUMNS, List.of(), List.of());
+        new RelationId(-view.value()), OF_ALL_VIEWS.header(), COLUMNS, List.of(), List.of());
   }
 
   /** Returns the view whose skipped rows an id names, if it names such rows. */

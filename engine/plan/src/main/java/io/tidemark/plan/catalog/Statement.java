@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Password;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.SourceGaps;
@@ -47,7 +48,7 @@ public sealed interface Statement {
     }
 
     /** Returns the names of the existing relations that it acts on. */
-    default List<String> targetNames() {
+    default List<QualifiedName> targetNames() {
       return switch (this) {
         case Drop drop -> drop.names();
         case Rename rename -> List.of(rename.name());
@@ -55,11 +56,10 @@ public sealed interface Statement {
         case SetPriority change -> List.of(change.name());
         case PauseSource pause -> List.of(pause.name());
         case AlterSink alter -> List.of(alter.name());
-        case AddColumns change -> List.of(change.widened().name());
-        case WidenColumns change -> List.of(change.source().name());
-        case ReconnectSource change -> List.of(change.source().name());
-        case ChangeRights change ->
-            change.scope() == ChangeRights.Scope.RELATIONS ? change.names() : List.of();
+        case AddColumns change -> List.of(change.widened().qualifiedName());
+        case WidenColumns change -> List.of(change.source().qualifiedName());
+        case ReconnectSource change -> List.of(change.source().qualifiedName());
+        case ChangeRights change -> change.relations();
         case Create _,
             Replace _,
             ChangeUser _,
@@ -74,7 +74,7 @@ public sealed interface Statement {
     /** Returns the names of the users that it acts on. */
     default List<String> userNames() {
       return switch (this) {
-        case ChangeRights change -> change.grantees();
+        case ChangeRights change -> change.grantees().stream().map(Grantee::user).toList();
         case ChangeUser change -> List.of(change.name());
         case Create _,
             Replace _,
@@ -181,7 +181,7 @@ public sealed interface Statement {
       int firstId,
       int idCount,
       @Nullable SourceGaps gaps,
-      SortedMap<String, RelationId> targets) {
+      SortedMap<QualifiedName, RelationId> targets) {
     /** The target of a name that no relation has. No catalog has a relation of this id. */
     public static final RelationId ABSENT = new RelationId(0);
 
@@ -286,7 +286,7 @@ public sealed interface Statement {
   }
 
   /** Removes relations. */
-  record Drop(ObjectKind kind, List<String> names, boolean ifExists, boolean cascade)
+  record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements Ddl {}
 
   /**
@@ -295,18 +295,19 @@ public sealed interface Statement {
    * @param skipsGaps whether it resumes past events that the log has lost
    * @param reject the event at which it has stopped, if it is to go on without that
    */
-  record PauseSource(String name, boolean paused, boolean skipsGaps, @Nullable EventOffset reject)
+  record PauseSource(
+      QualifiedName name, boolean paused, boolean skipsGaps, @Nullable EventOffset reject)
       implements Ddl {
-    public PauseSource(String name, boolean paused) {
+    public PauseSource(QualifiedName name, boolean paused) {
       this(name, paused, false, null);
     }
   }
 
   /** ALTER with ACCEPT STATE, which declares a relation right in spite of its {@link Defect}s. */
-  record AcceptState(ObjectKind kind, String name) implements Ddl {}
+  record AcceptState(ObjectKind kind, QualifiedName name) implements Ddl {}
 
   /** ALTER MATERIALIZED VIEW with SET or RESET of its priority. */
-  record SetPriority(String name, boolean ifExists, ViewPriority priority) implements Ddl {}
+  record SetPriority(QualifiedName name, boolean ifExists, ViewPriority priority) implements Ddl {}
 
   /**
    * ALTER SINK.
@@ -314,7 +315,10 @@ public sealed interface Statement {
    * @param earlier for SET, the sink as it was when the statement was bound
    */
   record AlterSink(
-      String name, Action action, Map<String, String> changes, Relation.@Nullable View earlier)
+      QualifiedName name,
+      Action action,
+      Map<String, String> changes,
+      Relation.@Nullable View earlier)
       implements Ddl {
     /** Returns the sink as SET leaves it. */
     public Relation.@Nullable View altered() {
@@ -378,7 +382,8 @@ public sealed interface Statement {
   record ResetTime(SortedMap<RelationId, List<Integer>> timedOperators) implements Ddl {}
 
   /** ALTER with RENAME TO. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
-  record Rename(ObjectKind kind, String name, boolean ifExists, String newName) implements Ddl {}
+  record Rename(ObjectKind kind, QualifiedName name, boolean ifExists, String newName)
+      implements Ddl {}
 
   /**
    * ALTER SOURCE or ALTER TABLE with ADD COLUMN.
@@ -430,11 +435,26 @@ public sealed interface Statement {
   /**
    * GRANT or REVOKE of the right to read.
    *
-   * @param names those of the relations, or for {@link Scope#SCHEMAS} of their schemas
-   * @param grantees users, and perhaps {@link io.tidemark.plan.rights.Grants#PUBLIC}
+   * @param names see {@link #relations}, or for {@link Scope#SCHEMAS} those of schemas
    */
-  record ChangeRights(boolean grants, Scope scope, List<String> names, List<String> grantees)
+  record ChangeRights(boolean grants, Scope scope, List<String> names, List<Grantee> grantees)
       implements Ddl {
+    public static ChangeRights ofRelations(
+        boolean grants, List<QualifiedName> relations, List<Grantee> grantees) {
+      return new ChangeRights(
+          grants,
+          Scope.RELATIONS,
+          relations.stream().map(QualifiedName::stored).toList(),
+          grantees);
+    }
+
+    /** Returns the relations that it names one by one. */
+    public List<QualifiedName> relations() {
+      return scope == Scope.RELATIONS
+          ? names.stream().map(QualifiedName::fromStored).toList()
+          : List.of();
+    }
+
     /** What it is about. */
     public enum Scope {
       RELATIONS,

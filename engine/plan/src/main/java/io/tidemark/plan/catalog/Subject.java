@@ -6,14 +6,12 @@ import io.tidemark.types.RelationId;
 
 /** One thing in a {@link Footprint}. */
 public sealed interface Subject extends Comparable<Subject> {
-  /** They count as one, since no two may have the same URL. */
-  Subject BACKUPS = new AllOf("backups");
 
   /** A relation, whatever its name is. */
   record OfRelation(RelationId id) implements Subject {}
 
   /** A relation's name, whether or not any has it. */
-  record OfName(String name) implements Subject {}
+  record OfName(QualifiedName name) implements Subject {}
 
   /** A user's name, whether or not any has it. */
   record OfUser(String name) implements Subject {}
@@ -25,7 +23,7 @@ public sealed interface Subject extends Comparable<Subject> {
   default String stored() {
     return switch (this) {
       case OfRelation(RelationId id) -> "relation " + id;
-      case OfName(String name) -> "name " + name;
+      case OfName(QualifiedName name) -> "name " + name.stored();
       case OfUser(String name) -> "user " + name;
       case AllOf(String kind) -> kind;
     };
@@ -39,7 +37,7 @@ public sealed interface Subject extends Comparable<Subject> {
     }
     return switch (words[0]) {
       case "relation" -> new OfRelation(new RelationId(Integer.parseInt(words[1])));
-      case "name" -> new OfName(words[1]);
+      case "name" -> new OfName(QualifiedName.fromStored(words[1]));
       case "user" -> new OfUser(words[1]);
       default -> throw new IllegalArgumentException("unknown subject: " + text);
     };

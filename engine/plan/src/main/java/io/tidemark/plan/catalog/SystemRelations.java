@@ -20,12 +20,17 @@ public final class SystemRelations {
   /** The stream into which workers put the events that they cannot read. It has no connector. */
   public static final Relation.Source REJECTIONS =
       new Relation.Source(
-          new RelationId(1), "tidemark.rejections", REJECTION_COLUMNS, List.of(), Map.of(), false);
+          new RelationId(1),
+          RelationHeader.inTidemark("rejections"),
+          REJECTION_COLUMNS,
+          List.of(),
+          Map.of(),
+          false);
 
   public static final Relation.View REJECTED_EVENTS =
       new Relation.View(
           new RelationId(2),
-          "tidemark.rejected_events",
+          RelationHeader.inTidemark("rejected_events"),
           REJECTION_COLUMNS,
           "SELECT * FROM tidemark.rejections",
           new Rel.Scan(REJECTIONS.id(), REJECTIONS.types()),
@@ -35,7 +40,7 @@ public final class SystemRelations {
   public static final Relation.Virtual SOURCE_OFFSETS =
       new Relation.Virtual(
           new RelationId(3),
-          "tidemark.source_offsets",
+          RelationHeader.inTidemark("source_offsets"),
           List.of(
               new Column("source", SqlType.TEXT),
               new Column("partition_id", SqlType.INTEGER),
@@ -44,7 +49,7 @@ public final class SystemRelations {
   public static final Relation.Virtual NODES =
       new Relation.Virtual(
           new RelationId(4),
-          "tidemark.nodes",
+          RelationHeader.inTidemark("nodes"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("roles", SqlType.TEXT),
@@ -58,7 +63,7 @@ public final class SystemRelations {
   public static final Relation.Virtual SOURCES =
       new Relation.Virtual(
           new RelationId(5),
-          "tidemark.sources",
+          RelationHeader.inTidemark("sources"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("state", SqlType.TEXT),
@@ -69,7 +74,7 @@ public final class SystemRelations {
   public static final Relation.Virtual SINKS =
       new Relation.Virtual(
           new RelationId(6),
-          "tidemark.sinks",
+          RelationHeader.inTidemark("sinks"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("state", SqlType.TEXT),
@@ -80,7 +85,7 @@ public final class SystemRelations {
   public static final Relation.Virtual BACKUPS =
       new Relation.Virtual(
           new RelationId(7),
-          "tidemark.backups",
+          RelationHeader.inTidemark("backups"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("state", SqlType.TEXT),
@@ -94,7 +99,7 @@ public final class SystemRelations {
   public static final Relation.Virtual PROGRESS =
       new Relation.Virtual(
           new RelationId(20),
-          "tidemark.progress",
+          RelationHeader.inTidemark("progress"),
           List.of(
               new Column("node", SqlType.TEXT),
               new Column("holds_epoch_back", SqlType.BOOLEAN),
@@ -109,7 +114,7 @@ public final class SystemRelations {
   public static final Relation.Virtual DECISIONS =
       new Relation.Virtual(
           new RelationId(23),
-          "tidemark.decisions",
+          RelationHeader.inTidemark("decisions"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("node", SqlType.TEXT),
@@ -118,7 +123,7 @@ public final class SystemRelations {
   public static final Relation.Virtual STORAGE =
       new Relation.Virtual(
           new RelationId(21),
-          "tidemark.storage",
+          RelationHeader.inTidemark("storage"),
           List.of(
               new Column("node", SqlType.TEXT),
               new Column("relation", SqlType.TEXT),
@@ -129,13 +134,13 @@ public final class SystemRelations {
   public static final Relation.Virtual PINS =
       new Relation.Virtual(
           new RelationId(22),
-          "tidemark.pins",
+          RelationHeader.inTidemark("pins"),
           List.of(new Column("epoch", SqlType.BIGINT), new Column("holder", SqlType.TEXT)));
 
   public static final Relation.Virtual BUILDS =
       new Relation.Virtual(
           new RelationId(30),
-          "tidemark.builds",
+          RelationHeader.inTidemark("builds"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("part_of", SqlType.TEXT),
@@ -147,7 +152,7 @@ public final class SystemRelations {
   public static final Relation.Virtual RELATIONS =
       new Relation.Virtual(
           new RelationId(43),
-          "tidemark.relations",
+          RelationHeader.inTidemark("relations"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("kind", SqlType.TEXT),
@@ -160,20 +165,20 @@ public final class SystemRelations {
   public static final Relation.Virtual DEPENDENCIES =
       new Relation.Virtual(
           new RelationId(41),
-          "tidemark.dependencies",
+          RelationHeader.inTidemark("dependencies"),
           List.of(new Column("relation", SqlType.TEXT), new Column("input", SqlType.TEXT)));
 
   public static final Relation.Virtual USERS =
       new Relation.Virtual(
           new RelationId(42),
-          "tidemark.users",
+          RelationHeader.inTidemark("users"),
           List.of(
               new Column("name", SqlType.TEXT), new Column("is_administrator", SqlType.BOOLEAN)));
 
   public static final Relation.Virtual VIEW_OFFSETS =
       new Relation.Virtual(
           new RelationId(50),
-          "tidemark.view_offsets",
+          RelationHeader.inTidemark("view_offsets"),
           List.of(
               new Column("view", SqlType.TEXT),
               new Column("source", SqlType.TEXT),
@@ -183,7 +188,7 @@ public final class SystemRelations {
   public static final Relation.Virtual SOURCE_GAPS =
       new Relation.Virtual(
           new RelationId(51),
-          "tidemark.source_gaps",
+          RelationHeader.inTidemark("source_gaps"),
           List.of(
               new Column("source", SqlType.TEXT),
               new Column("partition_id", SqlType.INTEGER),
@@ -193,7 +198,7 @@ public final class SystemRelations {
   public static final Relation.Virtual SESSIONS =
       new Relation.Virtual(
           new RelationId(60),
-          "tidemark.sessions",
+          RelationHeader.inTidemark("sessions"),
           List.of(
               new Column("gateway", SqlType.TEXT),
               new Column("pid", SqlType.INTEGER),
@@ -212,7 +217,7 @@ public final class SystemRelations {
   public static final Relation.Virtual FAILURES =
       new Relation.Virtual(
           new RelationId(71),
-          "tidemark.failures",
+          RelationHeader.inTidemark("failures"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("rejected_events", SqlType.BIGINT),
@@ -223,7 +228,7 @@ public final class SystemRelations {
   public static final Relation.Virtual VIEW_COSTS =
       new Relation.Virtual(
           new RelationId(24),
-          "tidemark.view_costs",
+          RelationHeader.inTidemark("view_costs"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("cpu_seconds", SqlType.DOUBLE),
@@ -235,7 +240,7 @@ public final class SystemRelations {
   public static final Relation.Virtual INCIDENTS =
       new Relation.Virtual(
           new RelationId(25),
-          "tidemark.incidents",
+          RelationHeader.inTidemark("incidents"),
           List.of(
               new Column("started_at", SqlType.TIMESTAMPTZ),
               new Column("ended_at", SqlType.TIMESTAMPTZ),
@@ -246,7 +251,7 @@ public final class SystemRelations {
   public static final Relation.Virtual FRESHNESS =
       new Relation.Virtual(
           new RelationId(26),
-          "tidemark.freshness",
+          RelationHeader.inTidemark("freshness"),
           List.of(
               new Column("started_at", SqlType.TIMESTAMPTZ),
               new Column("staleness", SqlType.INTERVAL)));

@@ -24,7 +24,7 @@ final class Alterations {
         catalog.updating(
             now instanceof Relation.Source source
                 ? source.widened(wide.columns(), defaultsOf(source, wide))
-                : wide.renamed(now.name()));
+                : wide.renamed(now.qualifiedName()));
     for (Relation.View view : catalog.views().toList()) {
       if (view.isIndex() && view.reads().contains(wide.id())) {
         after = after.updating(fitted(view, after));

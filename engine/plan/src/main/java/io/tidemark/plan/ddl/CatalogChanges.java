@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CostlyRetractions;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ObjectKind;
@@ -40,7 +41,7 @@ public final class CatalogChanges {
       case Statement.Rename rename -> rename(catalog, rename);
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.WidenColumns change -> Alterations.widenColumns(catalog, change);
-      case Statement.AcceptState(ObjectKind kind, String name) ->
+      case Statement.AcceptState(ObjectKind kind, QualifiedName name) ->
           catalog.updating(
               CostlyRetractions.accepting(require(catalog, name, kind).withDefects(List.of())));
       case Statement.SetPriority change -> setPriority(catalog, change);
@@ -57,17 +58,17 @@ public final class CatalogChanges {
   }
 
   /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
-  static Optional<Relation> named(Catalog catalog, String name) {
+  static Optional<Relation> named(Catalog catalog, QualifiedName name) {
     // A published relation comes before the one that is to replace it.
     return catalog
         .relations()
-        .filter(relation -> relation.name().equals(name) && catalog.holdsItsName(relation))
+        .filter(relation -> relation.qualifiedName().equals(name) && catalog.holdsItsName(relation))
         .findFirst();
   }
 
   private static Catalog create(Catalog catalog, Statement.Create create) {
     Relation relation = create.relation();
-    Relation existing = named(catalog, relation.name()).orElse(null);
+    Relation existing = named(catalog, relation.qualifiedName()).orElse(null);
     if (existing == null) {
       refuseIfBeingReplaced(catalog, relation.dependencies());
       refuseIfSuspended(catalog, List.of(relation));
@@ -87,10 +88,10 @@ public final class CatalogChanges {
     throw relation instanceof Relation.SqlFunction
         ? new SqlException(
             SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(relation.name()))
-        : alreadyExists(relation.name());
+        : alreadyExists(relation.qualifiedName());
   }
 
-  private static SqlException alreadyExists(String name) {
+  private static SqlException alreadyExists(QualifiedName name) {
     return new SqlException(
         SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
   }
@@ -110,10 +111,11 @@ public final class CatalogChanges {
       throw stillBuilding(relation);
     }
     refuseIfBeingReplaced(catalog, List.of(relation.id()));
-    if (named(catalog, rename.newName()).isPresent()) {
-      throw alreadyExists(rename.newName());
+    QualifiedName newName = rename.name().sibling(rename.newName());
+    if (named(catalog, newName).isPresent()) {
+      throw alreadyExists(newName);
     }
-    return catalog.updating(relation.renamed(rename.newName()));
+    return catalog.updating(relation.renamed(newName));
   }
 
   private static Catalog setPriority(Catalog catalog, Statement.SetPriority change) {
@@ -137,10 +139,11 @@ public final class CatalogChanges {
         : Optional.empty();
   }
 
-  /** A new version that names no priority keeps that of the old one. */
-  private static List<Relation> keepingPriorities(List<Relation> old, List<Relation> versions) {
+  /** A new version keeps the old one's header, and its priority unless it names one. */
+  private static List<Relation> succeeding(List<Relation> old, List<Relation> versions) {
     List<Relation> kept = new ArrayList<>(versions);
     for (int i = 0; i < kept.size(); i++) {
+      kept.set(i, kept.get(i).withHeader(old.get(i).header()));
       if (kept.get(i) instanceof Relation.View view && priorityOf(view).isEmpty()) {
         kept.set(i, priorityOf(old.get(i)).map(priority -> priority.givenTo(view)).orElse(view));
       }
@@ -167,9 +170,9 @@ public final class CatalogChanges {
     refuseIfBuilding(affected);
     if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())
         || !affected.stream()
-            .map(Relation::name)
+            .map(Relation::qualifiedName)
             .toList()
-            .equals(replace.versions().stream().map(Relation::name).toList())) {
+            .equals(replace.versions().stream().map(Relation::qualifiedName).toList())) {
       throw changedMeanwhile(replace.versions().getFirst());
     }
     SinkChanges.requireUnaltered(catalog, replace);
@@ -181,7 +184,7 @@ public final class CatalogChanges {
     refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions().subList(0, 1));
     Catalog added =
         catalog.adding(
-            keepingPriorities(affected, replace.versions()).stream()
+            succeeding(affected, replace.versions()).stream()
                 .map(each -> CostlyRetractions.inheriting(each, catalog))
                 .toList(),
             replace.replaced(),
@@ -308,7 +311,7 @@ public final class CatalogChanges {
     throw changedMeanwhile(changed);
   }
 
-  static Relation require(Catalog catalog, String name, ObjectKind kind) {
+  static Relation require(Catalog catalog, QualifiedName name, ObjectKind kind) {
     Relation relation =
         named(catalog, name)
             .orElseThrow(() ->

@@ -1,10 +1,11 @@
 package io.tidemark.plan.ddl;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement.ChangeRights;
 import io.tidemark.plan.catalog.Statement.ObjectKind;
-import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
@@ -20,8 +21,8 @@ final class RightsChanges {
   static Catalog apply(Catalog catalog, ChangeRights change) {
     List<RelationId> relations = relationsOf(catalog, change).map(Relation::id).toList();
     Catalog after = catalog;
-    for (String grantee : change.grantees()) {
-      if (!grantee.equals(User.BUILT_IN)) {
+    for (Grantee grantee : change.grantees()) {
+      if (!grantee.user().equals(User.BUILT_IN)) {
         after = apply(after, change, grantee, relations);
       }
     }
@@ -29,24 +30,24 @@ final class RightsChanges {
   }
 
   private static Catalog apply(
-      Catalog catalog, ChangeRights change, String grantee, List<RelationId> relations) {
+      Catalog catalog, ChangeRights change, Grantee grantee, List<RelationId> relations) {
     Grants grants = catalog.grants();
-    if (!grantee.equals(Grants.PUBLIC)) {
+    if (grantee instanceof Grantee.Named(String name)) {
       User user =
           catalog
-              .user(grantee)
+              .user(name)
               .orElseThrow(() ->
                   new SqlException(
-                      SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(grantee)));
+                      SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name)));
       if (change.scope() == ChangeRights.Scope.EVERYTHING) {
         Catalog after = needingGrants(catalog, user, !change.grants());
-        return after.withGrants(grants.withoutThoseForRole(grantee));
+        return after.withGrants(grants.without(new Grantee.InPlaceOfRole(name)));
       }
       if (!change.grants() && !user.needsGrants() && !change.names().isEmpty()) {
         // A REVOKE that left the user reading everything would be a trap. The other relations of
         // users stay readable, but not the system tables, which show events and failed rows.
-        List<RelationId> all = inSchema(catalog, "public").map(Relation::id).toList();
-        Grants instead = grants.addingForRole(grantee, all);
+        List<RelationId> all = inSchema(catalog, QualifiedName.PUBLIC).map(Relation::id).toList();
+        Grants instead = grants.adding(new Grantee.InPlaceOfRole(name), all);
         return needingGrants(catalog, user, true).withGrants(instead.removing(grantee, relations));
       }
     }
@@ -59,8 +60,10 @@ final class RightsChanges {
     if (change.scope() != ChangeRights.Scope.SCHEMAS || !change.grants()) {
       return change;
     }
-    List<String> names = relationsOf(catalog, change).map(Relation::name).toList();
-    return new ChangeRights(true, ChangeRights.Scope.RELATIONS, names, change.grantees());
+    return ChangeRights.ofRelations(
+        true,
+        relationsOf(catalog, change).map(Relation::qualifiedName).toList(),
+        change.grantees());
   }
 
   private static Catalog needingGrants(Catalog catalog, User user, boolean needsGrants) {
@@ -68,23 +71,22 @@ final class RightsChanges {
   }
 
   private static Stream<Relation> relationsOf(Catalog catalog, ChangeRights change) {
-    return change.names().stream()
-        .flatMap(name ->
-            change.scope() == ChangeRights.Scope.SCHEMAS
-                ? inSchema(catalog, name)
-                : Stream.of(named(catalog, name)));
+    return change.scope() == ChangeRights.Scope.SCHEMAS
+        ? change.names().stream().flatMap(schema -> inSchema(catalog, schema))
+        : change.relations().stream().map(name -> named(catalog, name));
   }
 
   private static Stream<Relation> inSchema(Catalog catalog, String schema) {
-    return (schema.equals("public") ? catalog.userRelations() : SystemRelations.ALL)
-        .stream()
-            .filter(relation ->
-                !relation.building()
-                    && !relation.isSink()
-                    && ObjectKind.of(relation) != ObjectKind.INDEX);
+    return catalog
+        .relations()
+        .filter(relation -> relation.qualifiedName().schema().equals(schema))
+        .filter(relation ->
+            !relation.building()
+                && !relation.isSink()
+                && ObjectKind.of(relation) != ObjectKind.INDEX);
   }
 
-  private static Relation named(Catalog catalog, String name) {
+  private static Relation named(Catalog catalog, QualifiedName name) {
     Relation relation =
         catalog
             .find(name)

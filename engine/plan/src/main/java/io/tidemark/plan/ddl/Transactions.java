@@ -7,7 +7,9 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.ViewError;
@@ -55,13 +57,13 @@ public final class Transactions {
         written instanceof Statement.ChangeRights change
             ? RightsChanges.spelledOut(before, change)
             : written;
-    SortedMap<String, RelationId> targets = new TreeMap<>();
+    SortedMap<QualifiedName, RelationId> targets = new TreeMap<>();
     ddl.targetNames().forEach(name -> targets.put(name, idOf(before, name)));
     return new Statement.Step(
         ddl, before.nextId(), after.nextId() - before.nextId(), null, targets);
   }
 
-  private static RelationId idOf(Catalog catalog, String name) {
+  private static RelationId idOf(Catalog catalog, QualifiedName name) {
     return CatalogChanges.named(catalog, name).map(Relation::id).orElse(ABSENT);
   }
 
@@ -93,7 +95,7 @@ public final class Transactions {
                   ? ids.getOrDefault(id, id)
                   : new RelationId(id.value() + shift);
       Statement.Ddl ddl = step.ddl().renumbered(real);
-      SortedMap<String, RelationId> targets = new TreeMap<>(step.targets());
+      SortedMap<QualifiedName, RelationId> targets = new TreeMap<>(step.targets());
       targets.replaceAll((_, id) -> real.apply(id));
       after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets), errors);
       int count = after.nextId() - before.nextId();
@@ -125,7 +127,11 @@ public final class Transactions {
       // A build goes by the id of its first relation.
       added.add(
           new Relation.PlainView(
-              new RelationId(nextId++), "COMMIT", List.of(), new Definition("", List.of()), true));
+              new RelationId(nextId++),
+              RelationHeader.inPublic("COMMIT"),
+              List.of(),
+              new Definition("", List.of()),
+              true));
     }
     StagedTransaction staged =
         new StagedTransaction(
@@ -156,7 +162,7 @@ public final class Transactions {
   }
 
   private static void requireTarget(
-      Catalog catalog, Statement.Ddl ddl, String name, RelationId target) {
+      Catalog catalog, Statement.Ddl ddl, QualifiedName name, RelationId target) {
     RelationId found = idOf(catalog, name);
     boolean droppedAlready =
         ddl instanceof Statement.Drop drop
@@ -164,7 +170,7 @@ public final class Transactions {
             && found.equals(ABSENT)
             && catalog.find(target).isEmpty();
     if (!found.equals(target) && !droppedAlready) {
-      throw Statement.takenMeanwhile(name);
+      throw Statement.takenMeanwhile(name.toString());
     }
   }
 
@@ -255,9 +261,14 @@ public final class Transactions {
           case Statement.Drop drop ->
               new Statement.Drop(drop.kind(), drop.names(), true, drop.cascade());
           case Statement.Create(Relation.Table table, _, _)
-              when !idOf(catalog, table.name()).equals(ABSENT) ->
+              when !idOf(catalog, table.qualifiedName()).equals(ABSENT) ->
               new Statement.Create(
-                  table.renamed(table.name() + "_" + step.firstId()), false, false);
+                  table.renamed(
+                      table
+                          .qualifiedName()
+                          .sibling(table.qualifiedName().name() + "_" + step.firstId())),
+                  false,
+                  false);
           default -> step.ddl();
         };
     try {
@@ -313,16 +324,16 @@ public final class Transactions {
             done.userRelations().stream()
                 .map(made ->
                     build.adds().contains(made.id())
-                        ? published(catalog.get(made.id()), made.name(), done)
+                        ? published(catalog.get(made.id()), made.qualifiedName(), done)
                         : made)
                 .toList(),
             done.builds())
         .asVersion(catalog.version() + 1);
   }
 
-  private static Relation published(Relation built, String name, Catalog done) {
+  private static Relation published(Relation built, QualifiedName name, Catalog done) {
     Relation relation = Alterations.fitted(built, done).withBuilding(false);
-    return relation.name().equals(name) ? relation : relation.renamed(name);
+    return relation.qualifiedName().equals(name) ? relation : relation.renamed(name);
   }
 
   /** Returns the catalog in which a build's transaction is in another phase. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ChangeUser.Verb;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -33,7 +34,9 @@ final class UserChanges {
           SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
     }
     if (change.verb() == Verb.DROP) {
-      return catalog.withUser(name, null).withGrants(catalog.grants().without(name));
+      return catalog
+          .withUser(name, null)
+          .withGrants(catalog.grants().without(new Grantee.Named(name)));
     }
     User old =
         catalog

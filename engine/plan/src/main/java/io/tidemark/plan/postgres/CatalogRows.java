@@ -6,6 +6,7 @@ import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.Batch;
@@ -86,15 +87,21 @@ public final class CatalogRows {
   }
 
   private void fill(List<ClassEntry> entries, List<User> users, Catalog catalog) {
+    Map<String, Integer> roleIds = new HashMap<>();
+    roles(catalog).forEach((oid, name) -> roleIds.put(name, oid));
     List<ClassEntry> indexes = entries.stream().filter(ClassEntry::isIndex).toList();
     List<ClassEntry> sources = entries.stream().filter(entry -> entry.kind() == 'f').toList();
-    switch (table.name().substring("pg_catalog.".length())) {
+    switch (table.qualifiedName().name()) {
       case "pg_namespace" ->
           ClassEntry.SCHEMAS.forEach((name, oid) -> add(Map.of("oid", oid, "nspname", name)));
       case "pg_class" -> {
         Set<Integer> indexed =
             indexes.stream().map(ClassEntry::tableOid).collect(Collectors.toSet());
-        entries.forEach(entry -> addClass(entry, indexed.contains(entry.oid())));
+        entries.forEach(entry ->
+            addClass(
+                entry,
+                requireNonNull(roleIds.get(entry.owner().name())),
+                indexed.contains(entry.oid())));
       }
       case "pg_attribute" -> entries.forEach(this::addAttributes);
       case "pg_index" -> indexes.forEach(this::addIndex);
@@ -124,8 +131,7 @@ public final class CatalogRows {
       }
       case "pg_roles" -> {
         add(Map.of());
-        Map<String, Integer> roleIds = new HashMap<>();
-        roles(catalog).forEach((oid, name) -> roleIds.put(name, oid));
+
         users.forEach(user ->
             add(
                 Map.of(
@@ -138,7 +144,7 @@ public final class CatalogRows {
       }
       case "pg_grant" -> {
         addGrants(entries, catalog.grants(), Grants.PUBLIC);
-        users.forEach(user -> addGrants(entries, catalog.grants(), user.name()));
+        users.forEach(user -> addGrants(entries, catalog.grants(), new Grantee.Named(user.name())));
       }
       case "pg_collation", "pg_database" -> add(Map.of());
       default -> {}
@@ -157,15 +163,15 @@ public final class CatalogRows {
             "proname",
             function.bareName(),
             "pronamespace",
-            requireNonNull(ClassEntry.SCHEMAS.get("public")),
+            requireNonNull(ClassEntry.SCHEMAS.get(function.qualifiedName().schema())),
             "prorettype",
             WireType.oidOf(function.result()),
             "proargtypes",
             types));
   }
 
-  private void addGrants(List<ClassEntry> entries, Grants grants, String grantee) {
-    String shown = grantee.equals(Grants.PUBLIC) ? "PUBLIC" : grantee;
+  private void addGrants(List<ClassEntry> entries, Grants grants, Grantee grantee) {
+    String shown = grantee.equals(Grants.PUBLIC) ? "PUBLIC" : grantee.user();
     entries.stream()
         .filter(entry -> !entry.isIndex() && grants.has(grantee, entry.table().id()))
         .forEach(entry -> add(Map.of("relid", entry.oid(), "grantee", shown)));
@@ -175,7 +181,7 @@ public final class CatalogRows {
     return ((Relation.Source) source.table()).options().getOrDefault("connector", "");
   }
 
-  private void addClass(ClassEntry entry, boolean indexed) {
+  private void addClass(ClassEntry entry, int owner, boolean indexed) {
     int method =
         switch (entry.kind()) {
           case 'i' -> BTREE;
@@ -184,13 +190,22 @@ public final class CatalogRows {
         };
     add(
         Map.of(
-            "oid", entry.oid(),
-            "relname", entry.name(),
-            "relnamespace", schemaOid(entry),
-            "relam", method,
-            "relhasindex", indexed,
-            "relkind", entry.kind(),
-            "relnatts", entry.columns().size()));
+            "oid",
+            entry.oid(),
+            "relname",
+            entry.name(),
+            "relnamespace",
+            schemaOid(entry),
+            "relowner",
+            owner,
+            "relam",
+            method,
+            "relhasindex",
+            indexed,
+            "relkind",
+            entry.kind(),
+            "relnatts",
+            entry.columns().size()));
   }
 
   private void addAttributes(ClassEntry entry) {

@@ -3,6 +3,8 @@ package io.tidemark.plan.postgres;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.types.Column;
@@ -17,11 +19,20 @@ import java.util.stream.Stream;
  * @param key the order of an index, in terms of its table's columns; empty for anything else
  * @param table what an index is on, and otherwise the relation itself
  */
-public record ClassEntry(int oid, String name, char kind, Relation table, List<SortKey> key) {
+public record ClassEntry(
+    int oid, String name, Principal owner, char kind, Relation table, List<SortKey> key) {
   /** PostgreSQL's ids for schemas, where it has fixed ones. */
   public static final Map<String, Integer> SCHEMAS =
       new TreeMap<>(
-          Map.of("pg_catalog", 11, "public", 2200, "information_schema", 13000, "tidemark", 13001));
+          Map.of(
+              QualifiedName.PG_CATALOG,
+              11,
+              QualifiedName.PUBLIC,
+              2200,
+              QualifiedName.INFORMATION_SCHEMA,
+              13000,
+              QualifiedName.TIDEMARK,
+              13001));
 
   private static final int FIRST_OID = 16384;
 
@@ -50,10 +61,12 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
 
   private static Stream<ClassEntry> entries(Relation relation, Catalog catalog) {
     int oid = oidOf(relation);
-    String name = relation.name().substring(schemaPrefix(relation).length());
+    String name = relation.qualifiedName().name();
+    Principal owner = relation.header().owner();
     if (relation instanceof Relation.View view && view.isIndex()) {
       return Stream.of(
-          new ClassEntry(oid, name, 'i', catalog.get(view.reads().first()), view.indexKey()));
+          new ClassEntry(
+              oid, name, owner, 'i', catalog.get(view.reads().first()), view.indexKey()));
     }
     char kind =
         switch (relation) {
@@ -62,7 +75,7 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
           case Relation.View _ -> 'm';
           case Relation.PlainView _, Relation.SqlFunction _ -> 'v';
         };
-    ClassEntry own = new ClassEntry(oid, name, kind, relation, List.of());
+    ClassEntry own = new ClassEntry(oid, name, owner, kind, relation, List.of());
     List<SortKey> key = SortKey.ascending(primaryKey(relation));
     String keyName =
         relation instanceof Relation.Table written && written.givenKeyName() != null
@@ -70,7 +83,7 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
             : Relation.keyNameOf(name);
     return key.isEmpty()
         ? Stream.of(own)
-        : Stream.of(own, new ClassEntry(oid + 1, keyName, 'i', relation, key));
+        : Stream.of(own, new ClassEntry(oid + 1, keyName, owner, 'i', relation, key));
   }
 
   private static List<Integer> primaryKey(Relation relation) {
@@ -85,21 +98,13 @@ public record ClassEntry(int oid, String name, char kind, Relation table, List<S
     return FIRST_OID + OIDS_PER_RELATION * relation.id().value();
   }
 
-  /** A user's relation is in public, even if its name has a dot. */
-  private static String schemaPrefix(Relation relation) {
-    return relation.id().value() >= Catalog.FIRST_USER_ID
-        ? ""
-        : relation.name().substring(0, relation.name().indexOf('.') + 1);
-  }
-
   public String schema() {
-    String prefix = schemaPrefix(table);
-    return prefix.isEmpty() ? "public" : prefix.substring(0, prefix.length() - 1);
+    return table.qualifiedName().schema();
   }
 
   /** Returns whether its name needs no schema. */
   public boolean isVisible() {
-    return schema().equals("public") || schema().equals("pg_catalog");
+    return schema().equals(QualifiedName.PUBLIC) || schema().equals(QualifiedName.PG_CATALOG);
   }
 
   public boolean isIndex() {

@@ -12,53 +12,50 @@ import java.util.stream.Stream;
 /**
  * The rights to read single relations.
  *
- * @param byUser each user's relations, in the order of their ids
+ * @param byGrantee each one's relations, in the order of their ids
  */
-public record Grants(SortedMap<String, List<RelationId>> byUser) {
-  /** Stands for all users, since no user can have this name. */
-  public static final String PUBLIC = "";
-
-  /** Marks a user's grants that stand in for the role which reads all. No name has a NUL. */
-  private static final String FOR_ROLE = "\0";
+public record Grants(SortedMap<Grantee, List<RelationId>> byGrantee) {
+  public static final Grantee PUBLIC = new Grantee.Everybody();
 
   /** Returns whether a user has been granted a relation, by name or through PUBLIC. */
   public boolean allow(String user, RelationId relation) {
-    return has(user, relation) || has(PUBLIC, relation);
+    return has(new Grantee.Named(user), relation) || has(PUBLIC, relation);
   }
 
-  public boolean has(String grantee, RelationId relation) {
-    return lists(grantee, relation) || lists(FOR_ROLE + grantee, relation);
+  public boolean has(Grantee grantee, RelationId relation) {
+    return lists(grantee, relation)
+        || (grantee instanceof Grantee.Named(String user)
+            && lists(new Grantee.InPlaceOfRole(user), relation));
   }
 
-  /** Returns the users who have grants, and perhaps {@link #PUBLIC}. */
-  public Stream<String> grantees() {
-    return byUser.keySet().stream().map(key -> key.replace(FOR_ROLE, "")).distinct();
+  /** Returns those who have grants, as statements name them. */
+  public Stream<Grantee> grantees() {
+    return byGrantee.keySet().stream()
+        .map(key ->
+            key instanceof Grantee.InPlaceOfRole(String user) ? new Grantee.Named(user) : key)
+        .distinct();
   }
 
   public boolean mention(RelationId relation) {
-    return byUser.keySet().stream().anyMatch(key -> lists(key, relation));
+    return byGrantee.keySet().stream().anyMatch(key -> lists(key, relation));
   }
 
-  public Grants adding(String grantee, Collection<RelationId> relations) {
+  public Grants adding(Grantee grantee, Collection<RelationId> relations) {
     return with(grantee, Stream.concat(of(grantee), relations.stream()));
   }
 
-  /** Adds grants that last only until the user is granted the role again, or has it revoked. */
-  public Grants addingForRole(String user, Collection<RelationId> relations) {
-    return adding(FOR_ROLE + user, relations);
+  public Grants removing(Grantee grantee, Collection<RelationId> relations) {
+    Grants rest = with(grantee, of(grantee).filter(id -> !relations.contains(id)));
+    return grantee instanceof Grantee.Named(String user)
+        ? rest.removing(new Grantee.InPlaceOfRole(user), relations)
+        : rest;
   }
 
-  public Grants withoutThoseForRole(String user) {
-    return with(FOR_ROLE + user, Stream.empty());
-  }
-
-  public Grants removing(String grantee, Collection<RelationId> relations) {
-    return with(grantee, of(grantee).filter(id -> !relations.contains(id)))
-        .with(FOR_ROLE + grantee, of(FOR_ROLE + grantee).filter(id -> !relations.contains(id)));
-  }
-
-  public Grants without(String grantee) {
-    return with(grantee, Stream.empty()).withoutThoseForRole(grantee);
+  public Grants without(Grantee grantee) {
+    Grants rest = with(grantee, Stream.empty());
+    return grantee instanceof Grantee.Named(String user)
+        ? rest.without(new Grantee.InPlaceOfRole(user))
+        : rest;
   }
 
   /** Returns the grants once some relations are gone, and others have taken the places of some. */
@@ -67,8 +64,8 @@ public record Grants(SortedMap<String, List<RelationId>> byUser) {
       // The catalogs of all readable epochs are in memory, and share what has not changed.
       return this;
     }
-    SortedMap<String, List<RelationId>> all = new TreeMap<>();
-    byUser.forEach((grantee, ids) ->
+    SortedMap<Grantee, List<RelationId>> all = new TreeMap<>();
+    byGrantee.forEach((grantee, ids) ->
         put(
             all,
             grantee,
@@ -78,22 +75,22 @@ public record Grants(SortedMap<String, List<RelationId>> byUser) {
     return new Grants(all);
   }
 
-  private boolean lists(String key, RelationId relation) {
-    return Collections.binarySearch(byUser.getOrDefault(key, List.of()), relation) >= 0;
+  private boolean lists(Grantee key, RelationId relation) {
+    return Collections.binarySearch(byGrantee.getOrDefault(key, List.of()), relation) >= 0;
   }
 
-  private Stream<RelationId> of(String grantee) {
-    return byUser.getOrDefault(grantee, List.of()).stream();
+  private Stream<RelationId> of(Grantee grantee) {
+    return byGrantee.getOrDefault(grantee, List.of()).stream();
   }
 
-  private Grants with(String grantee, Stream<RelationId> relations) {
-    SortedMap<String, List<RelationId>> all = new TreeMap<>(byUser);
+  private Grants with(Grantee grantee, Stream<RelationId> relations) {
+    SortedMap<Grantee, List<RelationId>> all = new TreeMap<>(byGrantee);
     put(all, grantee, relations);
     return new Grants(all);
   }
 
   private static void put(
-      SortedMap<String, List<RelationId>> all, String grantee, Stream<RelationId> relations) {
+      SortedMap<Grantee, List<RelationId>> all, Grantee grantee, Stream<RelationId> relations) {
     List<RelationId> ids = relations.distinct().sorted().toList();
     all.compute(grantee, (_, _) -> ids.isEmpty() ? null : ids);
   }

@@ -4,6 +4,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.types.RelationId;
 import java.util.ArrayDeque;
@@ -99,8 +100,10 @@ public final class RelationsRead {
     }
     List<Relation> needed = new ArrayList<>();
     view.reads()
-        .forEach(
-            input -> needed.add(new Relation.Virtual(input, "", catalog.get(input).columns())));
+        .forEach(input ->
+            needed.add(
+                new Relation.Virtual(
+                    input, RelationHeader.inPublic(""), catalog.get(input).columns())));
     needed.add(
         view.inheriting(
                 new Rel.Values(List.of(), List.of()), view.layoutVersion(), view.inheritance())

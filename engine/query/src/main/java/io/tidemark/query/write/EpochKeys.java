@@ -3,6 +3,7 @@ package io.tidemark.query.write;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.operator.Expressions;
 import io.tidemark.query.planning.PlannedQuery;
@@ -23,7 +24,10 @@ final class EpochKeys {
 
   EpochKeys(Relation.Table table) {
     Relation.Virtual newRows =
-        new Relation.Virtual(new RelationId(table.id().value() + 1), "new rows", table.columns());
+        new Relation.Virtual(
+            new RelationId(table.id().value() + 1),
+            RelationHeader.inPublic("new rows"),
+            table.columns());
     Rel plan =
         new Rel.Join(
             Rel.JoinKind.INNER,

@@ -7,6 +7,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
@@ -171,17 +172,23 @@ public final class Binding {
   }
 
   private Relation find(QualifiedNameContext written) {
-    String name = Names.relation(written);
+    QualifiedName name = Names.relation(written);
+    return find(name)
+        .or(() -> find(name.lookalike()))
+        .orElseThrow(() ->
+            name.toString().startsWith("pg_")
+                    || name.schema().equals(QualifiedName.INFORMATION_SCHEMA)
+                ? SqlException.unsupported("the system catalog " + name)
+                : Errors.of(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
+  }
+
+  private Optional<Relation> find(QualifiedName name) {
     return inputs
         .meaningOf(name)
         .flatMap(catalog::find)
         .or(() -> catalog.find(name))
         .filter(found -> !(found instanceof Relation.SqlFunction))
-        .or(() -> catalogTerms.relation(name))
-        .orElseThrow(() ->
-            name.startsWith("pg_") || name.startsWith("information_schema.")
-                ? SqlException.unsupported("the system catalog " + name)
-                : Errors.of(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
+        .or(() -> catalogTerms.relation(name));
   }
 
   /** Finds a relation whose rows the statement may read. */

@@ -13,6 +13,7 @@ import com.google.common.base.Suppliers;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
 import io.tidemark.sql.grammar.SqlParser.TypeContext;
@@ -54,7 +55,7 @@ public final class CatalogTerms {
   }
 
   /** Finds a relation of the catalog for the statement to read. */
-  public Optional<Relation> relation(String name) {
+  public Optional<Relation> relation(QualifiedName name) {
     Optional<Relation> found = CatalogSchema.find(name);
     readsCatalog |= found.isPresent();
     return found;

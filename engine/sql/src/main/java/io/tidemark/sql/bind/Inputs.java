@@ -5,6 +5,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.Column;
@@ -73,9 +74,9 @@ public final class Inputs {
   }
 
   /** Returns the user's relation that a name meant when the text being bound was written. */
-  Optional<RelationId> meaningOf(String name) {
+  Optional<RelationId> meaningOf(QualifiedName name) {
     return Optional.ofNullable(earlier)
-        .flatMap(definition -> definition.input(name))
+        .flatMap(definition -> definition.input(name).or(() -> definition.input(name.lookalike())))
         .map(Definition.Input::relation)
         .filter(id -> id.value() >= Catalog.FIRST_USER_ID);
   }
@@ -85,8 +86,8 @@ public final class Inputs {
     Definition.Input input =
         Optional.ofNullable(earlier)
             .flatMap(definition -> definition.input(relation.id()))
-            .orElseGet(
-                () -> new Definition.Input(relation.id(), relation.name(), relation.columns()));
+            .orElseGet(() ->
+                new Definition.Input(relation.id(), relation.qualifiedName(), relation.columns()));
     List<Column> seen = input.columns();
     if (viewDepth == 0) {
       named.put(relation.id(), input);
@@ -165,7 +166,8 @@ public final class Inputs {
   public Expr calling(
       Relation.SqlFunction function, boolean isQuoted, int depth, Supplier<Expr> binder) {
     if (viewDepth == 0) {
-      named.put(function.id(), new Definition.Input(function.id(), function.name(), List.of()));
+      named.put(
+          function.id(), new Definition.Input(function.id(), function.qualifiedName(), List.of()));
     }
     hasCalled = true;
     callDepth += depth;

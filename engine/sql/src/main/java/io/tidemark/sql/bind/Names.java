@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.grammar.SqlParser.NameContext;
 import io.tidemark.sql.grammar.SqlParser.NameListContext;
@@ -29,16 +30,16 @@ public final class Names {
         .toList();
   }
 
-  /** Returns a relation's name in the catalog, which has a schema unless that is public. */
-  public static String relation(QualifiedNameContext name) {
+  /** Returns a relation's name in the catalog. One without a schema is in public. */
+  public static QualifiedName relation(QualifiedNameContext name) {
     List<String> parts = parts(name);
     if (parts.size() > 2 && !parts.getFirst().equals("tidemark")) {
       throw SqlException.unsupported("a reference to another database");
     }
     parts = parts.size() > 2 ? parts.subList(1, parts.size()) : parts;
-    return parts.size() == 2 && parts.getFirst().equals("public")
-        ? parts.getLast()
-        : String.join(".", parts);
+    return parts.size() == 1
+        ? QualifiedName.inPublic(parts.getLast())
+        : new QualifiedName(String.join(".", parts.subList(0, parts.size() - 1)), parts.getLast());
   }
 
   /** Returns the positions of the named columns of a relation, or of all for no list. */

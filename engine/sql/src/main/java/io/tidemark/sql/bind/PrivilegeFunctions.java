@@ -116,13 +116,13 @@ final class PrivilegeFunctions {
     for (ClassEntry entry : ClassEntry.allOf(catalog)) {
       Relation table = entry.table();
       if (CatalogSchema.find(table.id()).isPresent()) {
-        granted.put(entry.oid() + " " + Grants.PUBLIC, true);
+        granted.put(entry.oid() + " " + Grants.PUBLIC.user(), true);
       }
       catalog
           .grants()
           .grantees()
           .filter(grantee -> catalog.grants().has(grantee, table.id()))
-          .forEach(grantee -> granted.put(entry.oid() + " " + grantee, true));
+          .forEach(grantee -> granted.put(entry.oid() + " " + grantee.user(), true));
     }
     Expr prefix = call("||", Terms.cast(relation, SqlType.TEXT), text(" "));
     return Exprs.or(

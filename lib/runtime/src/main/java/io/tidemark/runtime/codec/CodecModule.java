@@ -39,6 +39,7 @@ final class CodecModule extends SimpleModule {
   public void setupModule(SetupContext context) {
     super.setupModule(context);
     context.addValueInstantiators(new AbsentFields());
+    context.addDeserializerModifier(new FormerShapes());
   }
 
   /** A few bits of many, such as one worker's shards in a large cluster, go as their numbers. */

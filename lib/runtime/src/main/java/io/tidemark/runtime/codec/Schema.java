@@ -29,6 +29,9 @@ import java.util.zip.CRC32C;
  * type with {@code @JsonValue} counts as what that method returns.
  */
 public final class Schema {
+  /** The member that gives the shape in which a type is also read. */
+  public static final String FORMERLY = "~formerly";
+
   /** These records are written as one string or number. */
   private static final Map<Class<?>, String> SCALARS =
       Map.of(
@@ -123,6 +126,10 @@ public final class Schema {
       Map<String, String> members = new LinkedHashMap<>();
       types.put(label, members);
       addMembers(plain, members);
+      FormerShapes.migrationOf(plain)
+          .filter(_ -> !ofMessages)
+          .ifPresent(
+              migration -> members.put(FORMERLY, add(migration.getGenericParameterTypes()[0])));
     }
     return label;
   }

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A {@link Schema} as text: each type's label, and then its members, indented. */
 record SchemaFile(SortedMap<String, Map<String, String>> types) {
@@ -19,6 +21,7 @@ record SchemaFile(SortedMap<String, Map<String, String>> types) {
       """
       # The stored formats. docs/internals/contributing.md says how to change them.
       # The indented names are in the bytes: fields, |variants and =constants. A type's label is not.
+      # ~formerly gives what earlier releases stored in a type's place, which is still read.
       """;
 
   static SchemaFile of(Map<String, Class<?>> formats) {
@@ -74,8 +77,9 @@ record SchemaFile(SortedMap<String, Map<String, String>> types) {
     membersOf(label)
         .forEach((name, type) -> {
           String[] mine = BETWEEN_NAMES.split(type, -1);
+          String now = other.membersOf(otherLabel).getOrDefault(name, "?");
           String[] theirs =
-              BETWEEN_NAMES.split(other.membersOf(otherLabel).getOrDefault(name, "?"), -1);
+              BETWEEN_NAMES.split(former(type).equals(type) ? other.former(now) : now, -1);
           boolean same = mine.length == theirs.length;
           for (int i = 0; same && i < mine.length; i++) {
             if (types.containsKey(mine[i]) && other.types.containsKey(theirs[i])) {
@@ -88,6 +92,13 @@ record SchemaFile(SortedMap<String, Map<String, String>> types) {
             missing.add(label + " " + line(name, type));
           }
         });
+  }
+
+  /** Returns a type with the shapes that its parts are also read in. */
+  private String former(String type) {
+    return Stream.of(BETWEEN_NAMES.split(type, -1))
+        .map(part -> membersOf(part).getOrDefault(Schema.FORMERLY, part))
+        .collect(Collectors.joining());
   }
 
   private Map<String, String> membersOf(String label) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.cbor.CBORMapper;
 
@@ -86,6 +87,20 @@ class StoredFormatTest {
         .containsExactly("a.B =Z");
   }
 
+  @Test
+  void aTypeMayTakeThePlaceOfOneThatItStillReads() {
+    SchemaFile old = SchemaFile.parse("formats\n  log: a.A\na.A\n  x: List<a.B>\na.B\n  y: int\n");
+    String next = old.text().replace("List<a.B>", "a.C") + "a.C\n  ~formerly: List<a.B>\n";
+
+    assertThat(old.missingFrom(SchemaFile.parse(next))).isEmpty();
+    assertThat(old.missingFrom(SchemaFile.parse(next.replace("y: int", "y: long"))))
+        .containsExactly("a.B y: int");
+    assertThat(old.missingFrom(SchemaFile.parse(next.replace("List<a.B>", "a.B"))))
+        .containsExactly("a.A x: List<a.B>");
+    assertThat(SchemaFile.parse(next).missingFrom(SchemaFile.parse(next.replace("~formerly", "z"))))
+        .containsExactly("a.C ~formerly: List<a.B>");
+  }
+
   static List<Path> releases() throws IOException {
     try (Stream<Path> files = Files.list(FOLDER)) {
       return files.filter(file -> file.toString().endsWith(".samples")).toList();
@@ -106,21 +121,28 @@ class StoredFormatTest {
       if (now.equals(old)) {
         assertThat(written).isEqualTo(expected);
       }
-      dropNewFields(now, old);
-      assertThat(now).isEqualTo(old);
+      assertThat(asBefore(now, old)).isEqualTo(old);
     }
   }
 
-  private static void dropNewFields(JsonNode now, JsonNode old) {
+  /** Leaves out new fields, and values with a new shape, which {@code StoredCatalogTest} checks. */
+  private static JsonNode asBefore(JsonNode now, JsonNode old) {
     if (now instanceof ObjectNode object) {
+      if (!old.isNull()
+          && !old.isMissingNode()
+          && (!old.isObject() || (now.has("@type") && !old.has("@type")))) {
+        return old;
+      }
       object
           .retain(old.propertyNames())
-          .forEachEntry((name, value) -> dropNewFields(value, old.path(name)));
-    } else {
-      for (int i = 0; i < now.size(); i++) {
-        dropNewFields(now.get(i), old.path(i));
+          .properties()
+          .forEach(field -> field.setValue(asBefore(field.getValue(), old.path(field.getKey()))));
+    } else if (now instanceof ArrayNode array) {
+      for (int i = 0; i < array.size(); i++) {
+        array.set(i, asBefore(array.get(i), old.path(i)));
       }
     }
+    return now;
   }
 
   private static SchemaFile current() {

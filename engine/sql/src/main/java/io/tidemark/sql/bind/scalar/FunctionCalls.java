@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Resolution;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation.SqlFunction;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
@@ -65,7 +66,7 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     Map<List<SqlType>, Supplier<Expr>> fitting = new LinkedHashMap<>();
     binding
         .catalog()
-        .functionsNamed(name)
+        .functionsNamed(QualifiedName.inPublic(name))
         .filter(function ->
             binding.inputs().mayCall(function, new Inputs.CallShape(name, Exprs.types(arguments))))
         .filter(function -> resolution().fits(function.types()))

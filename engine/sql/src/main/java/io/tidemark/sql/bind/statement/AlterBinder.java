@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
@@ -27,7 +28,7 @@ final class AlterBinder {
 
   static Statement bind(AddColumnsContext alter, Statement.ObjectKind kind, Binding binding) {
     Statement nothing = new Statement.Nothing("ALTER " + kind.keywords());
-    String name = DefinitionBinder.userName(alter.qualifiedName());
+    QualifiedName name = DefinitionBinder.userName(alter.qualifiedName());
     if (alter.exists != null && binding.catalog().find(name).isEmpty()) {
       return nothing;
     }

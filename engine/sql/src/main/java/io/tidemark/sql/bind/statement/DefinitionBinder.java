@@ -2,7 +2,9 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.postgres.ClassEntry;
@@ -64,23 +66,20 @@ final class DefinitionBinder {
               + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after");
 
-  private static final List<String> SYSTEM_SCHEMAS =
-      List.of("tidemark", "pg_catalog", "information_schema");
-
   private DefinitionBinder() {}
 
   static Statement bind(DefinitionContext definition, String script, Binding binding) {
     Statement bound = definition(definition, script, binding);
     if (bound instanceof Statement.Create create) {
-      refuseCatalogName(create.relation().name(), binding.catalog());
+      refuseCatalogName(create.relation().qualifiedName(), binding.catalog());
     } else if (bound instanceof Statement.Rename rename) {
-      refuseCatalogName(rename.newName(), binding.catalog());
+      refuseCatalogName(rename.name().sibling(rename.newName()), binding.catalog());
     }
     return bound;
   }
 
   /** Tools name the catalog's tables without their schema, and would read the user's instead. */
-  private static void refuseCatalogName(String name, Catalog catalog) {
+  private static void refuseCatalogName(QualifiedName name, Catalog catalog) {
     if (CatalogSchema.find(name).isPresent() && catalog.find(name).isEmpty()) {
       throw Errors.of(
           SqlState.INSUFFICIENT_PRIVILEGE,
@@ -135,7 +134,7 @@ final class DefinitionBinder {
               kindOf(rename.kind),
               existingName(rename.qualifiedName(), binding.catalog()),
               rename.exists != null,
-              outsideSystemSchemas(rename.name().getText()));
+              outsideSystemSchemas(QualifiedName.inPublic(rename.name().getText())).name());
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
       case AlterSourceContext alter -> pauseOrResume(alter);
@@ -165,7 +164,7 @@ final class DefinitionBinder {
     }
     return new Relation.Source(
             UNASSIGNED,
-            userName(create.qualifiedName()),
+            RelationHeader.of(userName(create.qualifiedName())),
             elements.columns(),
             elements.primaryKey(),
             options,
@@ -174,7 +173,7 @@ final class DefinitionBinder {
   }
 
   private static Statement pauseOrResume(AlterSourceContext alter) {
-    String name = userName(alter.qualifiedName());
+    QualifiedName name = userName(alter.qualifiedName());
     if (alter.withOptions() == null) {
       return new Statement.PauseSource(name, alter.pause != null);
     }
@@ -191,7 +190,7 @@ final class DefinitionBinder {
   }
 
   private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {
-    String name = userName(alter.qualifiedName());
+    QualifiedName name = userName(alter.qualifiedName());
     Relation found =
         catalog
             .find(name)
@@ -230,14 +229,14 @@ final class DefinitionBinder {
       throw SqlException.unsupported("a watermark in a table");
     }
     TableElements elements = new TableElements(create.tableElements(), binding);
-    String name = userName(create.qualifiedName());
+    QualifiedName name = userName(create.qualifiedName());
     String keyName = elements.keyName();
     if (keyName == null && !elements.primaryKey().isEmpty()) {
-      keyName = freeKeyName(name, binding.catalog());
+      keyName = freeKeyName(name.name(), binding.catalog());
     }
     return new Relation.Table(
         UNASSIGNED,
-        name,
+        RelationHeader.of(name),
         elements.columns(),
         elements.primaryKey(),
         elements.notNull(),
@@ -276,20 +275,22 @@ final class DefinitionBinder {
   }
 
   private static Statement drop(DropContext drop, Catalog catalog) {
-    List<String> names =
+    List<QualifiedName> names =
         drop.qualifiedName().stream().map(name -> existingName(name, catalog)).distinct().toList();
     return new Statement.Drop(kindOf(drop.kind), names, drop.exists != null, drop.cascade != null);
   }
 
   /** Returns the name of a relation to drop or rename. Earlier releases let some have any name. */
-  private static String existingName(QualifiedNameContext written, Catalog catalog) {
-    String name = Names.relation(written);
-    if (catalog.find(name).filter(found -> found.id().value() >= Catalog.FIRST_USER_ID).isPresent()
-        && name.equals(Names.parts(written).getLast())) {
+  private static QualifiedName existingName(QualifiedNameContext written, Catalog catalog) {
+    QualifiedName name = Names.relation(written);
+    if (catalog
+        .find(name)
+        .filter(found -> found.id().value() >= Catalog.FIRST_USER_ID)
+        .isPresent()) {
       return name;
     }
     if (ClassEntry.allOf(catalog).stream()
-        .anyMatch(entry -> entry.isPrimaryKey() && entry.name().equals(name))) {
+        .anyMatch(entry -> entry.isPrimaryKey() && entry.name().equals(name.toString()))) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop or rename index \"%s\", because it is a primary key",
@@ -298,9 +299,9 @@ final class DefinitionBinder {
     return userName(written);
   }
 
-  /** A name in quotes can have a dot, and would then hide a system relation. */
-  static String outsideSystemSchemas(String name) {
-    if (SYSTEM_SCHEMAS.stream().anyMatch(schema -> name.startsWith(schema + "."))) {
+  /** A name in quotes can have a dot, and would then be shown as that of a system relation. */
+  static QualifiedName outsideSystemSchemas(QualifiedName name) {
+    if (QualifiedName.fromShown(name.toString()).isInSystemSchema()) {
       throw Errors.of(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is in a system schema", name);
     }
@@ -308,10 +309,10 @@ final class DefinitionBinder {
   }
 
   /** Returns the name of a relation that users may define, which lies in the schema public. */
-  static String userName(QualifiedNameContext written) {
-    String name = outsideSystemSchemas(Names.relation(written));
+  static QualifiedName userName(QualifiedNameContext written) {
+    QualifiedName name = outsideSystemSchemas(Names.relation(written));
     List<String> parts = Names.parts(written);
-    if (!name.equals(parts.getLast())) {
+    if (!name.isInPublic()) {
       throw Errors.of(
           SqlState.INVALID_SCHEMA_NAME,
           "schema \"%s\" does not exist",

@@ -2,8 +2,10 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Relation.SqlFunction;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
@@ -30,12 +32,13 @@ final class FunctionBinder {
 
   static SqlFunction bind(CreateFunctionContext create, String sql, Binding binding) {
     ViewBinder.allowOnlyDiscard(create.withOptions(), "function");
-    FunctionCalls.requireCallable(DefinitionBinder.userName(create.qualifiedName()));
+    QualifiedName name = DefinitionBinder.userName(create.qualifiedName());
+    FunctionCalls.requireCallable(name.name());
     FunctionDefinitionContext definition = create.functionDefinition();
     FunctionBody body = FunctionBody.of(definition);
     List<Column> parameters = parametersOf(definition.parameters());
     List<String> names =
-        parameters.stream().map(Column::name).filter(name -> !name.isEmpty()).toList();
+        parameters.stream().map(Column::name).filter(each -> !each.isEmpty()).toList();
     if (names.stream().distinct().count() < names.size()) {
       throw Errors.of(
           SqlState.INVALID_FUNCTION_DEFINITION, "a parameter's name is used more than once");
@@ -44,8 +47,7 @@ final class FunctionBinder {
         () ->
             new SqlFunction(
                 DefinitionBinder.UNASSIGNED,
-                SqlFunction.signature(
-                    DefinitionBinder.userName(create.qualifiedName()), parameters),
+                RelationHeader.of(SqlFunction.signature(name, parameters)),
                 parameters,
                 withoutLimits(TypeBinder.bind(definition.type())),
                 binding.inputs().definition(sql),
@@ -81,18 +83,18 @@ final class FunctionBinder {
   }
 
   static Statement drop(DropFunctionsContext drop, Catalog catalog) {
-    List<String> names =
+    List<QualifiedName> names =
         drop.signature().stream().map(each -> nameOf(each, catalog)).distinct().toList();
     return new Statement.Drop(
         Statement.ObjectKind.FUNCTION, names, drop.exists != null, drop.cascade != null);
   }
 
-  private static String nameOf(SignatureContext written, Catalog catalog) {
-    String name = DefinitionBinder.userName(written.qualifiedName());
+  private static QualifiedName nameOf(SignatureContext written, Catalog catalog) {
+    QualifiedName name = DefinitionBinder.userName(written.qualifiedName());
     if (written.parameters() != null) {
       return SqlFunction.signature(name, parametersOf(written.parameters()));
     }
-    List<String> found = catalog.functionsNamed(name).map(Relation::name).toList();
+    List<QualifiedName> found = catalog.functionsNamed(name).map(Relation::qualifiedName).toList();
     if (found.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_FUNCTION, "function name \"%s\" is not unique", name);
     }

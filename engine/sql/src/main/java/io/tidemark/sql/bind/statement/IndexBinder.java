@@ -3,7 +3,9 @@ package io.tidemark.sql.bind.statement;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
@@ -50,16 +52,16 @@ final class IndexBinder {
           written.nulls == null ? descending : written.nulls.getText().equals("first");
       key.putIfAbsent(column, new SortKey(column, descending, nullsFirst));
     }
-    String name =
+    QualifiedName name =
         create.index != null
-            ? DefinitionBinder.outsideSystemSchemas(create.index.getText())
+            ? DefinitionBinder.outsideSystemSchemas(QualifiedName.inPublic(create.index.getText()))
             : nameFor(base, create, binding);
-    String written = Names.relation(create.qualifiedName());
+    QualifiedName written = Names.relation(create.qualifiedName());
     Definition definition =
         new Definition(sql, List.of(new Definition.Input(base.id(), written, base.columns())));
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
-        name,
+        RelationHeader.of(name),
         base.columns(),
         definition,
         new Rel.Scan(base.id(), base.types()),
@@ -69,15 +71,15 @@ final class IndexBinder {
   }
 
   /** Chooses a name as PostgreSQL does: {@code orders_seller_id_idx}, then {@code ..._idx1}. */
-  private static String nameFor(Relation base, CreateIndexContext create, Binding binding) {
+  private static QualifiedName nameFor(Relation base, CreateIndexContext create, Binding binding) {
     String stem =
         create.indexKey().stream()
             .map(key -> key.name().getText())
-            .collect(Collectors.joining("_", base.name() + "_", ""));
+            .collect(Collectors.joining("_", base.qualifiedName().name() + "_", ""));
     for (int attempt = 0; ; attempt++) {
       String suffix = "_idx" + (attempt == 0 ? "" : attempt);
-      String name = Lexer.truncate(stem, suffix.length()) + suffix;
-      if (binding.catalog().relations().noneMatch(other -> other.name().equals(name))) {
+      QualifiedName name = QualifiedName.inPublic(Lexer.truncate(stem, suffix.length()) + suffix);
+      if (binding.catalog().relations().noneMatch(other -> other.qualifiedName().equals(name))) {
         return name;
       }
     }

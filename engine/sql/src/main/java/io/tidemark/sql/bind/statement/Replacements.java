@@ -8,6 +8,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
@@ -46,7 +47,7 @@ final class Replacements {
   /** Returns a plain CREATE if there is nothing to replace. */
   static Statement.Ddl of(
       Relation.Derived version, @Nullable WithOptionsContext with, Catalog catalog) {
-    Relation old = catalog.find(version.name()).orElse(null);
+    Relation old = catalog.find(version.qualifiedName()).orElse(null);
     if (old == null) {
       return new Statement.Create(version, false, true);
     }
@@ -136,7 +137,7 @@ final class Replacements {
   }
 
   /** Replaces a view with its own definition, which does nothing unless the view has stopped. */
-  static Statement.Ddl resume(String name, Catalog catalog) {
+  static Statement.Ddl resume(QualifiedName name, Catalog catalog) {
     Relation old =
         catalog
             .find(name)
@@ -313,7 +314,7 @@ final class Replacements {
       binding.inputs().reveal((_, call) -> isInDoubt || isNew.test(call));
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
-          .renamed(dependent.name());
+          .renamed(dependent.qualifiedName());
     } catch (SqlException e) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

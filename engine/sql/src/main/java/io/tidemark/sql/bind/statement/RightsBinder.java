@@ -1,9 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
 import com.google.common.base.Ascii;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ChangeRights;
 import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;
 import io.tidemark.sql.bind.Errors;
@@ -37,9 +39,10 @@ final class RightsBinder {
 
   static Statement bind(ChangeRightsContext statement) {
     boolean grants = statement.verb.getText().equals("grant");
-    List<String> grantees =
+    List<Grantee> grantees =
         statement.grantee().stream()
-            .map(name -> name.getText().equals("public") ? Grants.PUBLIC : name.getText())
+            .map(name ->
+                name.getText().equals("public") ? Grants.PUBLIC : new Grantee.Named(name.getText()))
             .toList();
     GrantTargetContext target = statement.granted().grantTarget();
     if (target == null) {
@@ -56,7 +59,7 @@ final class RightsBinder {
       if (target.database != null && !name.equals("tidemark")) {
         throw Errors.of(SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist", name);
       }
-      if (!name.equals("public") && !name.equals("tidemark")) {
+      if (!name.equals(QualifiedName.PUBLIC) && !name.equals(QualifiedName.TIDEMARK)) {
         throw Errors.of(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist", name);
       }
     }
@@ -65,21 +68,21 @@ final class RightsBinder {
       if (includes(privileges, target.database != null ? "connect" : "usage", grants) && !grants) {
         throw SqlException.unsupported("revoking the use of a database or a schema");
       }
-      return new ChangeRights(grants, ChangeRights.Scope.RELATIONS, List.of(), grantees);
+      return ChangeRights.ofRelations(grants, List.of(), grantees);
     }
     if (!includes(privileges, "select", grants)) {
-      return new ChangeRights(grants, ChangeRights.Scope.RELATIONS, List.of(), grantees);
+      return ChangeRights.ofRelations(grants, List.of(), grantees);
     }
     if (target.all != null) {
       return new ChangeRights(grants, ChangeRights.Scope.SCHEMAS, names, grantees);
     }
-    List<String> relations = target.qualifiedName().stream().map(Names::relation).toList();
-    if (grants && relations.contains(SystemRelations.SESSIONS.name())) {
+    List<QualifiedName> relations = target.qualifiedName().stream().map(Names::relation).toList();
+    if (grants && relations.contains(SystemRelations.SESSIONS.qualifiedName())) {
       throw SqlException.unsupported(
           "granting %s, which only administrators may read,"
               .formatted(SystemRelations.SESSIONS.name()));
     }
-    return new ChangeRights(grants, ChangeRights.Scope.RELATIONS, relations, grantees);
+    return ChangeRights.ofRelations(grants, relations, grantees);
   }
 
   /** Returns whether a list has the one privilege that users can hold on its kind of object. */

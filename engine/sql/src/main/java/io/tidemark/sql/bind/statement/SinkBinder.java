@@ -4,7 +4,9 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
@@ -30,8 +32,8 @@ final class SinkBinder {
   private SinkBinder() {}
 
   static Statement bind(CreateSinkContext create, Binding binding) {
-    String name = DefinitionBinder.userName(create.sink);
-    String written = DefinitionBinder.userName(create.input);
+    QualifiedName name = DefinitionBinder.userName(create.sink);
+    QualifiedName written = DefinitionBinder.userName(create.input);
     Relation input = binding.readable(create.input);
     if (input instanceof Relation.PlainView || input instanceof Relation.Virtual) {
       throw Errors.of(
@@ -39,7 +41,7 @@ final class SinkBinder {
           "cannot create a sink from \"%s\", which is not a table, source or materialized view",
           input.name());
     }
-    Sink sink = new Sink(name, input.columns(), Options.of(create.withOptions()));
+    Sink sink = new Sink(name.toString(), input.columns(), Options.of(create.withOptions()));
     if (!sink.options().containsKey(Sink.CONNECTOR)) {
       throw Errors.of(SqlState.INVALID_PARAMETER_VALUE, "option \"connector\" is required");
     } else if (!sink.options().equals(sink.writtenOptions())) {
@@ -47,11 +49,12 @@ final class SinkBinder {
           SqlState.INVALID_PARAMETER_VALUE, "only ALTER SINK pauses and resumes a sink");
     }
     sink.check();
-    return new Statement.Create(viewOf(sink, input, written), create.ifNotExists() != null, false);
+    return new Statement.Create(
+        viewOf(RelationHeader.of(name), sink, input, written), create.ifNotExists() != null, false);
   }
 
   static Statement bind(AlterSinkContext alter, Catalog catalog) {
-    String name = DefinitionBinder.userName(alter.qualifiedName());
+    QualifiedName name = DefinitionBinder.userName(alter.qualifiedName());
     var verb = Statement.AlterSink.Action.valueOf(alter.verb.getText().toUpperCase(Locale.ROOT));
     Map<String, String> changes = Options.of(alter.option());
     if (changes.isEmpty()) {
@@ -76,17 +79,18 @@ final class SinkBinder {
   /** Returns a sink over the next version of its input. It keeps its columns. */
   static Relation bindAgain(Relation.View sink, Catalog catalog) {
     Definition.Input input = sink.definition().inputs().getFirst();
-    return viewOf(Sink.of(sink), catalog.get(input.relation()), input.name());
+    return viewOf(sink.header(), Sink.of(sink), catalog.get(input.relation()), input.name());
   }
 
-  private static Relation.View viewOf(Sink sink, Relation input, String written) {
+  private static Relation.View viewOf(
+      RelationHeader header, Sink sink, Relation input, QualifiedName written) {
     List<Expr> outputs = sink.columns().stream().map(column -> columnOf(input, column)).toList();
     // The statement's text is not kept, since it may hold secrets.
     Definition definition =
         new Definition("", List.of(new Definition.Input(input.id(), written, sink.columns())));
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
-        sink.name(),
+        header,
         sink.columns(),
         definition,
         new Rel.Project(new Rel.Scan(input.id(), input.types()), outputs),

@@ -3,7 +3,9 @@ package io.tidemark.sql.bind.statement;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewTerms;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPriority;
@@ -72,13 +74,13 @@ final class ViewBinder {
 
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
     Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
-    String name = DefinitionBinder.userName(create.qualifiedName());
+    QualifiedName name = DefinitionBinder.userName(create.qualifiedName());
     binding.catalog().find(name).ifPresent(binding::noteReplaced);
-    Statement.Query query = query(name, create.nameList(), create.query(), binding);
+    Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);
     ViewTerms.check(Rels.expressions(query.plan()));
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
-        name,
+        RelationHeader.of(name),
         query.columns(),
         binding.inputs().definition(sql),
         query.plan(),
@@ -98,11 +100,11 @@ final class ViewBinder {
   private static Relation.PlainView plain(
       CreatePlainViewContext create, String sql, Binding binding) {
     allowOnlyDiscard(create.withOptions(), "view");
-    String name = DefinitionBinder.userName(create.qualifiedName());
-    Statement.Query query = query(name, create.nameList(), create.query(), binding);
+    QualifiedName name = DefinitionBinder.userName(create.qualifiedName());
+    Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);
     return new Relation.PlainView(
         DefinitionBinder.UNASSIGNED,
-        name,
+        RelationHeader.of(name),
         query.columns(),
         binding.inputs().definition(sql),
         false);

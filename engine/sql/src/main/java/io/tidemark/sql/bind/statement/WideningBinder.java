@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
@@ -26,7 +27,7 @@ final class WideningBinder {
   static Statement bind(WidenColumnsContext alter, Binding binding) {
     Statement nothing = new Statement.Nothing("ALTER SOURCE");
     Catalog catalog = binding.catalog();
-    String name = DefinitionBinder.userName(alter.qualifiedName());
+    QualifiedName name = DefinitionBinder.userName(alter.qualifiedName());
     if (alter.exists != null && catalog.find(name).isEmpty()) {
       return nothing;
     }
@@ -34,7 +35,7 @@ final class WideningBinder {
     Statement.ObjectKind.SOURCE.require(relation);
     Relation.Source source = (Relation.Source) relation;
     List<Column> columns = new ArrayList<>(source.columns());
-    alter.newType().forEach(change -> widen(columns, change, name));
+    alter.newType().forEach(change -> widen(columns, change, name.toString()));
     if (columns.equals(source.columns())) {
       return nothing;
     }

@@ -1,0 +1,151 @@
+package io.tidemark.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Subject;
+import io.tidemark.plan.rights.Grantee;
+import io.tidemark.plan.rights.Grants;
+import io.tidemark.runtime.codec.Codec;
+import io.tidemark.runtime.message.MessageCodec;
+import io.tidemark.types.RelationId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the catalog's types make of the texts and records that releases up to 0.5.0 stored. */
+class StoredCatalogTest {
+  private static final RelationId ID = new RelationId(1000);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Source", "Table", "View", "PlainView", "SqlFunction"})
+  void aRelationWithOnlyANameIsInPublicAndBelongsToTheAdministrator(String kind) {
+    for (String name : List.of("orders", "a.b", "tidemark.mine")) {
+      Relation relation = relation(kind, Map.of("name", name));
+
+      assertThat(relation.header())
+          .isEqualTo(new RelationHeader(new QualifiedName("public", name), Principal.BUILT_IN));
+      assertThat(relation.name()).isEqualTo(name);
+      assertThat(read(relation, Relation.class)).isEqualTo(relation);
+    }
+  }
+
+  @Test
+  void aHeaderKeepsItsSchemaAndOwner() {
+    RelationHeader header =
+        new RelationHeader(new QualifiedName("sales", "orders"), new Principal("ann", 7));
+    Relation table = relation("Table", Map.of("name", "t")).withHeader(header);
+
+    assertThat(read(table, Relation.class).header()).isEqualTo(header);
+  }
+
+  @Test
+  void aHeaderWithAFieldOfALaterReleaseIsRefused() {
+    assertThatThrownBy(() -> relation("Table", Map.of("name", Map.of("name", "t", "later", 1))))
+        .hasMessageContaining("later");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "orders, public, orders",
+    "a.b, public, a.b",
+    "public.b, public, public.b",
+    "tidemark.nodes, tidemark, nodes",
+    "pg_catalog.pg_class, pg_catalog, pg_class"
+  })
+  void aStatementsNameIsStoredAsItIsShown(String text, String schema, String name) {
+    assertThat(read(text, QualifiedName.class)).isEqualTo(new QualifiedName(schema, name));
+    assertThat(read(new QualifiedName(schema, name), String.class)).isEqualTo(text);
+  }
+
+  @Test
+  void namesThatAreShownTheSameStayApart() {
+    TreeMap<QualifiedName, RelationId> targets = new TreeMap<>();
+    for (QualifiedName name :
+        List.of(
+            new QualifiedName("a", "b.c"),
+            new QualifiedName("a.b", "c"),
+            new QualifiedName("public", "a.b.c"),
+            new QualifiedName("public", "tidemark.nodes"),
+            new QualifiedName("tidemark", "nodes"))) {
+      targets.put(name, new RelationId(targets.size()));
+    }
+    Statement.Ddl drop =
+        new Statement.Drop(Statement.ObjectKind.TABLE, List.copyOf(targets.keySet()), false, false);
+    Statement.Step step = new Statement.Step(drop, 0, 0, null, targets);
+
+    assertThat(targets).hasSize(5);
+    assertThat(read(step, Statement.Step.class)).isEqualTo(step);
+    assertThat(MessageCodec.decode(MessageCodec.encode(step), List.of(), Statement.Step.class))
+        .isEqualTo(step);
+  }
+
+  @Test
+  void granteesAreReadFromTheirTextsAndWrittenAsThem() {
+    Map<String, List<Integer>> old =
+        Map.of("", List.of(1), "ann", List.of(2), "\0ann", List.of(3), "\0bob", List.of(4));
+    Catalog catalog = read(Map.of("granted", old), Catalog.class);
+    Grants grants = catalog.grants();
+
+    assertThat(grants.byGrantee())
+        .isEqualTo(
+            Map.of(
+                Grants.PUBLIC,
+                List.of(new RelationId(1)),
+                new Grantee.Named("ann"),
+                List.of(new RelationId(2)),
+                new Grantee.InPlaceOfRole("ann"),
+                List.of(new RelationId(3)),
+                new Grantee.InPlaceOfRole("bob"),
+                List.of(new RelationId(4))));
+    assertThat(List.of(1, 2, 3, 4))
+        .filteredOn(id -> grants.allow("ann", new RelationId(id)))
+        .containsExactly(1, 2, 3);
+    assertThat(((Map<?, ?>) read(catalog, Map.class)).get("granted")).isEqualTo(old);
+  }
+
+  @Test
+  void aFootprintIsReadFromItsTextsAndWrittenAsThem() {
+    Map<String, List<String>> old =
+        Map.of(
+            "changed", List.of("backups", "name my table", "relation 1000"),
+            "used", List.of("name tidemark.nodes", "user ann"));
+    Footprint footprint = read(old, Footprint.class);
+
+    assertThat(footprint.changed())
+        .containsExactly(
+            new Subject.AllOf("backups"),
+            new Subject.OfName(QualifiedName.inPublic("my table")),
+            new Subject.OfRelation(ID));
+    assertThat(footprint.used())
+        .containsExactly(
+            new Subject.OfName(new QualifiedName("tidemark", "nodes")), new Subject.OfUser("ann"));
+    assertThat((Object) read(footprint, Map.class)).isEqualTo(old);
+  }
+
+  private static Relation relation(String kind, Map<String, ?> fields) {
+    Map<String, Object> stored = new LinkedHashMap<>(Map.of("@type", kind));
+    stored.put("id", ID);
+    if (kind.equals("View")) {
+      stored.put("plan", Map.of("@type", "Scan"));
+    }
+    stored.putAll(fields);
+    return read(stored, Relation.class);
+  }
+
+  private static <T> T read(Object stored, Class<T> type) {
+    return Codec.decode(Codec.encode(stored), type);
+  }
+}
