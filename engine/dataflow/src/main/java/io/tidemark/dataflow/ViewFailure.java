@@ -9,6 +9,7 @@ import io.tidemark.types.HeapGuard;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import org.jspecify.annotations.Nullable;
 
 /** A failure of one view's operators that no row accounts for. Its epoch cannot commit. */
 public final class ViewFailure extends RuntimeException {
@@ -40,7 +41,12 @@ public final class ViewFailure extends RuntimeException {
   }
 
   private ViewFailure(Culprit culprit, Throwable cause, FailureCause kind) {
-    super(reasonFor(cause), cause);
+    this(culprit, reasonFor(cause), cause, kind);
+  }
+
+  private ViewFailure(
+      Culprit culprit, String reason, @Nullable Throwable cause, FailureCause kind) {
+    super(reason, cause);
     this.kind = kind;
     view = SkippedRows.viewOf(culprit.view).orElse(culprit.view).value();
     operator = view == culprit.view.value() ? culprit.operator : 0;
@@ -65,6 +71,11 @@ public final class ViewFailure extends RuntimeException {
   /** Fails a view whose operators cannot be made. */
   public static ViewFailure uncompiled(RelationId view, Throwable thrown) {
     return new ViewFailure(new Culprit(view, 0), thrown, FailureCause.COMPILATION);
+  }
+
+  /** Fails an upsert source for a {@link FailureCause#KEY_MOVED}. */
+  public static ViewFailure keyMoved(RelationId source, String reason) {
+    return new ViewFailure(new Culprit(source, 0), reason, null, FailureCause.KEY_MOVED);
   }
 
   public FailureCause kind() {

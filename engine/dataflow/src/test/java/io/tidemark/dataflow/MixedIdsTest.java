@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class MixedIdsTest {
   private final Engine engine =
       new Engine(4, 1)
-          .create(Sql.upsertSource("items", "id int PRIMARY KEY, n int"))
+          .create(Sql.upsertSourceByTime("items", "id int PRIMARY KEY, n int"))
           .create("CREATE MATERIALIZED VIEW copy AS SELECT * FROM items");
 
   @Test

@@ -37,7 +37,7 @@ class RepeatedChangesTest {
 
   private final Engine engine =
       new Engine(4, 1)
-          .create(Sql.upsertSource("items", "id int PRIMARY KEY, stock int, body text"))
+          .create(Sql.upsertSourceByTime("items", "id int PRIMARY KEY, stock int, body text"))
           .create("CREATE MATERIALIZED VIEW copy AS SELECT * FROM items");
   private int offset;
 

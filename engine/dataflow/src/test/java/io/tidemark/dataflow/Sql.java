@@ -46,6 +46,11 @@ final class Sql {
     return source(name, columns).replace("'json'", "'json', envelope = 'upsert'");
   }
 
+  /** Its keys may change their partitions. */
+  static String upsertSourceByTime(String name, String columns) {
+    return upsertSource(name, columns).replace("'upsert'", "'upsert', key_order = 'record_time'");
+  }
+
   private static Relation withId(Relation relation, RelationId id) {
     return switch (relation) {
       case Relation.Source s ->

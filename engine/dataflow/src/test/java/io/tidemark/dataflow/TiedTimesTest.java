@@ -25,18 +25,18 @@ class TiedTimesTest {
    */
   @ParameterizedTest
   @CsvSource({
-    "W, T, gone, unknown",
-    "WW, T, gone, unknown",
-    "W, Tt, gone, gone",
-    "W, Tw, 3:3, 3:3",
-    "W, DT, gone, gone",
-    "W, WP, 3:2, 3:2 unknown",
-    "W, PP, 3:1, 3:1",
-    "D, W, 2:2, 2:2",
+    "W, T, unknown",
+    "WW, T, unknown",
+    "W, Tt, gone",
+    "W, Tw, 3:3",
+    "W, DT, gone",
+    "W, WP, 3:2 unknown",
+    "W, PP, 3:1",
+    "D, W, 2:2",
   })
-  void noOrderOfReadingGivesAWrongRow(String before, String after, String up, String down) {
-    assertThat(results(before, 0, after, 1)).containsExactly(up.split(" "));
-    assertThat(results(before, 1, after, 0)).containsExactly(down.split(" "));
+  void noOrderOfReadingGivesAWrongRow(String before, String after, String results) {
+    assertThat(results(before, 0, after, 1)).containsExactly(results.split(" "));
+    assertThat(results(before, 1, after, 0)).containsExactly(results.split(" "));
   }
 
   @ParameterizedTest
@@ -51,8 +51,8 @@ class TiedTimesTest {
     List<String> deleted = List.of(event('D', 1, 0, 1));
     List<String> inserted = List.of(event('W', 2, 0, 2));
     List<String> tombstone = List.of(event('T', 3, 1, 2));
-    assertThat(read(0, List.of(deleted, tombstone, inserted))).isEqualTo("gone");
-    assertThat(read(0, List.of(deleted, inserted, tombstone))).isEqualTo("gone");
+    assertThat(read(0, List.of(deleted, tombstone, inserted))).isEqualTo("unknown");
+    assertThat(read(0, List.of(deleted, inserted, tombstone))).isEqualTo("unknown");
   }
 
   /** Returns the results of all orders of reading, in one epoch and in one for each record. */
@@ -103,7 +103,7 @@ class TiedTimesTest {
   private static String read(int first, List<List<String>> epochs) {
     Engine engine =
         new Engine(1, 1)
-            .create(Sql.upsertSource("items", "id int PRIMARY KEY, stock int, body text"))
+            .create(Sql.upsertSourceByTime("items", "id int PRIMARY KEY, stock int, body text"))
             .create("CREATE MATERIALIZED VIEW copy AS SELECT stock || ':' || body FROM items");
     List<List<String>> all = new ArrayList<>(epochs);
     all.addFirst(List.of(event('W', 0, first, 0)));

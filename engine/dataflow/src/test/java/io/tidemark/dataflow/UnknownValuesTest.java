@@ -22,7 +22,7 @@ class UnknownValuesTest {
 
   private final Engine engine =
       new Engine(4, 1)
-          .create(Sql.upsertSource("items", "id int PRIMARY KEY, stock int, body text"))
+          .create(Sql.upsertSourceByTime("items", "id int PRIMARY KEY, stock int, body text"))
           .create(
               """
               CREATE INDEX by_stock ON items (stock);

@@ -3,19 +3,19 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.plan.state.FailureCause;
+import io.tidemark.types.SqlException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpsertSourceTest {
   private final Engine engine =
       new Engine(4, 1)
-          .create(Sql.upsertSource("prices", "sku text PRIMARY KEY, price numeric"))
+          .create(Sql.upsertSourceByTime("prices", "sku text PRIMARY KEY, price numeric"))
           .create("CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(price) FROM prices");
 
   /** An event is its row, partition, record time, offset and whether it is a tombstone. */
@@ -49,84 +49,10 @@ class UpsertSourceTest {
   }
 
   @Test
-  void aTimeFarAheadDoesNotKeepAKeyFromTheRecordsOfToday() {
+  void recordTimesAreBelievedWhateverTheClustersClockSays() {
     long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
     send("a,1,0," + (now + Duration.ofDays(3650).toMillis()) + ",0,f");
-    assertThat(send("a,2,1,50,0,f").read("prices")).containsExactly("a,1");
-    assertThat(send("a,3,1," + now + ",1,f").read("prices")).containsExactly("a,3");
-    assertThat(send("a,4,0," + (now - 1) + ",1,f").read("total")).containsExactly("1,3");
-
-    send("b,1,1," + (now + Duration.ofHours(2).toMillis()) + ",2,f");
-    send("b,2,0," + now + ",2,f");
-    assertOrderIsUnknown("b");
-  }
-
-  @Test
-  void aRecordThatWasWrittenJustNowTakesItsKeyFromOneThatIsDatedAhead() {
-    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
-    String event = "a,%d,0,%d,%1$d,f,NULL,f,NULL,%d";
-    send("a,1,1," + (now + 60_000) + ",0,f");
-    send(event.formatted(2, now, now - 60_000));
-    assertOrderIsUnknown("a");
-    send(event.formatted(3, now - 60_000, now));
-    assertOrderIsUnknown("a");
-    assertThat(send(event.formatted(4, now, now - 2000)).read("prices")).containsExactly("a,4");
-  }
-
-  /** F is dated a day ahead in one partition, and D deletes in another. A space ends an epoch. */
-  @ParameterizedTest
-  @ValueSource(strings = {"FD", "F D", "D F", "FFD", "D F F"})
-  void inABacklogATimeThatIsAheadDecidesNothing(String epochs) {
-    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
-    AtomicInteger offset = new AtomicInteger();
-    String ahead = "a,1,0," + (now + Duration.ofDays(1).toMillis()) + ",%d,f";
-    String delete = "a,NULL,1," + (now - 600_000) + ",%d,t";
-    for (String epoch : epochs.split(" ", -1)) {
-      send(
-          epoch
-              .chars()
-              .mapToObj(kind -> (kind == 'F' ? ahead : delete).formatted(offset.getAndIncrement()))
-              .toArray(String[]::new));
-    }
-    assertOrderIsUnknown("a");
-    assertThatThrownBy(() -> engine.read("total")).hasMessageContaining("dated ahead");
-
-    send("a,7,1,%d,9,f,NULL,f,NULL,%1$d".formatted(now));
-    assertThat(engine.read("total")).containsExactly("1,7");
-  }
-
-  @Test
-  void aFastClockDoesNoHarmWhereTheOrderIsPlain() {
-    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
-    long ahead = now + 300_000;
-    send("stays,1,0," + ahead + ",0,f", "stays,2,0," + now + ",1,f");
-    send("long ago,1,0," + (now - 3_600_000) + ",2,f", "long ago,2,1," + ahead + ",0,f");
-    send("one clock,1,0," + (ahead - 60_000) + ",3,f", "one clock,2,1," + ahead + ",1,f");
-    send("gone,NULL,0," + now + ",4,t", "gone,NULL,1," + ahead + ",2,t");
-    send("seen,1,0," + now + ",5,f");
-    send("seen,2,1," + ahead + ",3,f,NULL,f,NULL," + now);
-    assertThat(engine.read("prices"))
-        .containsExactlyInAnyOrder("stays,2", "long ago,2", "one clock,2", "seen,2");
-  }
-
-  @Test
-  void aRivalThatIsAheadTooExcusesNoFalseTime() {
-    long now = engine.at(Instant.parse("2027-01-04T22:00:00Z")).now().toEpochMilli();
-    String first = ",1,0," + (now + Duration.ofMinutes(50).toMillis()) + ",0,f";
-    String near = ",2,1," + (now + Duration.ofMinutes(2).toMillis()) + ",0,f";
-    String far = ",2,1," + (now + Duration.ofMinutes(49).toMillis()) + ",0,f";
-    String delete = ",NULL,1," + now + ",1,t";
-    send("a" + first, "a" + near, "a" + delete, "b" + first, "b" + far, "b" + delete);
-    send("c" + first, "d" + near, "d" + delete);
-    send("c" + far, "c" + delete, "d" + first);
-    assertOrderIsUnknown("a");
-    assertOrderIsUnknown("b");
-    assertOrderIsUnknown("c");
-    assertOrderIsUnknown("d");
-  }
-
-  private void assertOrderIsUnknown(String key) {
-    assertThatThrownBy(() -> engine.lookUp("prices", key)).hasMessageContaining("dated ahead");
+    assertThat(send("a,2,1," + now + ",0,f").read("prices")).containsExactly("a,1");
   }
 
   @Test
@@ -144,48 +70,106 @@ class UpsertSourceTest {
     assertThat(send("b,3,0,1,3,f").storedRows()).isEqualTo(oneKey + 1);
   }
 
+  /** A key may be unknown only while it is tied, and must be if the tied records differ. */
   @Test
-  void howPartitionsInterleaveAndWhereEpochsEndDoesNotMatter() {
+  void howPartitionsInterleaveAndWhereEpochsEndGivesNoWrongRow() {
     Random random = new Random(1);
-    Map<String, Event> latestInTime = new TreeMap<>();
-    Map<List<Object>, Event> lastInPartition = new HashMap<>();
+    Map<String, Map<Integer, Event>> lastInPartition = new TreeMap<>();
     List<String> epoch = new ArrayList<>();
+    int knownTies = 0;
     for (int offset = 0; offset < 3000; offset++) {
-      Event event =
-          new Event(
-              "k" + (offset / 10 + random.nextInt(5)),
-              random.nextInt(3),
-              random.nextInt(6),
-              offset,
-              random.nextInt(3) == 0);
-      latestInTime.merge(
-          event.key(),
-          event,
-          BinaryOperator.maxBy(
-              Comparator.comparingInt(Event::time).thenComparingInt(Event::partition)));
-      lastInPartition.put(List.of(event.key(), event.partition()), event);
+      String key = "k" + (offset / 10 + random.nextInt(5));
+      Map<Integer, Event> last = lastInPartition.computeIfAbsent(key, _ -> new HashMap<>());
+      int partition = random.nextInt(3);
+      int time = (last.containsKey(partition) ? last.get(partition).time : 0) + random.nextInt(3);
+      Event event = new Event(key, random.nextInt(3), partition, time, offset);
+      last.put(partition, event);
       epoch.add(event.toString());
       if (random.nextInt(20) == 0) {
         Collections.shuffle(epoch, random);
-        assertThat(send(epoch.toArray(String[]::new)).read("prices"))
-            .containsExactlyInAnyOrderElementsOf(
-                latestInTime.values().stream()
-                    .map(top -> lastInPartition.get(List.of(top.key(), top.partition())))
-                    .filter(last -> !last.tombstone())
-                    .map(last -> last.key() + "," + last.offset())
-                    .toList());
+        send(epoch.toArray(String[]::new));
         epoch.clear();
+        for (Map<Integer, Event> events : lastInPartition.values()) {
+          knownTies += checkKey(events.values()) ? 1 : 0;
+        }
       }
+    }
+    assertThat(knownTies).isPositive();
+  }
+
+  /** Takes a key's last record in each partition, and returns whether it is tied and known. */
+  private boolean checkKey(Collection<Event> events) {
+    int time = events.stream().mapToInt(Event::time).max().orElseThrow();
+    List<Event> latest = events.stream().filter(event -> event.time == time).toList();
+    try {
+      List<String> rows = engine.lookUp("prices", latest.getFirst().key);
+      assertThat(latest).allSatisfy(event -> assertThat(rows).isEqualTo(event.rows()));
+      return latest.size() > 1;
+    } catch (SqlException e) {
+      assertThat(e).hasMessageContaining("one millisecond");
+      assertThat(latest).hasSizeGreaterThan(1);
+      return false;
     }
   }
 
-  /** Its price is its offset. */
-  private record Event(String key, int partition, int time, int offset, boolean tombstone) {
+  /** One without a price is a tombstone. */
+  private record Event(String key, int price, int partition, int time, int offset) {
+    List<String> rows() {
+      return price == 0 ? List.of() : List.of(key + "," + price);
+    }
+
     @Override
     public String toString() {
-      return "%s,%d,%d,%d,%d,%s"
-          .formatted(key, offset, partition, time, offset, tombstone ? "t" : "f");
+      return "%s,%d,%d,%d,%d,%b".formatted(key, price, partition, time, offset, price == 0);
     }
+  }
+
+  @Test
+  void aTieLeavesTheRowUnknownUnlessBothAreEqual() {
+    send("same,1,0,5,0,f", "gone,NULL,0,5,1,t", "other,1,0,5,2,f", "deleted,1,1,5,0,f");
+    send("same,1,1,5,1,f", "gone,NULL,1,5,2,t", "other,2,1,5,3,f", "deleted,NULL,0,5,3,t");
+    assertThat(engine.lookUp("prices", "same")).containsExactly("same,1");
+    assertThat(engine.lookUp("prices", "gone")).isEmpty();
+    assertIsTied("other", "deleted");
+
+    // The other partition's record may be later than these too, whatever their own times.
+    engine.restart();
+    send("same,2,1,4,4,f", "gone,2,1,5,5,f", "other,3,1,5,6,f");
+    assertIsTied("same", "gone", "other");
+
+    send("same,3,0,6,4,f", "gone,NULL,0,6,5,t", "other,4,1,6,7,f", "deleted,NULL,2,6,0,t");
+    assertThat(send("other,5,1,6,8,f").read("total")).containsExactly("2,8");
+  }
+
+  private void assertIsTied(String... keys) {
+    for (String key : keys) {
+      assertThatThrownBy(() -> engine.lookUp("prices", key))
+          .hasMessageContaining("one millisecond");
+    }
+  }
+
+  /** Each is a row, a tombstone or a rejected record. A space ends an epoch. */
+  @ParameterizedTest
+  @ValueSource(strings = {"RR", "R R", "RT", "R T", "T R", "T T", "R X", "X R"})
+  void withoutTheOptionAKeyInASecondPartitionFailsItsEpoch(String epochs) {
+    Engine strict =
+        new Engine(4, 1)
+            .create(Sql.upsertSource("\"order\"", "sku text PRIMARY KEY, price numeric"))
+            .create("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM \"order\"");
+    int partition = 0;
+    for (char kind : epochs.toCharArray()) {
+      if (kind == ' ') {
+        strict.commit();
+      } else {
+        String event = "a,1,%d,%1$d,7,%b,NULL,%b".formatted(partition++, kind == 'T', kind == 'X');
+        strict.send(strict.relation("order"), List.of(Rows.parse(event)));
+      }
+    }
+    assertThatThrownBy(strict::commit)
+        .isInstanceOfSatisfying(
+            ViewFailure.class, e -> assertThat(e.kind()).isEqualTo(FailureCause.KEY_MOVED))
+        .hasMessageEndingWith(
+            "ALTER SOURCE \"order\" SET (key_order = 'record_time'); ALTER SOURCE \"order\" RESUME");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidemark.coordinator.pacing;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.BlockedInputs;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.source.SourceFailure;
@@ -22,7 +23,8 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +62,14 @@ public final class ViewFailures {
         || relation == null
         || id.value() < Catalog.FIRST_USER_ID) {
       return Optional.empty();
+    }
+    if (report.cause() == FailureCause.KEY_MOVED) {
+      // The epoch may have been planned before an ALTER that allows this.
+      return KeyOrder.isByRecordTime((Relation.Source) relation)
+          ? Optional.empty()
+          : Optional.of(
+              new CommitLogRecord.StopSource(
+                  id, new SourceFailure(SourceFailure.Kind.KEY_MOVED, report.reason())));
     }
     if (slowed.put(id, nowNanos) == null) {
       LOG.warn("Slowing {} down, because it has failed: {}", relation.name(), report.reason());
@@ -112,11 +122,19 @@ public final class ViewFailures {
   public ThrottledViews caution(
       Catalog catalog,
       List<ViewError> errors,
-      Predicate<RelationId> isStopped,
+      Function<RelationId, @Nullable SourceFailure> stops,
       List<RelationId> overQuota,
       long nowNanos) {
     ThrottledViews resuming = ThrottledViews.NONE.resumingInTurn(catalog, errors);
-    if (slowed.isEmpty()) {
+    // A key in a second partition may wait in the source's queue, and would fail each epoch.
+    SortedSet<RelationId> halted = new TreeSet<>();
+    for (ViewError error : errors) {
+      SourceFailure stop = error.passes() ? stops.apply(error.view()) : null;
+      if (stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED) {
+        halted.add(error.view());
+      }
+    }
+    if (slowed.isEmpty() && halted.isEmpty()) {
       return resuming;
     }
     slowed.keySet().removeIf(id -> catalog.find(id).isEmpty());
@@ -128,8 +146,8 @@ public final class ViewFailures {
     stoppedSources.retainAll(slowed.keySet());
     blocked.retain(slowed.keySet());
     List<ViewError> blocks = blocked.errors(catalog, errors, overQuota, nowNanos);
-    SortedSet<RelationId> halted = new TreeSet<>(new BlockedInputs(catalog, blocks).all());
-    stoppedSources.stream().filter(isStopped).forEach(halted::add);
+    halted.addAll(new BlockedInputs(catalog, blocks).all());
+    stoppedSources.stream().filter(id -> stops.apply(id) != null).forEach(halted::add);
     blocks.stream().filter(ViewError::blocks).map(ViewError::view).forEach(halted::add);
     return new ThrottledViews(
         List.copyOf(slowed.keySet()),

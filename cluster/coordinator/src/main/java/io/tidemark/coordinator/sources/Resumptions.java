@@ -4,6 +4,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
@@ -158,8 +159,7 @@ public final class Resumptions {
       return reject(source, resume.reject());
     }
     SourceProgress progress = state.history().latest().sources().get(source.id());
-    if (!resume.skipsGaps() && missesRecords(state.failureOf(source.id()))) {
-      // A longer retention would let the trial pass, but brings no delete back.
+    if (outlastsTrial(state.failureOf(source.id()), resume, source)) {
       return new Refuse(
           "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
     }
@@ -201,6 +201,17 @@ public final class Resumptions {
               .formatted(source.name(), gone));
     }
     return stopped == null ? GO_ON : tryReading(resume, source, progress, found, stopped.event());
+  }
+
+  /**
+   * Returns whether a stop still holds, although a trial may pass. A longer retention brings no
+   * delete back, and a reader does not know the keys' partitions.
+   */
+  private static boolean outlastsTrial(
+      @Nullable SourceFailure stop, Statement.PauseSource resume, Relation.Source source) {
+    return stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED
+        ? !KeyOrder.isByRecordTime(source)
+        : !resume.skipsGaps() && missesRecords(stop);
   }
 
   /** Makes no trial, which bad events in two partitions would each fail for the other. */

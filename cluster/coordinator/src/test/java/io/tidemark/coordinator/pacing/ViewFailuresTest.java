@@ -7,6 +7,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.ToCoordinator;
@@ -54,12 +55,22 @@ class ViewFailuresTest {
 
   private List<RelationId> haltedAfter(long millis) {
     nanos += Duration.ofMillis(millis).toNanos();
-    return failures.caution(catalog, List.of(), _ -> false, List.of(), nanos).halted();
+    return failures.caution(catalog, List.of(), _ -> null, List.of(), nanos).halted();
   }
 
   private List<RelationId> slowedAfter(int seconds, ViewError... errors) {
     nanos += Duration.ofSeconds(seconds).toNanos();
-    return failures.caution(catalog, List.of(errors), _ -> false, List.of(), nanos).slowed();
+    return failures.caution(catalog, List.of(errors), _ -> null, List.of(), nanos).slowed();
+  }
+
+  @Test
+  void aSourceThatStopsAtAMovedKeyLeavesItsQueueAlone() {
+    SourceFailure stop = new SourceFailure(SourceFailure.Kind.KEY_MOVED, "it has moved");
+    List<ViewError> queued = List.of(ViewError.bursts(VIEW, 1));
+    assertThat(failures.caution(catalog, queued, _ -> stop, List.of(), 0).halted())
+        .containsExactly(VIEW);
+    assertThat(failures.caution(catalog, List.of(), _ -> stop, List.of(), 0).halted()).isEmpty();
+    assertThat(failures.caution(catalog, queued, _ -> null, List.of(), 0).halted()).isEmpty();
   }
 
   @Test

@@ -31,8 +31,7 @@ public final class PartitionBuffer {
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
-  private record Held(
-      DefaultRecordBatch batch, int mark, long freedBytes, long writtenAfterMillis) {}
+  private record Held(DefaultRecordBatch batch, int mark, long freedBytes) {}
 
   /** A fetch that waits for the markers of its transactions, or the transactions of its fences. */
   private record Unsettled(FetchedBatches fetched, Moment asked, boolean first) {}
@@ -107,9 +106,6 @@ public final class PartitionBuffer {
   private long fetchOffset;
   private long stableEnd = NO_ANSWER;
   private @Nullable Moment deletesKnown;
-
-  /** When the log last had nothing from the fetch offset on, or 0. */
-  private long endSeenMillis;
 
   private int deliveredMark = SourceReader.NO_MARK;
 
@@ -311,9 +307,8 @@ public final class PartitionBuffer {
     int count = fetched.committed().size();
     for (int i = 0; i < count; i++) {
       long freedBytes = i == count - 1 ? fetched.heapBytes() : 0;
-      batches.add(new Held(fetched.committed().get(i), marks[i], freedBytes, endSeenMillis));
+      batches.add(new Held(fetched.committed().get(i), marks[i], freedBytes));
     }
-    endSeenMillis = isCaughtUp() ? waited.asked.wallMillis() : endSeenMillis;
     deletesKnown = waited.first || isCaughtUp() ? waited.asked : deletesKnown;
   }
 
@@ -324,8 +319,7 @@ public final class PartitionBuffer {
       passGap();
       return null;
     }
-    return new Slicer.Order(
-        this, first.batch, resting, position, limit, horizonMillis, first.writtenAfterMillis);
+    return new Slicer.Order(this, first.batch, resting, position, limit, horizonMillis);
   }
 
   /** Moves past a slice that was cut by the order. */
@@ -363,7 +357,6 @@ public final class PartitionBuffer {
     free(heldBytes);
     batches.clear();
     deletesKnown = fetchOffset == position ? deletesKnown : null;
-    endSeenMillis = fetchOffset == position ? endSeenMillis : 0;
     unsettled = null;
     fences.beginAt(deliveredMark);
     if (fetchOffset != position) {

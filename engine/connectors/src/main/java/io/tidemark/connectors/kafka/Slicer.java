@@ -53,7 +53,6 @@ public final class Slicer {
    *
    * @param position records before it are passed over
    * @param resting the batch as the last slice left it, if there was one
-   * @param writtenAfterMillis when the log was last seen to end before the batch, or 0
    */
   public record Order(
       PartitionBuffer partition,
@@ -61,8 +60,7 @@ public final class Slicer {
       @Nullable OpenBatch resting,
       long position,
       long limit,
-      long horizonMillis,
-      long writtenAfterMillis) {}
+      long horizonMillis) {}
 
   // What the last cut gave.
   End end = End.BATCH;
@@ -159,7 +157,6 @@ public final class Slicer {
   /** Adds the last slice's records to the decoder's rows. */
   public void decode(Order order, LogHoles holes, SourceReader.Sink sink) throws UnreadableLog {
     int partition = order.partition().index;
-    record.writtenAfterMillis = order.writtenAfterMillis();
     if (oversizedBytes > 0) {
       sink.rejected(partition, lastOffset, whyOversized(oversizedBytes), new byte[0]);
       if (oversizedKey != null) {

@@ -116,7 +116,6 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
     rewritten.timeMillis = record.timeMillis;
     rewritten.wasCounted = record.wasCounted;
     rewritten.wholeSinceMillis = record.wholeSinceMillis;
-    rewritten.writtenAfterMillis = record.writtenAfterMillis;
     return rewritten;
   }
 

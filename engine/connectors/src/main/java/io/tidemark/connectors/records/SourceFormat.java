@@ -29,6 +29,7 @@ import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.FormerLengths;
+import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.DecodingNotes;
 import io.tidemark.plan.source.UnfilledColumn;
@@ -129,6 +130,10 @@ public final class SourceFormat {
     // truncated rows then stay.
     // Turn it on if they are meant to. See journal/wrapped-events.md.
     stopsAtTruncate = debezium && options.choice("on_truncate", "stop", "ignore").equals("stop");
+    if (!primaryKey.isEmpty()) {
+      // The dataflow acts on it.
+      var _ = options.choice(KeyOrder.OPTION, KeyOrder.OFFSET, KeyOrder.RECORD_TIME);
+    }
     Map<String, String> defaults = new HashMap<>();
     for (ColumnDefault each : source.defaults()) {
       if (each.value() instanceof Expr.Literal(String text, _) && text != null) {

@@ -211,7 +211,7 @@ final class UpsertDecoder implements RecordDecoder {
     addNumber(Upserts.OFFSET, record.offset);
     addNumber(Upserts.TOMBSTONE, deletes ? 1 : 0);
     addNumber(Upserts.UNREAD, unread ? 1 : 0);
-    addNumber(Upserts.WRITTEN_AFTER_MILLIS, record.writtenAfterMillis);
+    addNumber(Upserts.UNUSED, 0);
     if (deletes || values.leftOut().isEmpty()) {
       positions[Upserts.LEFT_OUT].addNull();
       addNumber(Upserts.WHOLE_SINCE_MILLIS, record.wholeSinceMillis);

@@ -78,17 +78,6 @@ class PartitionBufferTest {
   }
 
   @Test
-  void aBatchIsKnownToBeNewOnlyIfTheLogWasSeenToEndBeforeIt() throws UnreadableLog {
-    FetchedBatches none = FetchedBatches.of(new PartitionData().setRecords(MemoryRecords.EMPTY), 0);
-    partition.append(none, 0, 0, new Moment(0, 1000), false);
-    partition.append(none, 1, 1, new Moment(0, 2000), false);
-    fetch(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])), 1);
-    assertThat(partition.nextOrder(SourceReader.UNLIMITED))
-        .extracting(Slicer.Order::writtenAfterMillis)
-        .isEqualTo(1000L);
-  }
-
-  @Test
   void aProducerMayAbortItsNextTransaction() throws UnreadableLog {
     fetch(event(0), 4);
     partition.searched(marker(1, ControlRecordType.COMMIT).batches(), 4);

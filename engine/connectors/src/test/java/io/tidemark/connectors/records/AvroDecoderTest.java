@@ -239,7 +239,7 @@ class AvroDecoderTest {
     for (long position = 0; position <= batch.lastOffset(); position += slicer.count) {
       Slicer.Order order =
           new Slicer.Order(
-              partition, batch, slicer.resting, position, Long.MAX_VALUE, Long.MAX_VALUE, 0);
+              partition, batch, slicer.resting, position, Long.MAX_VALUE, Long.MAX_VALUE);
       Received sink = new Received(TYPES);
       slicer.positions.begin(sink);
       slicer.cut(order, 1, Integer.MAX_VALUE);

@@ -225,7 +225,7 @@ class ProtobufDecoderTest {
     for (long position = 0; position < records.length; position += slicer.count) {
       var order =
           new Slicer.Order(
-              partition, batch, slicer.resting, position, Long.MAX_VALUE, Long.MAX_VALUE, 0);
+              partition, batch, slicer.resting, position, Long.MAX_VALUE, Long.MAX_VALUE);
       slicer.positions.begin(sink);
       slicer.cut(order, 300, Integer.MAX_VALUE);
       slicer.decode(order, LogHoles.NONE, sink);

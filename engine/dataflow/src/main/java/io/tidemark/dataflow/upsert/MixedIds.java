@@ -68,11 +68,11 @@ final class MixedIds {
   }
 
   /** Returns the type that each key has in its stored note and those of a batch's rows. */
-  static IdType[] typesOf(BytesVector storedNotes, BytesVector notes, int[] keys) {
+  static IdType[] typesOf(BytesVector storedNotes, UpsertEvents events) {
     IdType[] types = new IdType[storedNotes.size];
     Arrays.setAll(types, key -> RecordNote.idTypeOf(storedNotes, key));
-    for (int row = 0; row < notes.size; row++) {
-      types[keys[row]] = types[keys[row]].and(RecordNote.idTypeOf(notes, row));
+    for (int row = 0; row < events.size(); row++) {
+      types[events.key(row)] = types[events.key(row)].and(events.idType(row));
     }
     return types;
   }

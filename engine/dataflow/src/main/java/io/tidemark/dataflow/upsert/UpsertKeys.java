@@ -61,7 +61,7 @@ public final class UpsertKeys {
       int row = index;
       Flaw flaw = Flaw.after(values, row, format.endOf(row));
       if (flaw == null || flaw.exists()) {
-        int partition = (int) partitions[row];
+        int partition = StoredUpserts.decodePartition(partitions[row]);
         long print =
             KeyPrints.of(keys, row, partition, StoredNotes.read(values, row, format.endOf(row)));
         listener.row(

@@ -27,8 +27,8 @@ public final class Upserts {
   /** The log may have lost the successor of a record from before this time. */
   public static final int WHOLE_SINCE_MILLIS = 6;
 
-  /** A wall time of the reader's at which the record was not in the log yet, or 0. */
-  public static final int WRITTEN_AFTER_MILLIS = 7;
+  /** Is always 0. The events that earlier releases have left in a queue have a column here. */
+  public static final int UNUSED = 7;
 
   /**
    * The encoded {@link io.tidemark.plan.source.RecordNote}. NULL if an earlier release read the

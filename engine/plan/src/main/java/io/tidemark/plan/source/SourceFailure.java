@@ -24,7 +24,9 @@ public record SourceFailure(Kind kind, String message, @Nullable EventOffset eve
     /** Compaction has removed events that only a new view needs. */
     HISTORY_GONE,
     /** The log has lost records that were read, and others may have taken their offsets. */
-    TRUNCATED
+    TRUNCATED,
+    /** A key lies in two partitions, so the source goes on only by another {@code key_order}. */
+    KEY_MOVED
   }
 
   public SourceFailure(Kind kind, String message) {

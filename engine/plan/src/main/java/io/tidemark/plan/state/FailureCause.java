@@ -6,5 +6,7 @@ public enum FailureCause {
   MEMORY,
   /** A worker cannot make its operators, so it cannot run at all. */
   COMPILATION,
+  /** An upsert source has met a key in a second partition, which its {@code key_order} forbids. */
+  KEY_MOVED,
   OTHER
 }

@@ -2,7 +2,6 @@ package io.tidemark.sql.bind;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
-import io.tidemark.expression.function.text.Quoting;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -15,6 +14,7 @@ import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.TypeNames;
 import io.tidemark.types.WireType;
+import io.tidemark.types.text.Identifiers;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -153,6 +153,6 @@ final class Descriptions {
   }
 
   private static String quoted(String name) {
-    return Quoting.name(name);
+    return Identifiers.quoted(name);
   }
 }

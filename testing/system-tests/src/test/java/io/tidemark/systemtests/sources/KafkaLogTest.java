@@ -476,6 +476,7 @@ class KafkaLogTest extends TwoBrokers {
   @Test
   void aViewDoesNotMoveToASourceThatHasMissedADeleteInAnotherPartition() throws Exception {
     readTwoKeys("spread", 3_600_000);
+    site.run("ALTER SOURCE spread SET (key_order = 'record_time')");
     var grown = NewPartitions.increaseTo(2, List.of(List.of(1)));
     site.admin.createPartitions(Map.of("spread", grown)).all().get();
     try (var producer = site.producer(Map.of())) {

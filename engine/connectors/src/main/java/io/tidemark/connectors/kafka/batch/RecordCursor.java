@@ -35,9 +35,6 @@ public final class RecordCursor {
   /** See {@link io.tidemark.plan.catalog.Upserts#WHOLE_SINCE_MILLIS}. */
   public long wholeSinceMillis = Long.MIN_VALUE;
 
-  /** See {@link io.tidemark.plan.catalog.Upserts#WRITTEN_AFTER_MILLIS}. */
-  public long writtenAfterMillis;
-
   /** The record in the log, if this is a rewritten copy of it. */
   public @Nullable RecordCursor original;
 

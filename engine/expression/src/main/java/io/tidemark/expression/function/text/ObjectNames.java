@@ -4,6 +4,7 @@ import static io.tidemark.types.SqlType.TEXT;
 
 import io.tidemark.expression.function.kernel.FunctionRegistry;
 import io.tidemark.types.TypeNames;
+import io.tidemark.types.text.Identifiers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +40,7 @@ public final class ObjectNames {
         return null;
       }
       parts.add(
-          Quoting.name(
+          Identifiers.quoted(
               part.group(1) == null ? lower(part.group(2)) : part.group(1).replace("\"\"", "\"")));
     }
     if (parts.size() == MAX_PARTS && parts.getFirst().equals("tidemark")) {

@@ -10,37 +10,15 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Identifiers;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that write and read names and constants as SQL has them. */
 public final class Quoting {
-  /** PostgreSQL's keywords, but for those that can be any kind of name. */
-  private static final Set<String> KEYWORDS =
-      Set.of(
-          """
-          all analyse analyze and any array as asc asymmetric authorization between bigint binary
-          bit boolean both case cast char character check coalesce collate collation column
-          concurrently constraint create cross current_catalog current_date current_role
-          current_schema current_time current_timestamp current_user dec decimal default
-          deferrable desc distinct do else end except exists extract false fetch float for foreign
-          freeze from full grant greatest group grouping having ilike in initially inner inout int
-          integer intersect interval into is isnull join lateral leading least left like limit
-          localtime localtimestamp national natural nchar none normalize not notnull null nullif
-          numeric offset on only or order out outer overlaps overlay placing position precision
-          primary real references returning right row select session_user setof similar smallint
-          some substring symmetric table tablesample then time timestamp to trailing treat trim
-          true union unique user using values varchar variadic verbose when where window with
-          xmlattributes xmlconcat xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi
-          xmlroot xmlserialize xmltable\
-          """
-              .split("\\s+"));
-
-  private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
   private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
   private static final Pattern NAME =
       Pattern.compile(
@@ -49,7 +27,7 @@ public final class Quoting {
   private Quoting() {}
 
   public static void register(FunctionRegistry registry) {
-    registry.add("quote_ident", List.of(TEXT), TEXT, a -> name(a.text(0)));
+    registry.add("quote_ident", List.of(TEXT), TEXT, a -> Identifiers.quoted(a.text(0)));
     registry.add("parse_ident", List.of(TEXT), SqlType.arrayOf(TEXT), a -> parts(a, true));
     registry.add(
         "parse_ident",
@@ -62,13 +40,6 @@ public final class Quoting {
     registry.addGeneric(
         "quote_nullable", types -> types.size() == 1 ? literal.seeingNulls() : null);
     registry.addGeneric("format", TextFormatter::resolve);
-  }
-
-  /** Returns a name, in quotes if it needs them. */
-  public static String name(String name) {
-    return PLAIN_NAME.matcher(name).matches() && !KEYWORDS.contains(name)
-        ? name
-        : '"' + name.replace("\"", "\"\"") + '"';
   }
 
   static String literal(@Nullable String value) {

@@ -10,6 +10,7 @@ import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Identifiers;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,7 +120,7 @@ final class TextFormatter implements Arguments.Formula {
     if (type == 'L') {
       return Quoting.literal(value);
     } else if (value != null) {
-      return type == 'I' ? Quoting.name(value) : value;
+      return type == 'I' ? Identifiers.quoted(value) : value;
     } else if (type == 'I') {
       throw new SqlException(
           SqlState.NULL_VALUE_NOT_ALLOWED, "null values cannot be formatted as an SQL identifier");
