@@ -169,10 +169,10 @@ final class JoinPlanner {
     Expr condition = join.condition();
     return new Rel.Join(
         join.kind(),
-        join.right(),
-        join.left(),
-        join.rightKeys(),
-        join.leftKeys(),
+        /* left= */ join.right(),
+        /* right= */ join.left(),
+        /* leftKeys= */ join.rightKeys(),
+        /* rightKeys= */ join.leftKeys(),
         join.nullsMatch(),
         condition == null ? null : condition.substitute(columnsInMirror(join)));
   }
