@@ -4,7 +4,7 @@ import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogRewrite;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -57,7 +57,10 @@ public record RestorePoint(
     public Relation relation(Relation relation) {
       return switch (relation) {
         case Relation.View view ->
-            view.isSink() ? view.withOptions(Sink.of(view).restored().options()) : view;
+            switch (view.purpose()) {
+              case ViewPurpose.Sending sending -> view.withPurpose(sending.restored());
+              case ViewPurpose.Materialized _, ViewPurpose.Index _ -> view;
+            };
         // Reading a topic leaves it as it is.
         case Relation.Source source -> source;
         case Relation.Table _, Relation.PlainView _, Relation.SqlFunction _, Relation.Virtual _ ->

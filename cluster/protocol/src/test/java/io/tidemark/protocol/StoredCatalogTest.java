@@ -3,6 +3,7 @@ package io.tidemark.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Footprint;
 import io.tidemark.plan.catalog.Principal;
@@ -11,6 +12,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Subject;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.runtime.codec.Codec;
@@ -135,11 +137,46 @@ class StoredCatalogTest {
     assertThat((Object) read(footprint, Map.class)).isEqualTo(old);
   }
 
+  @Test
+  void aViewWithAKeyIsAnIndex() {
+    List<SortKey> key = List.of(new SortKey(1, true, false));
+
+    assertThat(view(key, Map.of()).purpose()).isEqualTo(new ViewPurpose.Index(key));
+    assertThat(view(List.of(), Map.of("priority", "critical")).purpose())
+        .isEqualTo(ViewPurpose.MATERIALIZED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", , NONE, 0",
+    ", 3, NONE, 3",
+    "after running, 2, AFTER_RUNNING, 2",
+    "true, , MAYBE_SINCE_RESTORE, 0"
+  })
+  void aViewWithAConnectorIsASinkWhoseOptionsHeldItsState(
+      String paused, String resumes, ViewPurpose.Pause pause, long count) {
+    Map<String, String> written = Map.of("connector", "kafka", "topic", "out");
+    Map<String, String> options = new TreeMap<>(written);
+    options.compute("paused", (_, _) -> paused);
+    options.compute("resumes", (_, _) -> resumes);
+    Relation.View sink = view(List.of(), options);
+
+    assertThat(sink.purpose()).isEqualTo(new ViewPurpose.Sending(pause, count));
+    assertThat(sink.options()).isEqualTo(written);
+    assertThat(read(sink, Relation.class)).isEqualTo(sink);
+  }
+
+  private static Relation.View view(List<SortKey> indexKey, Map<String, String> options) {
+    return (Relation.View)
+        relation("View", Map.of("name", "v", "indexKey", indexKey, "options", options));
+  }
+
   private static Relation relation(String kind, Map<String, ?> fields) {
     Map<String, Object> stored = new LinkedHashMap<>(Map.of("@type", kind));
     stored.put("id", ID);
     if (kind.equals("View")) {
       stored.put("plan", Map.of("@type", "Scan"));
+      stored.put("indexKey", List.of());
     }
     stored.putAll(fields);
     return read(stored, Relation.class);

@@ -64,7 +64,7 @@ final class DefinitionRows {
   }
 
   private static @Nullable String timeZone(Relation relation) {
-    return relation instanceof Relation.View view && !view.isIndex() && !view.isSink()
+    return relation instanceof Relation.View view && view.isMaterialized()
         ? view.definition().timeZone()
         : null;
   }

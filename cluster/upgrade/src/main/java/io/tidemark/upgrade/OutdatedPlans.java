@@ -39,7 +39,7 @@ final class OutdatedPlans {
   }
 
   Optional<Defect> in(Relation.View view, ViewGraphs graphs) {
-    if (view.isIndex() || view.isSink()) {
+    if (!view.isMaterialized()) {
       return Optional.empty();
     }
     Catalog catalog = afterBuildOf(view).orElse(stored);

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.RelationHeader;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -110,18 +108,7 @@ class BurstsTest {
         .containsExactly("1", "2", "3");
 
     Relation.View fixed = (Relation.View) engine.relation("v");
-    Relation.View released =
-        new Relation.View(
-            fixed.id(),
-            RelationHeader.inPublic("v"),
-            fixed.columns(),
-            fixed.definition(),
-            fixed.plan(),
-            fixed.options(),
-            List.of(),
-            false,
-            Map.of(),
-            0);
+    Relation.View released = fixed.inheriting(fixed.plan(), 0, null);
     engine.adopt(engine.catalog().updating(released)).step();
     assertThatThrownBy(() -> engine.read("v")).hasMessageContaining("CREATE OR REPLACE is needed");
   }

@@ -3,13 +3,11 @@ package io.tidemark.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.RelationHeader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,21 +27,7 @@ class ExtremesTest {
             .create(
                 "CREATE MATERIALIZED VIEW v AS SELECT k, min(v), max(v), min(note) AS first FROM t GROUP BY k");
     Relation.View made = (Relation.View) engine.relation("v");
-    engine.adopt(
-        engine
-            .catalog()
-            .updating(
-                new Relation.View(
-                    made.id(),
-                    RelationHeader.inPublic("v"),
-                    made.columns(),
-                    made.definition(),
-                    made.plan(),
-                    made.options(),
-                    List.of(),
-                    false,
-                    Map.of(),
-                    layoutVersion)));
+    engine.adopt(engine.catalog().updating(made.inheriting(made.plan(), layoutVersion, null)));
     Relation table = engine.relation("t");
     for (int epoch = 60; epoch >= 0; epoch--) {
       List<List<String>> rows = new ArrayList<>(engine.contents(table.id()));

@@ -8,7 +8,6 @@ import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.RelationHeader;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -348,19 +347,7 @@ class ViewsTest {
             engine.catalog(),
             "CREATE MATERIALIZED VIEW old AS SELECT payload FROM tidemark.rejected_events");
     Relation.View view = (Relation.View) catalog.find("old").orElseThrow();
-    engine.adopt(
-        catalog.updating(
-            new Relation.View(
-                view.id(),
-                RelationHeader.inPublic(view.name()),
-                view.columns(),
-                view.definition(),
-                view.plan(),
-                view.options(),
-                view.indexKey(),
-                false,
-                view.starts(),
-                0)));
+    engine.adopt(catalog.updating(view.inheriting(view.plan(), 0, null)));
     engine.insert("tidemark.rejections", "noisy,0,1,bad,secret").commit();
     assertThat(engine.read("old")).containsExactly("secret");
     engine.drop("noisy").commit();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
@@ -75,7 +76,8 @@ class ReplaceTest {
     run("create or replace materialized view v as select b from t");
 
     Relation.View index = (Relation.View) database.relation("v_b_idx1");
-    assertThat(index.indexKey()).containsExactly(new SortKey(0, true, true));
+    assertThat(index.purpose())
+        .isEqualTo(new ViewPurpose.Index(List.of(new SortKey(0, true, true))));
     assertThat(index.reads()).containsExactly(database.relation("v").id());
     assertThat(error("table v_b_idx1").state()).isEqualTo(SqlState.WRONG_OBJECT_TYPE);
   }

@@ -90,10 +90,7 @@ final class OutputStarts {
   }
 
   Optional<Sink> resumedSink(RelationId id) {
-    return catalog
-        .find(id)
-        .filter(_ -> resumedSinks.contains(id))
-        .map(view -> Sink.of((Relation.View) view));
+    return catalog.find(id).filter(_ -> resumedSinks.contains(id)).map(view -> Sink.of(view));
   }
 
   List<BackupDefinition> backups() {

@@ -209,8 +209,7 @@ public final class SinkSupervisor {
     Set<RelationId> origins = kept.stream().map(SinkProgress::origin).collect(Collectors.toSet());
     for (SinkProgress progress : history.latest().sinks()) {
       if (!origins.contains(progress.origin())) {
-        Sink sink =
-            Sink.of((Relation.View) history.catalogOf(history.latest()).get(progress.version()));
+        Sink sink = Sink.of(history.catalogOf(history.latest()).get(progress.version()));
         dropped
             .computeIfAbsent(sink.identitySuffix(), _ -> new ArrayList<>())
             .add(
@@ -304,7 +303,7 @@ public final class SinkSupervisor {
   private boolean hasGrowingBacklog(SinkProgress progress, Catalog catalog) {
     return !progress.hasLostChanges()
         && backlogBytes(progress) > 0
-        && (Sink.of((Relation.View) catalog.get(progress.version())).isPaused()
+        && (Sink.of(catalog.get(progress.version())).isPaused()
             || progress.stop() != null
             || errorOf(progress).isPresent()
             || backlogBytes(progress) > workers.worstStrain().freeDiskBytes());
@@ -321,7 +320,7 @@ public final class SinkSupervisor {
   }
 
   private SinkReport report(SinkProgress progress, Catalog catalog, CommittedEpoch latest) {
-    Sink sink = Sink.of((Relation.View) catalog.get(progress.version()));
+    Sink sink = Sink.of(catalog.get(progress.version()));
     RelationState input = latest.storedStates(catalog).of(progress.version());
     String error = errorOf(progress).orElse(null);
     String word = error == null ? "running" : "unreachable";

@@ -7,6 +7,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.SinkProgress.Span;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +19,14 @@ class SinkCommitTest {
   private static final RelationId ID = new RelationId(2);
   private static final Relation.View SINK =
       new Relation.View(
-          ID,
-          RelationHeader.inPublic("out"),
-          List.of(),
-          "",
-          new Rel.Scan(new RelationId(1), List.of()),
-          Map.of(),
-          false);
+              ID,
+              RelationHeader.inPublic("out"),
+              List.of(),
+              "",
+              new Rel.Scan(new RelationId(1), List.of()),
+              Map.of(),
+              false)
+          .withPurpose(ViewPurpose.Sending.NEW);
 
   private SinkProgress progress =
       new SinkProgress(

@@ -126,9 +126,9 @@ final class Shipper {
     if (now == null) {
       return;
     }
-    if (now.sink.resumes() != resumes || !now.sink.writtenOptions().equals(writersOptions)) {
+    if (now.sink.resumes() != resumes || !now.sink.options().equals(writersOptions)) {
       resumes = now.sink.resumes();
-      writersOptions = now.sink.writtenOptions();
+      writersOptions = now.sink.options();
       failure = null;
       closeWriter();
     }

@@ -52,7 +52,7 @@ public final class KafkaSink implements SinkTarget {
   public KafkaSink(Sink sink, Consumer<SliceWriter> onNewWriter) {
     this.onNewWriter = onNewWriter;
     identitySuffix = sink.identitySuffix();
-    SourceOptions options = new SourceOptions(sink.writtenOptions());
+    SourceOptions options = new SourceOptions(sink.options());
     for (String common : Sink.COMMON_OPTIONS) {
       var _ = options.optionalText(common);
     }

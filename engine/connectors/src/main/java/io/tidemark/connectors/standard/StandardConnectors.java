@@ -60,7 +60,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     if (relation instanceof Relation.Source source) {
       validate(source.options(), () -> typeOf(source));
     } else {
-      Sink sink = Sink.of((Relation.View) relation);
+      Sink sink = Sink.of(relation);
       validate(sink.options(), () -> new KafkaSink(sink, _ -> {}));
     }
   }

@@ -42,11 +42,11 @@ final class ShardKeys {
    * Places an index in one band, so that a range of it is found in a few shards. An ascending first
    * column picks the shard there, so that a look-up reads one.
    */
-  static Distribution ofIndex(Relation.View index, Edge rows, boolean inBands) {
+  static Distribution ofIndex(Relation.View index, SortKey first, Edge rows, boolean inBands) {
     if (rows.satisfies(Distribution.singleton())) {
       return Distribution.singleton();
     }
-    SortKey first = index.indexKey().getFirst();
+
     boolean ascending = !first.descending() && !first.nullsFirst();
     if (!inBands) {
       return ascending

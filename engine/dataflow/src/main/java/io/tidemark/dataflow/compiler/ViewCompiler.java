@@ -34,6 +34,7 @@ import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -143,18 +144,24 @@ public final class ViewCompiler {
     boolean guards = view.layoutVersion() > 0 && !view.isOfEarlierRelease();
     List<Edge> rows =
         emitted(guards ? FilterGuards.apply(view.plan(), ReuseErrorMasking::canFail) : view.plan());
-    if (view.isSink()) {
-      OperatorNode.Sinking node = SinkGraphs.nodeOf(view, rows.getFirst());
-      nodes.add(node);
-      return new Output(Pipeline.identity(view.types()), node.input().traits());
-    }
-    if (view.isIndex()) {
-      return stored(
-          new NodeInput(
-              rows,
-              ShardKeys.ofIndex(view, rows.getFirst(), uses(Optimization.BANDS)),
-              view.indexKey()));
-    }
+    return switch (view.purpose()) {
+      case ViewPurpose.Materialized _ -> materialized(rows);
+      case ViewPurpose.Index(List<SortKey> key) ->
+          stored(
+              new NodeInput(
+                  rows,
+                  ShardKeys.ofIndex(
+                      view, key.getFirst(), rows.getFirst(), uses(Optimization.BANDS)),
+                  key));
+      case ViewPurpose.Sending _ -> {
+        OperatorNode.Sinking node = SinkGraphs.nodeOf(view, rows.getFirst());
+        nodes.add(node);
+        yield new Output(Pipeline.identity(view.types()), node.input().traits());
+      }
+    };
+  }
+
+  private Output materialized(List<Edge> rows) {
     // The errors of an aggregate that is its own table arise in reads, too late to be skipped.
     if (!SkippedRows.areKept(view)
         && rows.size() == 1

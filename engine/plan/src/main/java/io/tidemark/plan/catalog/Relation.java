@@ -6,7 +6,6 @@ import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.SortKey;
 import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.types.Column;
@@ -54,12 +53,12 @@ public sealed interface Relation {
 
   /** Returns whether it is a view in use. A build has no users yet, and an index is only a copy. */
   default boolean hasStateOfItsOwn() {
-    return this instanceof View view && !view.building() && !view.isIndex() && !isSink();
+    return this instanceof View view && !view.building() && view.isMaterialized();
   }
 
   /** Returns whether it is a view that stands for a {@link Sink}. */
   default boolean isSink() {
-    return this instanceof View view && view.options().containsKey(Sink.CONNECTOR);
+    return this instanceof View view && view.purpose() instanceof ViewPurpose.Sending;
   }
 
   /** Returns the relations that it cannot exist without. */
@@ -260,9 +259,8 @@ public sealed interface Relation {
   }
 
   /**
-   * A materialized view, or an index: a view of all the rows of one relation, kept in an order.
+   * A materialized view, an index or a sink: whatever a graph of operators keeps up to date.
    *
-   * @param indexKey that order, or empty if this is no index
    * @param starts the offsets from which it counts each source. One that is missing counts from
    *     where the source began, and an empty list says that its start is not known.
    * @param layoutVersion the rules by which its rows and state are placed and stored. A view keeps
@@ -281,7 +279,7 @@ public sealed interface Relation {
       Definition definition,
       Rel plan,
       Map<String, String> options,
-      List<SortKey> indexKey,
+      @JsonProperty("indexKey") ViewPurpose purpose,
       boolean building,
       Map<RelationId, List<Long>> starts,
       int layoutVersion,
@@ -294,34 +292,11 @@ public sealed interface Relation {
     /** The layout of new views. Those of release 0.1.0 have 0, and those of 0.2.0 have 1. */
     public static final int LAYOUT_VERSION = 2;
 
-    /** Makes a view that has all of its state from its inputs. */
-    public View(
-        RelationId id,
-        RelationHeader header,
-        List<Column> columns,
-        Definition definition,
-        Rel plan,
-        Map<String, String> options,
-        List<SortKey> indexKey,
-        boolean building,
-        Map<RelationId, List<Long>> starts,
-        int layoutVersion) {
-      this(
-          id,
-          header,
-          columns,
-          definition,
-          plan,
-          options,
-          indexKey,
-          building,
-          starts,
-          layoutVersion,
-          null,
-          List.of(),
-          null,
-          List.of(),
-          List.of());
+    public View {
+      if (OldSinks.isOne(purpose, options)) {
+        purpose = OldSinks.purposeIn(options);
+        options = OldSinks.writtenOf(options);
+      }
     }
 
     /** Makes a view whose build has not started. */
@@ -332,8 +307,7 @@ public sealed interface Relation {
         Definition definition,
         Rel plan,
         Map<String, String> options,
-        List<SortKey> indexKey,
-        boolean building) {
+        ViewPurpose purpose) {
       this(
           id,
           header,
@@ -341,10 +315,15 @@ public sealed interface Relation {
           definition,
           plan,
           options,
-          indexKey,
-          building,
+          purpose,
+          false,
           Map.of(),
-          LAYOUT_VERSION);
+          LAYOUT_VERSION,
+          null,
+          List.of(),
+          null,
+          List.of(),
+          List.of());
     }
 
     /** Makes a view that is never bound again. */
@@ -356,7 +335,22 @@ public sealed interface Relation {
         Rel plan,
         Map<String, String> options,
         boolean building) {
-      this(id, header, columns, new Definition(sql, List.of()), plan, options, List.of(), building);
+      this(
+          id,
+          header,
+          columns,
+          new Definition(sql, List.of()),
+          plan,
+          options,
+          ViewPurpose.MATERIALIZED,
+          building,
+          Map.of(),
+          LAYOUT_VERSION,
+          null,
+          List.of(),
+          null,
+          List.of(),
+          List.of());
     }
 
     /**
@@ -367,8 +361,12 @@ public sealed interface Relation {
       return layoutVersion >= 2;
     }
 
+    public boolean isMaterialized() {
+      return purpose instanceof ViewPurpose.Materialized;
+    }
+
     public boolean isIndex() {
-      return !indexKey.isEmpty();
+      return purpose instanceof ViewPurpose.Index;
     }
 
     /** Returns the relations that the plan reads. */

@@ -1,6 +1,7 @@
 package io.tidemark.plan.catalog;
 
 import io.tidemark.types.Column;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
@@ -12,10 +13,13 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * What a sink sends, and where. The catalog holds it as a {@link Relation.View} with these options,
- * so it is built, replaced and dropped as any view is.
+ * What a sink sends, and where. The catalog holds it as a {@link Relation.View}, so it is built,
+ * replaced and dropped as any view is.
+ *
+ * @param options those that users have written
  */
-public record Sink(String name, List<Column> columns, Map<String, String> options) {
+public record Sink(
+    String name, List<Column> columns, Map<String, String> options, ViewPurpose.Sending sending) {
   public static final String CONNECTOR = "connector";
   public static final String KEY = "key";
   public static final String PROGRESS_TOPIC = "progress_topic";
@@ -24,14 +28,6 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
   static final String SNAPSHOT = "snapshot";
   private static final String MAX_BACKLOG = "max_backlog";
   private static final String PARALLELISM = "parallelism";
-
-  /** These two are stored, but never written by users. */
-  private static final String PAUSED = "paused";
-
-  private static final String RESUMES = "resumes";
-
-  /** How a sink is paused that has run in this cluster. A restore and release 0.4.0 say "true". */
-  private static final String AFTER_RUNNING = "after running";
 
   /** The options that mean the same for every connector. */
   public static final List<String> COMMON_OPTIONS =
@@ -47,12 +43,26 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
     DEBEZIUM
   }
 
-  public static Sink of(Relation.View view) {
-    return new Sink(view.name(), view.columns(), view.options());
+  /** Makes a new sink. */
+  public Sink(String name, List<Column> columns, Map<String, String> options) {
+    this(name, columns, options, ViewPurpose.Sending.NEW);
+  }
+
+  /** Takes a relation that {@linkplain Relation#isSink is a sink}. */
+  public static Sink of(Relation relation) {
+    if (relation instanceof Relation.View view
+        && view.purpose() instanceof ViewPurpose.Sending sending) {
+      return new Sink(view.name(), view.columns(), view.options(), sending);
+    }
+    throw new InvariantViolation(relation + " is no sink");
   }
 
   /** Throws a {@link SqlException} if one of the common options is wrong. */
   public void check() {
+    if (options.containsKey(OldSinks.PAUSED) || options.containsKey(OldSinks.RESUMES)) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "only ALTER SINK pauses and resumes a sink");
+    }
     var _ = envelope();
     var _ = hasSnapshot();
     var _ = maxBacklogBytes();
@@ -141,40 +151,21 @@ public record Sink(String name, List<Column> columns, Map<String, String> option
   }
 
   public boolean isPaused() {
-    return options.containsKey(PAUSED);
+    return sending.pause() != ViewPurpose.Pause.NONE;
   }
 
-  /** Returns how often it has been resumed, by which a stopped sink knows when to try again. */
   public long resumes() {
-    return Long.parseLong(options.getOrDefault(RESUMES, "0"));
-  }
-
-  /** Returns the options that users have written. */
-  public Map<String, String> writtenOptions() {
-    return changed(Map.of(PAUSED, "", RESUMES, "")).options;
-  }
-
-  public Sink pausing() {
-    return isPaused() ? this : changed(Map.of(PAUSED, AFTER_RUNNING));
-  }
-
-  /** Returns the sink as a restored cluster starts with it. */
-  public Sink restored() {
-    return changed(Map.of(PAUSED, "true"));
+    return sending.resumes();
   }
 
   /** Returns whether it may have been paused ever since a restore. */
   public boolean mayAwaitFirstResume() {
-    return isPaused() && !AFTER_RUNNING.equals(options.get(PAUSED));
-  }
-
-  public Sink resuming() {
-    return changed(Map.of(PAUSED, "", RESUMES, Long.toString(resumes() + 1)));
+    return sending.pause() == ViewPurpose.Pause.MAYBE_SINCE_RESTORE;
   }
 
   /** Returns the sink with some other options. An empty value removes one. */
   public Sink changed(Map<String, String> changes) {
-    return new Sink(name, columns, OptionValues.changed(options, changes));
+    return new Sink(name, columns, OptionValues.changed(options, changes), sending);
   }
 
   private String choice(String option, String fallback, String... words) {

@@ -260,8 +260,12 @@ public sealed interface Statement {
       return switch (relation) {
         case Relation.Source _ -> SOURCE;
         case Relation.Table _, Relation.Virtual _ -> TABLE;
-        case Relation.View view when view.isSink() -> SINK;
-        case Relation.View view -> view.isIndex() ? INDEX : MATERIALIZED_VIEW;
+        case Relation.View view ->
+            switch (view.purpose()) {
+              case ViewPurpose.Materialized _ -> MATERIALIZED_VIEW;
+              case ViewPurpose.Index _ -> INDEX;
+              case ViewPurpose.Sending _ -> SINK;
+            };
         case Relation.PlainView _ -> VIEW;
         case Relation.SqlFunction _ -> FUNCTION;
       };

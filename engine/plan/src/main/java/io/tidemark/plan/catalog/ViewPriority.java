@@ -45,7 +45,7 @@ public enum ViewPriority {
     Map<RelationId, ViewPriority> needed = new HashMap<>();
     Map<RelationId, ViewPriority> priorities = new HashMap<>();
     for (Relation relation : relations.reversed()) {
-      if (relation instanceof Relation.View view && !view.isIndex() && !view.isSink()) {
+      if (relation instanceof Relation.View view && view.isMaterialized()) {
         ViewPriority priority =
             needed.merge(view.id(), in(view.options()).orElse(NORMAL), ViewPriority::higher);
         priorities.put(view.id(), priority);

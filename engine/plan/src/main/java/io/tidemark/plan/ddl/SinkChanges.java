@@ -17,28 +17,28 @@ final class SinkChanges {
         (Relation.View) CatalogChanges.require(catalog, alter.name(), Statement.ObjectKind.SINK);
     CatalogChanges.refuseIfBeingReplaced(catalog, List.of(view.id()));
     Sink sink = Sink.of(view);
-    Sink altered =
+    return catalog.updating(
         switch (alter.action()) {
-          case PAUSE -> sink.pausing();
-          case RESUME -> sink.resuming();
+          case PAUSE -> view.withPurpose(sink.sending().pausing());
+          case RESUME -> view.withPurpose(sink.sending().resuming());
           case SET -> {
             // The options were checked as a whole, so they are not merged with another session's.
-            if (!sink.writtenOptions()
-                .equals(Sink.of(requireNonNull(alter.earlier())).writtenOptions())) {
+            if (!sink.options().equals(requireNonNull(alter.earlier()).options())) {
               throw CatalogChanges.changedMeanwhile(view);
             }
-            yield sink.changed(alter.changes());
+            yield view.withOptions(sink.changed(alter.changes()).options());
           }
-        };
-    return catalog.updating(view.withOptions(altered.options()));
+        });
   }
 
   /** Fails if a sink was altered after its next version had been made from it. */
   static void requireUnaltered(Catalog catalog, Statement.Replace replace) {
     for (int i = 0; i < replace.replaced().size(); i++) {
-      if (catalog.get(replace.replaced().get(i)) instanceof Relation.View old
-          && old.isSink()
-          && !old.options().equals(((Relation.View) replace.versions().get(i)).options())) {
+      Relation old = catalog.get(replace.replaced().get(i));
+      if (old.isSink()
+          && replace.versions().get(i) instanceof Relation.View next
+          && !(Sink.of(old).options().equals(next.options())
+              && Sink.of(old).sending().equals(next.purpose()))) {
         throw CatalogChanges.changedMeanwhile(old);
       }
     }

@@ -7,6 +7,7 @@ import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.types.Column;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +64,10 @@ public record ClassEntry(
     int oid = oidOf(relation);
     String name = relation.qualifiedName().name();
     Principal owner = relation.header().owner();
-    if (relation instanceof Relation.View view && view.isIndex()) {
+    if (relation instanceof Relation.View view
+        && view.purpose() instanceof ViewPurpose.Index(List<SortKey> order)) {
       return Stream.of(
-          new ClassEntry(
-              oid, name, owner, 'i', catalog.get(view.reads().first()), view.indexKey()));
+          new ClassEntry(oid, name, owner, 'i', catalog.get(view.reads().first()), order));
     }
     char kind =
         switch (relation) {

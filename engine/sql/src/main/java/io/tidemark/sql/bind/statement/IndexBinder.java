@@ -7,6 +7,7 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
@@ -66,8 +67,7 @@ final class IndexBinder {
         definition,
         new Rel.Scan(base.id(), base.types()),
         Map.of(),
-        List.copyOf(key.values()),
-        false);
+        new ViewPurpose.Index(List.copyOf(key.values())));
   }
 
   /** Chooses a name as PostgreSQL does: {@code orders_seller_id_idx}, then {@code ..._idx1}. */

@@ -44,9 +44,6 @@ final class SinkBinder {
     Sink sink = new Sink(name.toString(), input.columns(), Options.of(create.withOptions()));
     if (!sink.options().containsKey(Sink.CONNECTOR)) {
       throw Errors.of(SqlState.INVALID_PARAMETER_VALUE, "option \"connector\" is required");
-    } else if (!sink.options().equals(sink.writtenOptions())) {
-      throw Errors.of(
-          SqlState.INVALID_PARAMETER_VALUE, "only ALTER SINK pauses and resumes a sink");
     }
     sink.check();
     return new Statement.Create(
@@ -95,8 +92,7 @@ final class SinkBinder {
         definition,
         new Rel.Project(new Rel.Scan(input.id(), input.types()), outputs),
         sink.options(),
-        List.of(),
-        false);
+        sink.sending());
   }
 
   private static Expr columnOf(Relation input, Column column) {

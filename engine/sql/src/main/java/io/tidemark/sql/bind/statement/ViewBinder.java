@@ -9,6 +9,7 @@ import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPriority;
+import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.Errors;
@@ -85,8 +86,7 @@ final class ViewBinder {
         binding.inputs().definition(sql),
         query.plan(),
         create.emit == null ? options : ViewOptions.emittingOnClose(options),
-        List.of(),
-        false);
+        ViewPurpose.MATERIALIZED);
   }
 
   /** A replacement builds the materialized views above again, which may have to discard history. */

@@ -1,0 +1,57 @@
+package io.tidemark.plan.catalog;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.SortKey;
+import io.tidemark.types.Formerly;
+import java.util.List;
+
+/** What a {@link Relation.View} keeps its rows for. All are built, replaced and recovered alike. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface ViewPurpose {
+  ViewPurpose MATERIALIZED = new Materialized();
+
+  /** Queries and other views read them. */
+  record Materialized() implements ViewPurpose {}
+
+  /** They are all the rows of one relation, kept in an order. */
+  record Index(List<SortKey> key) implements ViewPurpose {}
+
+  /**
+   * A {@link Sink} sends their changes.
+   *
+   * @param resumes how often it has been resumed, by which a stopped sink knows when to try again
+   */
+  record Sending(Pause pause, long resumes) implements ViewPurpose {
+    public static final Sending NEW = new Sending(Pause.NONE, 0);
+
+    public Sending pausing() {
+      return pause == Pause.NONE ? new Sending(Pause.AFTER_RUNNING, resumes) : this;
+    }
+
+    public Sending resuming() {
+      return new Sending(Pause.NONE, resumes + 1);
+    }
+
+    /** Returns it as a restored cluster starts with it. */
+    public Sending restored() {
+      return new Sending(Pause.MAYBE_SINCE_RESTORE, resumes);
+    }
+  }
+
+  /** Whether a sink is paused. */
+  enum Pause {
+    NONE,
+    /** It has run in this cluster. */
+    AFTER_RUNNING,
+    /** A restore has paused it, or release 0.4.0, which did not tell the two apart. */
+    MAYBE_SINCE_RESTORE
+  }
+
+  /**
+   * Releases up to 0.5.0 stored an index's key, and marked sinks {@linkplain OldSinks by options}.
+   */
+  @Formerly
+  static ViewPurpose ofIndexKey(List<SortKey> key) {
+    return key.isEmpty() ? MATERIALIZED : new Index(key);
+  }
+}
