@@ -95,10 +95,17 @@ public record CommittedEpoch(
   /** Returns all that fails reads at this epoch. Whatever asks what can be read goes by this. */
   public List<ViewError> readErrors(Catalog catalog) {
     return ViewError.withSuspensions(
-        Stream.of(errors.stream(), unclosedRows(catalog), viewsAheadOfTime(catalog))
+        Stream.of(errors.stream(), unclosedRows(catalog), viewsAheadOfTime(catalog), uncomparedSources(catalog))
             .flatMap(some -> some)
             .toList(),
         catalog.suspended());
+  }
+
+  private Stream<ViewError> uncomparedSources(Catalog catalog) {
+    return sources.entrySet().stream()
+        .filter(source -> source.getValue().hasTrustedGap())
+        .flatMap(source -> catalog.find(source.getKey()).stream())
+        .map(source -> ViewError.uncompared(source.id(), source.name()));
   }
 
   private Stream<ViewError> viewsAheadOfTime(Catalog catalog) {

@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.catalog.UnfilledReads;
 import io.tidemark.plan.source.DecodingNotes;
 import io.tidemark.plan.source.LogHoles;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * @param keysChecked false if an upsert source may have passed a gap without a comparison of its
  *     keys with the topic's, as releases before 0.5.0 did, and has had none since
  * @param unfilled null if there are none. Those that have led to a mark are struck off.
+ * @param hasTrustedGap whether it has surely passed such a gap. Its rows are not served meanwhile.
+ * @param leaderProofs by partition, where the mark alone does not do. It is null in what releases up
+ *     to 0.5.0 stored.
  */
 public record SourceProgress(
     String identity,
@@ -50,7 +54,9 @@ public record SourceProgress(
     @Nullable WatermarkProgress watermark,
     SortedMap<Integer, TailDoubt> tailDoubts,
     boolean keysChecked,
-    @Nullable UnfilledReads unfilled) {
+    @Nullable UnfilledReads unfilled,
+    boolean hasTrustedGap,
+    @Nullable SortedMap<Integer, LeaderProof> leaderProofs) {
   /** Makes the progress that an epoch is planned from. Its summary adds the rest. */
   public SourceProgress(
       String identity,
@@ -77,6 +83,8 @@ public record SourceProgress(
         null,
         null,
         new TreeMap<>(),
+        false,
+        null,
         false,
         null);
   }

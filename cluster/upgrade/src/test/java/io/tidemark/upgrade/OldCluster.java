@@ -157,7 +157,7 @@ final class OldCluster {
             null,
             new TreeMap<>(),
             false,
-            null));
+            null, false, null));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.TailDoubt;
 import java.time.Duration;
 import java.util.SortedMap;
@@ -41,6 +42,17 @@ public interface SourceMonitor extends AutoCloseable {
   /** Returns the marks to commit for these places, with what later readers must know of the log. */
   default int[] marksAt(Places read) {
     return read.marks();
+  }
+
+  /**
+   * Returns the proofs to commit for these places, by partition.
+   *
+   * @param before the last ones, or null if they are of a release that kept none. The leaders of
+   *     the first look are then taken as they are.
+   */
+  default @Nullable SortedMap<Integer, LeaderProof> leaderProofs(
+      Places read, @Nullable SortedMap<Integer, LeaderProof> before) {
+    return before;
   }
 
   @Override

@@ -36,8 +36,8 @@ final class SourceDefinitions {
               // These say which records are read or rejected, which is compared by offsets.
               + "|start_at|on_error|on_truncate|on_default_value|on_null_array|rejected_offsets"
               + "|unknown_schema|message|decimal_handling_mode"
-              // This only lets a source go on where it would otherwise stop.
-              + "|key_order"
+              // These only let a source go on where it would otherwise stop.
+              + "|key_order|missing_offsets"
               // This says which types the columns had.
               + "|former_lengths");
 

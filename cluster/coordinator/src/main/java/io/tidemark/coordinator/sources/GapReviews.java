@@ -37,7 +37,7 @@ public final class GapReviews implements AutoCloseable {
   private static final int HEAP_BYTES_PER_KEY = 64 * Long.BYTES;
 
   /**
-   * Comparisons that no reader waits for take at most one in this many parts of a source's time.
+   * Comparisons that nobody waits for take at most one in this many parts of a source's time.
    */
   private static final int REST_FACTOR = 20;
 
@@ -137,18 +137,22 @@ public final class GapReviews implements AutoCloseable {
     long[] offsets = progress.offsets();
     List<Question> questions = gaps.unanswered(source);
     long nowNanos = platform.clock().nanos();
+    boolean isAwaited = !questions.isEmpty() || gaps.oweComparison(progress);
+    boolean isCaughtUp =
+        progress.completeMillis() > platform.clock().wallMillis() - CAUGHT_UP_MILLIS;
     boolean isDue =
-        questions.isEmpty()
-            ? !gaps.areChecked(progress)
-                && running.isEmpty()
-                && progress.deletesGoneMillis() != 0
-                && progress.completeMillis() > platform.clock().wallMillis() - CAUGHT_UP_MILLIS
-            : running.size() < MOST_AT_ONCE
+        isAwaited
+            ? running.size() < MOST_AT_ONCE
+                && (!questions.isEmpty() || !gaps.areBeingPassed())
                 && questions.stream()
                     .allMatch(each ->
                         each.partition() < offsets.length
-                            && offsets[each.partition()] == each.offset());
-    if (!isDue || gaps.rests(nowNanos, !questions.isEmpty())) {
+                            && offsets[each.partition()] == each.offset())
+            : !gaps.areChecked(progress)
+                && running.isEmpty()
+                && progress.deletesGoneMillis() != 0
+                && isCaughtUp;
+    if (!isDue || gaps.rests(nowNanos, isAwaited)) {
       return;
     }
     List<Integer> partitions =

@@ -16,6 +16,7 @@ public final class OpenGaps {
   private List<Question> asked = List.of();
   private @Nullable Relation askedAs;
   private boolean surveys;
+  private boolean trusts;
 
   /** Counts the epochs in which a reader has passed a gap on trust. */
   private long trustCount;
@@ -29,7 +30,8 @@ public final class OpenGaps {
     surveys = reports.stream().anyMatch(GapReport::surveys);
     asked = reports.stream().flatMap(report -> report.questions().stream()).toList();
     cleared.retainAll(asked);
-    trustCount += reports.stream().anyMatch(GapReport::passedOnTrust) ? 1 : 0;
+    trusts = reports.stream().anyMatch(GapReport::passedOnTrust);
+    trustCount += trusts ? 1 : 0;
   }
 
   /** An epoch from before a RESUME still has the questions that this has dealt with. */
@@ -62,7 +64,17 @@ public final class OpenGaps {
         || (trustCount == 0 && (before == null || before.keysChecked()));
   }
 
-  /** Puts off the next comparison, if a reader waits for it and if none does. */
+  /** Returns the {@link SourceProgress#hasTrustedGap} that follows some progress. */
+  public boolean oweComparison(@Nullable SourceProgress before) {
+    return !areChecked(before) && (trustCount > 0 || (before != null && before.hasTrustedGap()));
+  }
+
+  /** Returns whether a reader still passed gaps in the last epoch, which voids a comparison. */
+  boolean areBeingPassed() {
+    return trusts;
+  }
+
+  /** Puts off the next comparison, if somebody waits for it and if nobody does. */
   void rest(long awaitedNanos, long otherNanos, @Nullable String trouble) {
     rest = new Rest(awaitedNanos, otherNanos, trouble);
   }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each RESUME until the source's log has said what it still has, and then decides it. */
@@ -159,7 +160,7 @@ public final class Resumptions {
       return reject(source, resume.reject());
     }
     SourceProgress progress = state.history().latest().sources().get(source.id());
-    if (outlastsTrial(state.failureOf(source.id()), resume, source)) {
+    if (outlastsTrial(state.failureOf(source.id()), resume, source, progress)) {
       return new Refuse(
           "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
     }
@@ -208,10 +209,10 @@ public final class Resumptions {
    * delete back, and a reader does not know the keys' partitions.
    */
   private static boolean outlastsTrial(
-      @Nullable SourceFailure stop, Statement.PauseSource resume, Relation.Source source) {
+      @Nullable SourceFailure stop, Statement.PauseSource resume, Relation.Source source, @Nullable SourceProgress progress) {
     return stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED
         ? !KeyOrder.isByRecordTime(source)
-        : !resume.skipsGaps() && missesRecords(stop);
+        : !resume.skipsGaps() && missesRecords(stop) && !skipsMissingOffsets(source, progress);
   }
 
   /** Makes no trial, which bad events in two partitions would each fail for the other. */
@@ -243,10 +244,31 @@ public final class Resumptions {
             Offsets.gaps(offsets, found.starts()),
             // A loss that the trial has not reached is not accepted, so the source stops there.
             compacted ? clock.wallMillis() : source.gaps().acceptedMillis(),
-            compacted
-                ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
-                : List.of());
+            Stream.concat(
+                    compacted
+                        ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends()).stream()
+                        : Stream.empty(),
+                    unprovenRecords(source, progress, found))
+                .toList());
     return new GoOn(gaps);
+  }
+
+  /** Returns the last records read that have expired, and that others may have replaced unseen. */
+  private Stream<SourceGaps.Gap> unprovenRecords(
+      Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
+    return Stream.ofNullable(
+            watch.leaderProofs(source.id(), progress.offsets(), progress.marks(), progress))
+        .flatMap(proofs -> proofs.entrySet().stream())
+        .filter(each -> each.getValue().isOutdated())
+        .map(each -> new SourceGaps.Gap(each.getKey(), each.getValue().offset() - 1, each.getValue().offset()))
+        .filter(gap -> found.starts()[gap.partition()] == gap.to());
+  }
+
+  /** Returns whether the source's option may take it past a gap, which a trial then shows. */
+  private static boolean skipsMissingOffsets(Relation.Source source, @Nullable SourceProgress progress) {
+    return SourceGaps.SKIP.equals(source.options().get(SourceGaps.MISSING_OFFSETS))
+        && progress != null
+        && progress.deletesGoneMillis() == 0;
   }
 
   private static boolean missesRecords(@Nullable SourceFailure failure) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.epochs.EpochPlanner;
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.NeededRecords;
@@ -161,6 +163,16 @@ public final class SourceWatch implements AutoCloseable {
         : entry.monitor.doubtsAbout(new SourceMonitor.Places(offsets, marks));
   }
 
+  /** Returns the {@link SourceProgress#leaderProofs} that follow some progress. */
+  public @Nullable SortedMap<Integer, LeaderProof> leaderProofs(
+      RelationId source, long[] offsets, int[] marks, @Nullable SourceProgress before) {
+    Watched entry = watched.get(source);
+    SortedMap<Integer, LeaderProof> earlier = before == null ? new TreeMap<>() : before.leaderProofs();
+    return entry == null
+        ? earlier
+        : entry.monitor.leaderProofs(new SourceMonitor.Places(offsets, marks), earlier);
+  }
+
   /** See {@link SourceMonitor#marksAt}. */
   public int[] marksAt(RelationId source, long[] offsets, int[] marks) {
     Watched entry = watched.get(source);
@@ -215,7 +227,7 @@ public final class SourceWatch implements AutoCloseable {
           long[] starts = source.gaps().past(progress.offsets());
           NeededRecords needs =
               ReaderNeeds.neededRecords(
-                  source, true, progress, starts, progress.completeMillis(), clock.wallMillis());
+                  source, true, progress, starts, progress.completeMillis(), clock.wallMillis()).provenBy(progress.leaderProofs());
           return new TrialRead(connectors, source, progress, starts, needs, partitions);
         });
   }

@@ -67,7 +67,7 @@ class ReplayAuditTest {
             null,
             new TreeMap<>(),
             false,
-            null);
+            null, false, null);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

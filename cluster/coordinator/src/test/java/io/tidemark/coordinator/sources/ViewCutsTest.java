@@ -45,7 +45,7 @@ class ViewCutsTest {
             null,
             new TreeMap<>(),
             false,
-            null),
+            null, false, null),
         START);
   }
 

@@ -147,7 +147,7 @@ final class FetchAnswers {
       return diverged(asked, data.divergingEpoch().endOffset());
     }
     try {
-      return append(layout, leader, sent, asked, data);
+      return append(leader, sent, asked, data);
     } catch (KafkaException e) {
       if (damagedFetches.merge(partition.index, 1, Integer::sum) >= MAX_DAMAGED_FETCHES) {
         throw new UnreadableLog("a batch from offset " + asked.offset() + " on is damaged", e);
@@ -231,13 +231,13 @@ final class FetchAnswers {
     if (batch != null
         || (FetchResponse.recordsSize(data) == 0 && data.lastStableOffset() <= asked.offset())) {
       synchronized (partitions) {
-        asked.partition().lookedBack(batch);
+        asked.partition().lookedBack(batch, data.errorCode() == Errors.NONE.code());
       }
     }
     return Next.GO_ON;
   }
 
-  private Next append(Layout layout, Node leader, Moment sent, Asked asked, PartitionData data)
+  private Next append(Node leader, Moment sent, Asked asked, PartitionData data)
       throws UnreadableLog {
     PartitionBuffer partition = asked.partition();
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
@@ -246,6 +246,9 @@ final class FetchAnswers {
         return Next.GO_ON;
       }
     }
+    if (!gapRule.followsLastRecord(asked, partition.continuity.tracelessEpoch(), data.logStartOffset())) {
+      return Next.GO_ON;
+    }
     Integer batchBytes = records.firstBatchSize();
     long granted = FetchedBatches.heapBytes(records);
     if (granted > 0 && !budget.fetched.tryTake(granted)) {
@@ -253,23 +256,13 @@ final class FetchAnswers {
     }
     try {
       FetchedBatches brought =
-          gapRule.upToEndOfWaiver(
-              partition.index, asked.offset(), FetchedBatches.of(data, granted));
-      brought = holes.upToEndOfPart(partition.index, asked.offset(), brought);
+          holes.upToEndOfPart(partition.index, asked.offset(), FetchedBatches.of(data, granted));
       Clearance clearance;
       synchronized (partitions) {
         clearance = partition.clearanceAt(leader.id(), gapRule.unwatchedMillis());
       }
       brought = clearance == null ? brought : clearance.cut(asked.offset(), brought);
-      FetchedBatches fetched =
-          partition.lossAfter == asked.offset()
-              ? brought
-              : gapRule.withoutFences(
-                  partition.index,
-                  asked.offset(),
-                  brought,
-                  data.highWatermark(),
-                  layout.isRedpanda());
+      FetchedBatches fetched = gapRule.withoutSkippedGaps(asked.offset(), brought);
       if (fetched == null) {
         return Next.GO_ON;
       }
@@ -383,8 +376,8 @@ final class FetchAnswers {
     if (index < ends.length && fetched.hasGapBetween(asked.offset(), ends[index])) {
       throw new UnreadableLog(
           SourceFailure.Kind.HISTORY_GONE,
-          "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard')"
-              .formatted(asked.offset()));
+          "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard'); %s first"
+              .formatted(asked.offset(), GapRule.IF_REDPANDA));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.kafka.gaps.LeaderWatch;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -13,6 +14,7 @@ import io.tidemark.connectors.kafka.client.TopicLink.Layout;
 import io.tidemark.connectors.kafka.client.TopicQuestions;
 import io.tidemark.connectors.kafka.client.TopicQuestions.Offsets;
 import io.tidemark.connectors.kafka.gaps.TailWatch;
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -96,6 +98,7 @@ final class KafkaMonitor implements SourceMonitor {
   private final long startAt;
   private final Clock clock;
   private final TailWatch tails = new TailWatch();
+  private final LeaderWatch leaders = new LeaderWatch(tails::confirms);
   private @Nullable Round round;
   private @Nullable Found lastFound;
   private volatile @Nullable Places began;
@@ -141,6 +144,12 @@ final class KafkaMonitor implements SourceMonitor {
   }
 
   @Override
+  public @Nullable SortedMap<Integer, LeaderProof> leaderProofs(
+      Places read, @Nullable SortedMap<Integer, LeaderProof> before) {
+    return leaders.proofs(read, before);
+  }
+
+  @Override
   public void hasBegunAt(long[] offsets) {
     began = new Places(offsets, new int[0]);
   }
@@ -183,6 +192,9 @@ final class KafkaMonitor implements SourceMonitor {
       current.toFetch.removeIf(search -> trySend(current, search));
     }
     if (current.awaited.isEmpty()) {
+      if (current.finding instanceof Found found) {
+        leaders.see(current.layout, found);
+      }
       publish(current.finding);
       round = null;
       if (current.finding instanceof Unreachable) {

@@ -55,6 +55,7 @@ final class KafkaReader implements SourceReader {
       ErrorPolicy errors,
       SourceFormat.Widths widths,
       FetchBudget budget,
+      boolean skipsMissingOffsets,
       SourceType.Surroundings surroundings) {
     this.decoders = decoders;
     this.errors = errors;
@@ -63,7 +64,7 @@ final class KafkaReader implements SourceReader {
     Clock clock = surroundings.clock();
     topic = link.topic();
     partitions = new Partitions(budget, clock, link::wakeUp);
-    fetcher = new Fetcher(link, partitions, budget, clock);
+    fetcher = new Fetcher(link, partitions, budget, skipsMissingOffsets, clock);
     this.link = link;
     budget.countReaders(1);
     link.start(fetcher::step);

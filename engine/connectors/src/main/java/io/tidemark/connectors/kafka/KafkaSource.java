@@ -16,6 +16,7 @@ import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.LongVector;
@@ -35,9 +36,10 @@ import org.apache.kafka.common.utils.Utils;
  *
  * @param seeds the brokers to ask first, with negative ids that no real broker has
  * @param startAt where its history begins, as the timestamp of a request for offsets
+ * @param skipsMissingOffsets see {@link SourceGaps#MISSING_OFFSETS}
  */
 public record KafkaSource(
-    List<Node> seeds, String topic, BrokerLogin login, SourceFormat format, long startAt)
+    List<Node> seeds, String topic, BrokerLogin login, SourceFormat format, long startAt, boolean skipsMissingOffsets)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
@@ -47,7 +49,11 @@ public record KafkaSource(
         topic(options, "topic"),
         new BrokerLogin(options),
         new SourceFormat(source, options),
-        startAt(options));
+        startAt(options),
+        // Skipping lets a source read transactions from Redpanda, which begins each with an offset
+        // that it never serves. It is off because a lost record looks the same.
+        // See journal/stops-at-gaps.md.
+        options.choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP).equals(SourceGaps.SKIP));
   }
 
   /** Reads the option {@code brokers}. */
@@ -97,6 +103,7 @@ public record KafkaSource(
             format.errors,
             format.widths(wanted, unfilled),
             FetchBudget.of(surroundings),
+ skipsMissingOffsets,
             surroundings);
     // A process's first decoder loads hundreds of classes. A lane would do that at low priority,
     // within the epoch of the first event. Any failure is left for the lanes to meet.

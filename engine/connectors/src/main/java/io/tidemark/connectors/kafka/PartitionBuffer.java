@@ -10,7 +10,6 @@ import io.tidemark.connectors.kafka.batch.TransactionEnds;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.gaps.Clearance;
 import io.tidemark.connectors.kafka.gaps.Continuity;
-import io.tidemark.connectors.kafka.gaps.FenceSearch;
 import io.tidemark.connectors.kafka.gaps.GapSurvey;
 import io.tidemark.connectors.kafka.gaps.Moment;
 import io.tidemark.plan.source.GapReport;
@@ -31,9 +30,9 @@ public final class PartitionBuffer {
   private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
-  private record Held(DefaultRecordBatch batch, int mark, long freedBytes) {}
+  private record Held(DefaultRecordBatch batch, long freedBytes) {}
 
-  /** A fetch that waits for the markers of its transactions, or the transactions of its fences. */
+  /** A fetch that waits for the markers of its transactions. */
   private record Unsettled(FetchedBatches fetched, Moment asked, boolean first) {}
 
   final String identity;
@@ -68,9 +67,6 @@ public final class PartitionBuffer {
   /** What has to be found out before anything more is fetched for its events. */
   @Nullable GapSurvey survey;
 
-  /** The offset of a fetch whose gaps have turned out not to be all fences, or -1. */
-  volatile long lossAfter = -1;
-
   /** The latest one, until the partition has caught up and that is spent. */
   @Nullable Clearance clearance;
 
@@ -85,7 +81,6 @@ public final class PartitionBuffer {
   private final Deque<Held> batches = new ArrayDeque<>();
   private final TimeVotes times;
   private final TransactionEnds transactions = new TransactionEnds();
-  private final FenceSearch fences = new FenceSearch();
   private @Nullable Unsettled unsettled;
   private long heldBytes;
   private @Nullable OpenBatch resting;
@@ -131,7 +126,6 @@ public final class PartitionBuffer {
 
   void expect(int mark) {
     continuity.moveTo(mark);
-    fences.beginAt(mark);
     deliveredMark = mark;
   }
 
@@ -178,8 +172,8 @@ public final class PartitionBuffer {
   }
 
   /** See {@link Continuity#lookedBack}. */
-  void lookedBack(@Nullable RecordBatch batch) throws UnreadableLog {
-    continuity.lookedBack(batch, fetchOffset);
+  void lookedBack(@Nullable RecordBatch batch, boolean isInLog) throws UnreadableLog {
+    continuity.lookedBack(batch, isInLog, fetchOffset);
     deliveredMark = Marks.withTruncation(deliveredMark, false);
   }
 
@@ -246,16 +240,11 @@ public final class PartitionBuffer {
   /** Takes what a fetch from there has brought. */
   void searched(Iterable<? extends RecordBatch> later, long logEnd) {
     transactions.search(later);
-    fences.search(later);
-    if (isSearching() && transactions.searchOffset() >= logEnd) {
+    if (transactions.isSearching() && transactions.searchOffset() >= logEnd) {
       // The marker lies beyond what a new leader shows so far.
       abandonSearch();
     }
     settle();
-  }
-
-  private boolean isSearching() {
-    return transactions.isSearching() || fences.isSearching();
   }
 
   /** Gives up the fetch that waits for markers, so that it is made again. */
@@ -275,9 +264,8 @@ public final class PartitionBuffer {
     heldBytes += fetched.heapBytes();
     // It falls if an unread tail is lost. Kept higher, it would stand for an endless backlog.
     stableEnd = lastStableOffset < 0 ? stableEnd : lastStableOffset;
-    fences.begin(fetchOffset, fetched, lastStableOffset, logEnd);
     transactions.forgetBefore(position);
-    transactions.begin(fetched, logEnd, fences.isSearching());
+    transactions.begin(fetched, logEnd);
     unsettled = new Unsettled(fetched, asked, first);
     settle();
   }
@@ -285,21 +273,15 @@ public final class PartitionBuffer {
   /** Lets the last fetch be read, once it is known how all its transactions end. */
   private void settle() {
     Unsettled waited = unsettled;
-    if (waited == null || isSearching()) {
-      return;
-    }
-    if (fences.hasFoundLoss()) {
-      lossAfter = fetchOffset;
-      abandonSearch();
+    if (waited == null || transactions.isSearching()) {
       return;
     }
     unsettled = null;
     FetchedBatches fetched = transactions.finish(waited.fetched);
-    int[] marks = fences.finish(fetchOffset, fetched);
     free(waited.fetched.heapBytes() - fetched.heapBytes());
     if (!fetched.all().isEmpty()) {
       fetchOffset = Math.max(fetchOffset, fetched.all().getLast().nextOffset());
-      continuity.moveTo(marks[marks.length - 1]);
+      continuity.moveTo(Marks.exact(fetched.all().getLast().partitionLeaderEpoch()));
       blockedMillis = NOT_BLOCKED;
       undecided = false;
       parked = false;
@@ -307,7 +289,7 @@ public final class PartitionBuffer {
     int count = fetched.committed().size();
     for (int i = 0; i < count; i++) {
       long freedBytes = i == count - 1 ? fetched.heapBytes() : 0;
-      batches.add(new Held(fetched.committed().get(i), marks[i], freedBytes));
+      batches.add(new Held(fetched.committed().get(i), freedBytes));
     }
     deletesKnown = waited.first || isCaughtUp() ? waited.asked : deletesKnown;
   }
@@ -331,7 +313,7 @@ public final class PartitionBuffer {
     waiting = slice.end == Slicer.End.WAIT;
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
-      deliveredMark = batches.getFirst().mark;
+      deliveredMark = Marks.exact(order.batch().partitionLeaderEpoch());
       times.pass(slice, order.horizonMillis(), isCaughtUp());
     } else if (slice.end != Slicer.End.BATCH
         && Math.min(order.limit(), slice.nextOffset) > position) {
@@ -358,7 +340,6 @@ public final class PartitionBuffer {
     batches.clear();
     deletesKnown = fetchOffset == position ? deletesKnown : null;
     unsettled = null;
-    fences.beginAt(deliveredMark);
     if (fetchOffset != position) {
       fetchOffset = position;
       continuity.moveTo(deliveredMark);

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.registry;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
@@ -52,6 +53,12 @@ public final class RegistryMonitor implements SourceMonitor {
   @Override
   public int[] marksAt(Places read) {
     return brokers.marksAt(read);
+  }
+
+  @Override
+  public @Nullable SortedMap<Integer, LeaderProof> leaderProofs(
+      Places read, @Nullable SortedMap<Integer, LeaderProof> before) {
+    return brokers.leaderProofs(read, before);
   }
 
   @Override

@@ -39,7 +39,6 @@ class GapRuleTest {
 
   private final ManualClock clock = new ManualClock();
   private long skewMillis;
-  private boolean isRedpanda = true;
   private final Clock readersClock =
       new Clock() {
         @Override
@@ -52,7 +51,7 @@ class GapRuleTest {
           return clock.wallMillis() + skewMillis;
         }
       };
-  private final GapRule gapRule = new GapRule(null, readersClock);
+  private GapRule gapRule = new GapRule(null, false, readersClock);
 
   @Test
   void onlyAnAnswerFromAfterAGapWasSeenStopsTheReader() throws UnreadableLog {
@@ -169,28 +168,20 @@ class GapRuleTest {
   }
 
   @Test
-  void eachTransactionMayHaveAFenceUnlessItsTopicWasCompacted() throws UnreadableLog {
-    assertThat(gapRule.withoutFences(0, 0, fetched(event(1, 7)), 2, true)).isNull();
+  void anOptionSkipsMissingOffsetsUnlessTheTopicWasCompacted() throws UnreadableLog {
     answer("delete", 0);
-    assertThat(hasGap(4, event(2, 7), event(3, 8))).isFalse();
-    assertThat(hasGap(4, event(2, 7), event(3, 7))).isTrue();
-    // The other fence's transaction may come in the next fetch.
-    assertThat(hasGap(9, event(2, 7), event(3, 7))).isFalse();
-    assertThat(hasGap(9000, event(100, 7))).isTrue();
+    assertThat(hasGap(event(1, 7))).isTrue();
+
+    gapRule = new GapRule(null, true, readersClock);
+    assertThat(gapRule.withoutSkippedGaps(0, fetched(event(1, 7)))).isNull();
+    answer("delete", 0);
+    assertThat(hasGap(event(2, 7), event(100, 8))).isFalse();
 
     answer("compact", 0);
-    assertThat(hasGap(2, event(1, 7))).isTrue();
+    assertThat(hasGap(event(1, 7))).isTrue();
     answer("delete", 0);
     needs(NeededRecords.events(true, 1, List.of()));
-    assertThat(hasGap(2, event(1, 7))).isTrue();
-  }
-
-  @Test
-  void otherBrokersHaveNoFences() throws UnreadableLog {
-    isRedpanda = false;
-    answer("delete", 0);
-    assertThat(hasGap(2, event(1, 7))).isTrue();
-    assertThat(hasGap(9, event(2, 7))).isTrue();
+    assertThat(hasGap(event(1, 7))).isTrue();
   }
 
   @Test
@@ -206,8 +197,8 @@ class GapRuleTest {
     assertThat(FetchedBatches.of(data, 0).hasGapFrom(0)).isFalse();
   }
 
-  private boolean hasGap(long logEnd, MemoryRecords... batches) throws UnreadableLog {
-    return gapRule.withoutFences(0, 0, fetched(batches), logEnd, isRedpanda).hasGapFrom(0);
+  private boolean hasGap(MemoryRecords... batches) throws UnreadableLog {
+    return gapRule.withoutSkippedGaps(0, fetched(batches)).hasGapFrom(0);
   }
 
   private static FetchedBatches fetched(MemoryRecords... batches) throws UnreadableLog {

@@ -120,7 +120,7 @@ class ManyTopicsTest implements SourceReader.Sink {
 
   private KafkaSource source(int topic) {
     KafkaSource any = UnusualBrokersTest.source(front, "");
-    return new KafkaSource(any.seeds(), "t" + topic, any.login(), any.format(), any.startAt());
+    return new KafkaSource(any.seeds(), "t" + topic, any.login(), any.format(), any.startAt(), false);
   }
 
   @Override

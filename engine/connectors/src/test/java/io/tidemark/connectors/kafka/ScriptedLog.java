@@ -57,7 +57,6 @@ public record ScriptedLog(String offsets, int stableEnd, int batchesPerFetch) {
   public void serve(ApiMessage request, ApiMessage answer) {
     var policy = setting("cleanup.policy", "delete");
     switch (answer) {
-      case MetadataResponseData metadata -> metadata.setClusterId("redpanda.1f0c");
       case DescribeConfigsResponseData settings ->
           settings.results().add(new DescribeConfigsResult().setConfigs(List.of(policy)));
       case FetchResponseData fetched ->

@@ -68,11 +68,11 @@ public class UnusualBrokersTest implements SourceReader.Sink {
 
   @ParameterizedTest
   @CsvSource({
-    "redpanda.1f0c, retention.ms, false",
-    "MkU3OEVBNTcwNTJENDM2Qk, redpanda.remote.write, false",
-    "MkU3OEVBNTcwNTJENDM2Qk, retention.ms, true"
+    "redpanda.1f0c, redpanda.remote.write, stop",
+    "MkU3OEVBNTcwNTJENDM2Qk, retention.ms, stop",
+    "redpanda.1f0c, redpanda.remote.write, skip"
   })
-  void onlyRedpandaHasFences(String clusterId, String setting, boolean stops) {
+  void aMissingOffsetStopsAReaderOfAnyBrokerUnlessItsOptionSkipsIt(String clusterId, String setting, String option) {
     var other = new DescribeConfigsResourceResult().setName(setting);
     String identity = awaitFound(source(front, "")).identity();
     var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
@@ -96,12 +96,12 @@ public class UnusualBrokersTest implements SourceReader.Sink {
         };
 
     try (SourceReader fresh =
-        source(front, "").reader(surroundings, new WantedColumns(new BitSet()))) {
+        source(front, " missing_offsets=" + option).reader(surroundings, new WantedColumns(new BitSet()))) {
       fresh.needs(NeededRecords.events(true, 0, List.of()));
       fresh.seek(identity, 0, 0);
       TestTopic.await(
           () -> fresh.poll(1, SourceReader.UNLIMITED, this) > 0 || fresh.failure().isPresent());
-      assertThat(fresh.failure().isPresent()).isEqualTo(stops);
+      assertThat(fresh.failure().orElse("")).matches(option.equals("stop") ? ".*missing_offsets = 'skip'.*" : "");
     }
   }
 

@@ -1,6 +1,8 @@
 package io.tidemark.plan.source;
 
+import io.tidemark.plan.source.LeaderProof;
 import java.util.List;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param unwatchedMillis when the latest time ended in which nobody saw the log's settings, or 0.
  *     The log may have been compacted then, even if it has yet to be seen so.
  * @param cleared the questions that the leader has answered, or null if nobody would answer any
+ * @param leaderProofs by partition, or null if none are asked for
  */
 public record NeededRecords(
     long nowMillis,
@@ -27,7 +30,8 @@ public record NeededRecords(
     List<SourceGaps.Gap> waived,
     boolean allEvents,
     long unwatchedMillis,
-    @Nullable List<GapReport.Question> cleared) {
+    @Nullable List<GapReport.Question> cleared,
+    @Nullable SortedMap<Integer, LeaderProof> leaderProofs) {
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
@@ -38,14 +42,14 @@ public record NeededRecords(
       long goneBeforeMillis,
       long[] firstOffsets,
       List<SourceGaps.Gap> waived) {
-    this(nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0, null);
+    this(nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, false, 0, null, null);
   }
 
   /** Describes the needs of a source that only appends, which has none until it has a view. */
   public static NeededRecords events(
       boolean needed, long goneBeforeMillis, List<SourceGaps.Gap> waived) {
     return new NeededRecords(
-        0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0, null);
+        0, NONE.sinceMillis, goneBeforeMillis, new long[0], waived, needed, 0, null, null);
   }
 
   /** Returns what holds for a replay, which is told its needs by other means. */
@@ -63,7 +67,8 @@ public record NeededRecords(
         waived,
         allEvents,
         Math.min(millis, nowMillis),
-        cleared);
+        cleared,
+        leaderProofs);
   }
 
   /** Returns the same needs, for a reader whose questions the leader answers. */
@@ -76,7 +81,23 @@ public record NeededRecords(
         waived,
         allEvents,
         unwatchedMillis,
-        questions);
+        questions,
+        leaderProofs);
+  }
+
+  /** Returns the same needs, with what the leader has committed of the partitions' leaders. */
+  public NeededRecords provenBy(@Nullable SortedMap<Integer, LeaderProof> proofs) {
+    return new NeededRecords(
+        nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, allEvents, unwatchedMillis, cleared, proofs);
+  }
+
+  /** Returns whether only the record before an offset could show that a leader's log goes on. */
+  public boolean needsProofAt(int partition, long offset, int leaderEpoch) {
+    if (leaderProofs == null || !isAnyNeeded() || firstNeeded(partition, offset - 1) >= offset) {
+      return false;
+    }
+    LeaderProof proof = leaderProofs.get(partition);
+    return proof == null || !proof.covers(offset, leaderEpoch);
   }
 
   public boolean isAnyNeeded() {

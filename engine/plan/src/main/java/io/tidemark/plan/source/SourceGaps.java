@@ -13,6 +13,11 @@ import java.util.stream.Stream;
 public record SourceGaps(List<Gap> gaps, long acceptedMillis, List<Gap> compacted) {
   public static final SourceGaps NONE = new SourceGaps(List.of(), 0, List.of());
 
+  /** The option that may {@link #SKIP} what a broker does not serve of an uncompacted topic. */
+  public static final String MISSING_OFFSETS = "missing_offsets";
+
+  public static final String SKIP = "skip";
+
   /** The offsets of a partition from {@code from} up to but not including {@code to}. */
   public record Gap(int partition, long from, long to) {}
 

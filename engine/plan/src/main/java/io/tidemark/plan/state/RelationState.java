@@ -27,6 +27,8 @@ public enum RelationState {
 
   /** It goes by a time that is ahead of the clocks, which may last for years. */
   AHEAD_OF_TIME,
+  /** An upsert source has passed a gap, and its keys have yet to be compared with its topic. */
+  UNCOMPARED,
   /** Rows fail in a view's formulas. That ends when they are retracted. */
   FAILING_ROWS,
   /** It may still count a row that has gone, until it is built again or its state is accepted. */
@@ -41,6 +43,11 @@ public enum RelationState {
   /** Returns whether the relation has work left, which later epochs will finish. */
   public boolean isBehind() {
     return compareTo(LOADING) >= 0 && compareTo(LOCKED) <= 0;
+  }
+
+  /** Returns whether it ends without a user's help, although nothing waits for that. */
+  public boolean isRetryable() {
+    return this == AHEAD_OF_TIME || this == UNCOMPARED;
   }
 
   /** Returns whether its sources go on without it, so that their staleness is not its own. */
@@ -58,7 +65,7 @@ public enum RelationState {
     return switch (this) {
       case LIVE -> "live";
       case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA, LOCKED -> "behind";
-      case AHEAD_OF_TIME, FAILING_ROWS, DOUBTED, BROKEN -> "failing";
+      case AHEAD_OF_TIME, UNCOMPARED, FAILING_ROWS, DOUBTED, BROKEN -> "failing";
       case SUSPENDED, BLOCKED -> "suspended";
     };
   }

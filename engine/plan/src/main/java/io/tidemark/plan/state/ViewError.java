@@ -3,6 +3,7 @@ package io.tidemark.plan.state;
 import static java.util.Objects.requireNonNull;
 
 import io.soabase.recordbuilder.core.RecordBuilder;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -121,7 +122,7 @@ public record ViewError(
 
   private static ViewError of(RelationId view, RelationState kind, String message, long count) {
     SqlState code =
-        (kind.isBehind() && kind != RelationState.LOADING) || kind == RelationState.AHEAD_OF_TIME
+        (kind.isBehind() && kind != RelationState.LOADING) || kind.isRetryable()
             ? SqlState.CANNOT_CONNECT_NOW
             : SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE;
     return new ViewError(view, code, message, "", count, 0, false, kind);
@@ -163,6 +164,16 @@ public record ViewError(
         view,
         RelationState.UNALIGNED,
         "the backlog of source %s is still being worked off".formatted(source),
+        1);
+  }
+
+  /** Says that an upsert source may have rows whose deletes it has missed. */
+  public static ViewError uncompared(RelationId source, String name) {
+    return of(
+        source,
+        RelationState.UNCOMPARED,
+        "compaction has removed unread records of source %s, so it may have deleted rows until its keys have been compared with its topic; try again, or RESUME it if it is paused or stopped"
+            .formatted(name),
         1);
   }
 
@@ -289,7 +300,7 @@ public record ViewError(
 
   /** Returns the error as a read under a pin gets it, which no retry can help. */
   public ViewError underPin() {
-    return passes() || kind == RelationState.AHEAD_OF_TIME
+    return passes() || kind().isRetryable()
         ? withState(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
             .withMessage("at the pinned epoch, " + message)
         : this;
@@ -314,7 +325,7 @@ public record ViewError(
 
   private String describe(String name) {
     return switch (kind()) {
-      case LIVE, BLOCKED -> message;
+      case LIVE, BLOCKED, UNCOMPARED -> message;
       case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
       case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA, AHEAD_OF_TIME ->
           "%s in \"%s\"".formatted(message, name);

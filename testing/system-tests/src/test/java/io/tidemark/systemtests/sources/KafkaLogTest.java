@@ -23,6 +23,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logs that are compacted, change their leader, or hold stray times. */
 @Timeout(120)
@@ -256,6 +258,53 @@ class KafkaLogTest extends TwoBrokers {
     assertThat(site.query("TABLE robbed_rows")).isEqualTo("a,b");
   }
 
+  /** The reader waits at the first gap, and passes the second, which has come behind its survey. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rowsAreNotServedAfterAGapUntilTheKeysHaveBeenCompared(boolean hidesDelete) throws Exception {
+    String name = "trusted_" + hidesDelete;
+    create(new NewTopic(name, Map.of(0, List.of(1))).configs(Map.of("cleanup.policy", "compact")));
+    Path segment = site.kafka.logDir().resolve(name + "-0/00000000000000000000.log");
+    put(name, "b", 1);
+    long value = Files.size(segment);
+    put(name, "a", 2);
+    site.createSource(name, "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
+    site.run("CREATE MATERIALIZED VIEW %s_rows AS SELECT k FROM %s".formatted(name, name));
+    String rows = "TABLE " + name + "_rows";
+    try (var open = site.producer(Map.of("transactional.id", name))) {
+      open.initTransactions();
+      // Each transaction keeps the reader from what follows it, while that is edited.
+      for (String key : List.of("c", "d")) {
+        open.beginTransaction();
+        open.send(new ProducerRecord<>(name, key, "{}")).get();
+        long hidden = Files.size(segment);
+        boolean deletes = hidesDelete && key.equals("d");
+        put(name, deletes ? "a" : key, null);
+        put(name, key, 3);
+        hideBatch(segment, hidden);
+        if (deletes) {
+          hideBatch(segment, value);
+        }
+        open.commitTransaction();
+        if (key.equals("c")) {
+          site.await(rows, "a,b,c");
+        }
+      }
+    }
+
+    if (hidesDelete) {
+      await(
+          () -> {
+            assertThat(site.query(rows)).isNotEqualTo("a,b,c,d");
+            return site.source("state", name);
+          },
+          "stopped");
+      assertThat(site.query(rows)).isIn("error 57P03", "a,b,c");
+      site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
+    }
+    site.await(rows, "a,b,c,d");
+  }
+
   @Test
   void compactionInAPauseIsHarmlessWhileDeletesAreKept() throws Exception {
     readTwoKeys("kept", 3_600_000);
@@ -359,30 +408,41 @@ class KafkaLogTest extends TwoBrokers {
     site.await("SELECT k FROM unwatched_rows", "a,b,c,filler");
   }
 
-  @Test
-  void anEventThatKafkaHasLostBeforeATransactionStopsTheSource() throws Exception {
-    create(new NewTopic("damaged", Map.of(0, List.of(1))));
-    put("damaged", "", 1);
-    site.createSource("damaged", "n INT", site.kafka.address(), "");
-    site.run("CREATE MATERIALIZED VIEW damaged_sum AS SELECT sum(n) FROM damaged");
-    pause("damaged");
-    Path segment = site.kafka.logDir().resolve("damaged-0/00000000000000000000.log");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEventThatKafkaHasLostBeforeATransactionStopsTheSource(boolean skips) throws Exception {
+    String name = "damaged_" + skips;
+    create(new NewTopic(name, Map.of(0, List.of(1))));
+    put(name, "", 1);
+    site.createSource(name, "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW %s_sum AS SELECT sum(n) FROM %s".formatted(name, name));
+    pause(name);
+    Path segment = site.kafka.logDir().resolve(name + "-0/00000000000000000000.log");
     long secondBatch = Files.size(segment);
-    put("damaged", "", 10);
-    try (var producer = site.producer(Map.of("transactional.id", "damaged"))) {
+    put(name, "", 10);
+    try (var producer = site.producer(Map.of("transactional.id", name))) {
       producer.initTransactions();
       producer.beginTransaction();
-      var _ = producer.send(new ProducerRecord<>("damaged", "{\"n\": 100}"));
+      var _ = producer.send(new ProducerRecord<>(name, "{\"n\": 100}"));
       producer.commitTransaction();
     }
     hideBatch(segment, secondBatch);
-    site.run("ALTER SOURCE damaged RESUME");
-    await(() -> site.source("state", "damaged"), "stopped");
-    assertThat(site.source("error", "damaged")).contains("the broker may also have lost them");
-    assertThat(site.query("TABLE damaged_sum")).isEqualTo("1");
+    site.run("ALTER SOURCE " + name + " RESUME");
+    await(() -> site.source("state", name), "stopped");
+    assertThat(site.source("error", name)).contains("the broker may also have lost them");
+    assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
 
-    site.run("ALTER SOURCE damaged RESUME WITH (history = 'available')");
-    site.await("TABLE damaged_sum", "101");
+    if (skips) {
+      assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))
+          .hasMessageContaining("SET (missing_offsets = 'skip') and RESUME");
+      site.run("ALTER SOURCE " + name + " SET (missing_offsets = 'skip')");
+      site.run("ALTER SOURCE " + name + " RESUME");
+      site.run("CREATE MATERIALIZED VIEW later AS SELECT sum(n) FROM " + name);
+      site.await("TABLE later", "101");
+    } else {
+      site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
+    }
+    site.await("TABLE " + name + "_sum", "101");
   }
 
   @Test

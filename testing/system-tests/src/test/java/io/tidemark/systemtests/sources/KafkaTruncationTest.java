@@ -150,6 +150,80 @@ class KafkaTruncationTest extends TwoBrokers {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewLeaderAndAnExpiredLastRecordInOneOutageStopTheSource(boolean hasMore) throws Exception {
+    String name = "unwatched_" + hasMore;
+    sumOneEvent(name);
+    site.cluster.killAll();
+    truncateLog(name, 0);
+    put(name, "", 10);
+    site.kafka.expire(name, 1);
+    if (hasMore) {
+      put(name, "", 100);
+    }
+    site.restart();
+
+    await(() -> site.source("state", name), "stopped");
+    assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))
+        .hasMessageContainingAll("while nobody watched", "RESUME WITH (history = 'available')");
+    assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
+
+    site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
+    put(name, "", 1000);
+    site.await("TABLE " + name + "_sum", hasMore ? "1101" : "1001");
+  }
+
+  @Test
+  void eitherAloneDoesNot() throws Exception {
+    sumOneEvent("expired_first");
+    site.kafka.expire("expired_first", 1);
+    sumOneEvent("led_first");
+    move("led_first", 1);
+    // A RESUME waits for a new look at the topic, and the pause for a commit after that.
+    for (String name : List.of("expired_first", "led_first", "expired_first", "led_first")) {
+      site.run("SELECT wait_for_offset('%s', 0, 0)".formatted(name));
+      site.run("ALTER SOURCE " + name + " RESUME");
+    }
+    pause("led_first");
+    site.cluster.killAll();
+    move("expired_first", 1);
+    site.kafka.expire("led_first", 1);
+    site.restart();
+
+    site.run("ALTER SOURCE led_first RESUME");
+    for (String name : List.of("expired_first", "led_first")) {
+      put(name, "", 10);
+      site.await("TABLE " + name + "_sum", "11");
+    }
+  }
+
+  @Test
+  void inAnOutageOnlyAnUpsertSourcePassesANewLeaderAndACompactedLastRecord() throws Exception {
+    readTwoKeys("twofold", 3_600_000);
+    site.run(
+        "CREATE SOURCE twofold_events (n INT) WITH (connector = 'kafka', brokers = '%s', topic = 'twofold', format = 'json')"
+            .formatted(site.kafka.address()));
+    site.run("CREATE MATERIALIZED VIEW twofold_sum AS SELECT sum(n) FROM twofold_events");
+    site.run("SELECT wait_for_offset('twofold', 0, 1)");
+    site.cluster.killAll();
+    move("twofold", 2);
+    put("twofold", "b", 3);
+    compactUntilOnlyOneIsLeft("twofold", "b");
+    site.restart();
+
+    site.await("SELECT n FROM twofold_rows WHERE k = 'b'", "3");
+    await(() -> site.source("state", "twofold_events"), "stopped");
+    assertThat(site.source("error", "twofold_events")).contains("while nobody watched");
+  }
+
+  private static void sumOneEvent(String name) throws Exception {
+    create(new NewTopic(name, Map.of(0, List.of(2))));
+    put(name, "", 1);
+    site.createSource(name, "n INT", site.kafka.address(), "");
+    site.run("CREATE MATERIALIZED VIEW %s_sum AS SELECT sum(n) FROM %s".formatted(name, name));
+  }
+
   @Test
   void aViewDoesNotMoveToASourceThatHasReadOtherEventsAtTheSameOffsets() throws Exception {
     create(new NewTopic("regrown", Map.of(0, List.of(2))));

@@ -29,7 +29,7 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  * @param heapBytes the memory that the committed batches keep
  * @param emptied the first offsets of the batches that compaction has thinned, but that never held
  *     an event: markers and aborted records
- * @param gapless whether the offsets between the batches are known to have held no record
+ * @param gapless whether the offsets between the batches are taken to have held no record
  */
 public record FetchedBatches(
     List<DefaultRecordBatch> committed,
@@ -40,11 +40,7 @@ public record FetchedBatches(
   /** The objects that stand for a batch, which may be larger than its bytes. */
   private static final int BYTES_PER_BATCH = 128;
 
-  /** How many transactions may have begun at once without having written a record yet. */
-  private static final int MOST_OPEN_FENCES = 64;
-
-  public FetchedBatches(
-      List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+  public FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
     this(committed, all, heapBytes, Set.of(), false);
   }
 
@@ -109,25 +105,9 @@ public record FetchedBatches(
     return batch.countOrNull() == batch.nextOffset() - batch.baseOffset();
   }
 
-  public boolean hasTransactions() {
-    return all.stream().anyMatch(RecordBatch::isTransactional);
-  }
-
-  /**
-   * Returns whether each missing offset can be the fence with which Redpanda begins a transaction.
-   * A fence takes an offset, but is never served. So a transaction must follow each, among these
-   * batches or in the rest of the log, where a {@link
-   * io.tidemark.connectors.kafka.gaps.FenceSearch} then has to find it.
-   */
-  public boolean gapsFitFences(long offset, long logEnd) {
-    FenceCount count = new FenceCount(offset, Long.MAX_VALUE, Set.of(), 0);
-    for (DefaultRecordBatch batch : all) {
-      count.add(batch);
-      if (!isWhole(batch) || count.unmatched() >= MOST_OPEN_FENCES) {
-        return false;
-      }
-    }
-    return count.unmatched() <= Math.max(0, logEnd - count.offset());
+  /** Returns whether a batch has lost some of its records, which only compaction does. */
+  public boolean hasThinnedBatch() {
+    return !all.stream().allMatch(FetchedBatches::isWhole);
   }
 
   /** Returns what a shorter fetch would have brought: the batches that begin before an offset. */

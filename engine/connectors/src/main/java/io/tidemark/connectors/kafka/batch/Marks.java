@@ -5,19 +5,17 @@ import io.tidemark.connectors.SourceReader;
 /**
  * A Kafka offset's {@linkplain SourceReader#mark mark}. It is the leader epoch of the record before
  * the offset, or, below {@link SourceReader#NO_MARK}, a leader epoch that lasted at least until the
- * offset and may have no record before it. The bits above the epoch count the {@linkplain
- * io.tidemark.connectors.kafka.gaps.FenceSearch fences} whose transactions are open there, and say
- * whether a leader was seen to lack that record.
+ * offset and may have no record before it. A bit above the epoch says whether a leader was seen to
+ * lack that record. Those between mean nothing, but release 0.5.0 has set them.
  */
 public final class Marks {
   private static final int EPOCH_BITS = 24;
-  private static final int MOST_FENCES = 63;
   private static final int TRUNCATED = 1 << 30;
 
   private Marks() {}
 
-  public static int exact(int leaderEpoch, long openFences) {
-    return leaderEpoch | ((int) Math.min(openFences, MOST_FENCES) << EPOCH_BITS);
+  public static int exact(int leaderEpoch) {
+    return leaderEpoch;
   }
 
   public static int atMost(int leaderEpoch) {
@@ -31,10 +29,6 @@ public final class Marks {
   /** Returns -1 for no mark. */
   public static int leaderEpoch(int mark) {
     return bits(mark) % (1 << EPOCH_BITS);
-  }
-
-  public static int openFences(int mark) {
-    return isExact(mark) ? (mark >> EPOCH_BITS) & MOST_FENCES : 0;
   }
 
   public static boolean wasTruncated(int mark) {

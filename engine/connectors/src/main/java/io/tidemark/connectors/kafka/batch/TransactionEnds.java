@@ -41,12 +41,8 @@ public final class TransactionEnds {
   /** Where the log ended at the fetch. All of that one's transactions had their markers by then. */
   private long logEnd;
 
-  /**
-   * Takes the next fetch, and looks for the markers that it lacks.
-   *
-   * @param skipsNothing whether the search must begin where the fetch ends
-   */
-  public void begin(FetchedBatches fetched, long fetchedLogEnd, boolean skipsNothing) {
+  /** Takes the next fetch, and looks for the markers that it lacks. */
+  public void begin(FetchedBatches fetched, long fetchedLogEnd) {
     logEnd = fetchedLogEnd;
     open.clear();
     Map<Long, Long> lastMarkers = new HashMap<>();
@@ -65,7 +61,7 @@ public final class TransactionEnds {
     sought.clear();
     sought.putAll(open);
     sought.keySet().removeIf(producer -> endAfterFetch(producer) != null);
-    if (skipsNothing || fetchEnd < searchedFrom || fetchEnd > searchOffset) {
+    if (fetchEnd < searchedFrom || fetchEnd > searchOffset) {
       searchedFrom = fetchEnd;
       searchOffset = fetchEnd;
     }

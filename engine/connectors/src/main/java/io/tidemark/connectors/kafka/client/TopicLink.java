@@ -42,15 +42,13 @@ public final class TopicLink implements AutoCloseable {
    * @param leaders by partition; one that has no leader is absent
    * @param leaderEpochs by partition; each rises when its leader changes
    * @param replicas the live brokers that hold a partition, and so could come to lead it
-   * @param isRedpanda whether the cluster's id says so
    */
   public record Layout(
       Uuid id,
       int partitions,
       Map<Integer, Node> leaders,
       Map<Integer, Integer> leaderEpochs,
-      Set<Node> replicas,
-      boolean isRedpanda) {
+      Set<Node> replicas) {
     /** Returns -1 if the broker has named none. */
     public int leaderEpoch(int partition) {
       return leaderEpochs.getOrDefault(partition, -1);
@@ -280,10 +278,8 @@ public final class TopicLink implements AutoCloseable {
       partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
       partition.replicaIds.stream().map(live::get).filter(Objects::nonNull).forEach(replicas::add);
     }
-    boolean isRedpanda =
-        Objects.requireNonNullElse(cluster.clusterId(), "").startsWith("redpanda.");
     return new Layout(
-        topic.topicId(), topic.partitionMetadata().size(), leaders, epochs, replicas, isRedpanda);
+        topic.topicId(), topic.partitionMetadata().size(), leaders, epochs, replicas);
   }
 
   private void tryNextContact(String reason) {

@@ -38,8 +38,7 @@ public final class TopicQuestions {
   public static final SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult>
       EPOCH_ENDS = new EpochEnds();
 
-  /** Every topic of Redpanda has it. Other brokers leave out a setting that they do not know. */
-  private static final String REDPANDAS_SETTING = "redpanda.remote.write";
+
 
   private TopicQuestions() {}
 
@@ -72,8 +71,7 @@ public final class TopicQuestions {
       List<String> keys =
           List.of(
               TopicConfig.CLEANUP_POLICY_CONFIG,
-              TopicConfig.DELETE_RETENTION_MS_CONFIG,
-              REDPANDAS_SETTING);
+              TopicConfig.DELETE_RETENTION_MS_CONFIG);
       DescribeConfigsRequestData request = new DescribeConfigsRequestData();
       for (String topic : topics) {
         request
@@ -158,10 +156,6 @@ public final class TopicQuestions {
       }
       return byTopic::get;
     }
-  }
-
-  public static boolean areRedpandas(DescribeConfigsResult settings) {
-    return settings.configs().stream().anyMatch(each -> each.name().equals(REDPANDAS_SETTING));
   }
 
   /**

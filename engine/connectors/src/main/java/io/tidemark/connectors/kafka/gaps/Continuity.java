@@ -39,6 +39,13 @@ public final class Continuity {
   /** The offset before which a copy of the log has no trace of the last epoch, or -1. */
   private volatile long unprovenAt = -1;
 
+  /** The epoch of a later leader that has nothing of the last record read, or -1. */
+  private volatile int tracelessEpoch = SourceReader.NO_MARK;
+
+  public int tracelessEpoch() {
+    return tracelessEpoch;
+  }
+
   public int mark() {
     return mark;
   }
@@ -48,6 +55,7 @@ public final class Continuity {
     mark = newMark;
     leastNextEpoch = SourceReader.NO_MARK;
     looksBack = Marks.wasTruncated(mark);
+    tracelessEpoch = SourceReader.NO_MARK;
     asksForStart = false;
   }
 
@@ -121,14 +129,21 @@ public final class Continuity {
   /**
    * Takes the batch that now holds or follows the last record read, or null if there is none. Once
    * a leader has lacked that record, only the record itself shows that another has brought it back.
+   *
+   * @param isInLog false if the log begins after that record
    */
-  public void lookedBack(@Nullable RecordBatch batch, long fetchOffset) throws UnreadableLog {
+  public void lookedBack(@Nullable RecordBatch batch, boolean isInLog, long fetchOffset) throws UnreadableLog {
     boolean isEarlier = batch != null && batch.partitionLeaderEpoch() < lastEpoch();
     boolean isLater = batch != null && batch.partitionLeaderEpoch() > lastEpoch();
     if ((isEarlier && Marks.isExact(mark))
         || (Marks.wasTruncated(mark) && (batch == null || isLater))) {
       throw truncation(fetchOffset);
     }
+    boolean isGone = batch == null ? !isInLog : batch.baseOffset() >= fetchOffset;
+    tracelessEpoch =
+        isGone && Marks.isExact(mark) && checkedEpoch > lastEpoch()
+            ? checkedEpoch
+            : SourceReader.NO_MARK;
     // An epoch that had no record leaves no trace in any replica.
     asksForStart = isLater && Marks.isExact(mark);
     looksBack = false;

@@ -8,6 +8,7 @@ import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.client.TopicLink;
 import io.tidemark.connectors.kafka.client.TopicQuestions;
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.GapReport;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceFailure;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Judges the offsets that a fetch has passed without a record. Such a gap stops the reader, unless
  * it is known to have held nothing that is needed.
  *
- * <p>That is known of the offsets that transactions take for themselves. An upsert source needs
+ * <p>That is known of transactions' markers and aborted batches. An upsert source needs
  * only deletes, since a record that compaction removed has a successor. Kafka keeps a delete for at
  * least {@code delete.retention.ms}, so only a reader that trails by more can miss one. But that
  * setting may change unseen, so a gap also needs a {@link Clearance}.
@@ -47,6 +48,9 @@ public final class GapRule {
   }
 
   private static final long SETTING_LASTS_NANOS = Cleanup.LASTS.toNanos();
+  private static final String GO_ON = "RESUME WITH (history = 'available') goes on without them";
+  public static final String IF_REDPANDA =
+      "if the broker is Redpanda, which hides an offset for each transaction, SET (missing_offsets = 'skip')";
   private static final String NEVER_COMPACTED =
       "the topic was never seen compacted, so the broker may also have lost them";
 
@@ -63,14 +67,18 @@ public final class GapRule {
   }
 
   /** What the leader has said, and when that was heard. */
-  private record Needed(NeededRecords deletes, Moment heard) {}
+  private record Needed(NeededRecords deletes, Moment heard) {
+    long leaderMillis(Clock clock) {
+      return deletes.nowMillis() + heard.ageMillis(clock);
+    }
+  }
 
   private final TopicLink link;
+  private final boolean skipsMissingOffsets;
   private final Clock clock;
   private volatile Needed needed;
 
   private @Nullable Cleanup cleanup;
-  private boolean hasRedpandasSettings;
   private boolean wanted;
 
   /** Whether a fetch waits for the setting, and whether that has been asked for since. */
@@ -80,9 +88,9 @@ public final class GapRule {
 
   private long outdatedNanos;
   private boolean asking;
-  private boolean metTransactions;
 
-  public GapRule(TopicLink link, Clock clock) {
+  public GapRule(TopicLink link, boolean skipsMissingOffsets, Clock clock) {
+    this.skipsMissingOffsets = skipsMissingOffsets;
     this.link = link;
     this.clock = clock;
     needed = new Needed(NeededRecords.NONE, Moment.now(clock));
@@ -107,40 +115,54 @@ public final class GapRule {
   }
 
   /**
-   * Returns the batches, without their gaps if those are {@linkplain FetchedBatches#gapsFitFences
-   * fences}. Compaction can leave the same gaps, so the topic must never have been seen compacted.
-   * No other broker than Redpanda hides an offset, so elsewhere no gap is a fence. It returns null
-   * if the settings are not known yet, and the batches have to be fetched again.
-   *
-   * @param hasRedpandasId a proxy may replace the cluster's id, so the topic's settings count too
+   * Returns the batches, without their gaps if the source's option skips those. It skips none that
+   * compaction may have made, so it returns null if the topic's settings are not known yet, and the
+   * batches have to be fetched again.
    */
-  public @Nullable FetchedBatches withoutFences(
-      int partition, long offset, FetchedBatches fetched, long logEnd, boolean hasRedpandasId) {
-    metTransactions = metTransactions || fetched.hasTransactions();
-    if (!metTransactions
+  public @Nullable FetchedBatches withoutSkippedGaps(long offset, FetchedBatches fetched) {
+    if (!skipsMissingOffsets
         || needed.deletes.wasEverCompacted()
         || !fetched.hasGapFrom(offset)
-        || !fetched.gapsFitFences(offset, logEnd)) {
+        || fetched.hasThinnedBatch()) {
       return fetched;
     }
     Cleanup settings = settings();
     if (settings == null) {
       return null;
     }
-    return (hasRedpandasId || hasRedpandasSettings) && !settings.compacts()
-        ? fetched.asGapless()
-        : fetched;
+    return settings.known() && settings.compacts() ? fetched : fetched.asGapless();
   }
 
   /**
-   * Ends a fetch where the waived offsets end. A loss among those would otherwise keep the later
-   * gaps from passing for fences.
+   * Throws if a new leader lacks the last record read, unless there is a {@link LeaderProof}: its
+   * log may have been truncated, and have grown back. Whatever compaction has taken from such a log
+   * has a successor, so an upsert source needs only the deletes to have been kept. It returns false
+   * if the topic's settings have to be asked for first.
+   *
+   * @param leaderEpoch see {@link Continuity#tracelessEpoch}
    */
-  public FetchedBatches upToEndOfWaiver(int partition, long offset, FetchedBatches fetched) {
-    long end = needed.deletes.firstNeeded(partition, offset);
-    return end > offset && fetched.hasTransactions() && fetched.all().getFirst().baseOffset() < end
-        ? fetched.before(end)
-        : fetched;
+  public boolean followsLastRecord(Fetch asked, int leaderEpoch, long logStart) throws UnreadableLog {
+    Needed latest = needed;
+    NeededRecords needs = latest.deletes;
+    long offset = asked.offset();
+    if (leaderEpoch < 0 || !needs.needsProofAt(asked.index(), offset, leaderEpoch)) {
+      return true;
+    }
+    if (!needs.allEvents() && logStart < offset) {
+      Cleanup settings = settings();
+      if (settings == null) {
+        return false;
+      }
+      long nowMillis = Math.max(latest.leaderMillis(clock), clock.wallMillis());
+      if (settings.compacts()
+          && nowMillis - needs.sinceMillis() < settings.deleteRetentionMillis()) {
+        return true;
+      }
+    }
+    throw new UnreadableLog(
+        SourceFailure.Kind.RECORDS_GONE,
+        "the last record read, at offset %d, has gone and a new leader has come while nobody watched, so the log may have been truncated and have had other events there; %s"
+            .formatted(offset - 1, GO_ON));
   }
 
   /** Returns the topic's settings as last seen, and has them asked for if that is due. */
@@ -177,15 +199,15 @@ public final class GapRule {
       return Plain.PASS;
     }
     if (deletes.allEvents()) {
-      throw loss(
-          asked,
-          "events that views count" + (deletes.wasEverCompacted() ? "" : ": " + NEVER_COMPACTED));
+      throw deletes.wasEverCompacted()
+          ? loss(asked, "events that views count")
+          : unserved(asked, "events that views count: " + NEVER_COMPACTED);
     }
     Cleanup settings = settings();
     if (settings == null) {
       return Plain.FETCH_AGAIN;
     }
-    long leaderMillis = deletes.nowMillis() + latest.heard.ageMillis(clock);
+    long leaderMillis = latest.leaderMillis(clock);
     long sinceMillis = deletes.sinceMillis();
     // The leader's word may have been long on its way, which only this node's clock can show.
     long nowMillis = Math.max(leaderMillis, clock.wallMillis());
@@ -213,7 +235,8 @@ public final class GapRule {
     awaited = false;
     rechecked = false;
     if (!isExcused) {
-      throw loss(asked, "deletes: " + doubt(settings, compacted, trails));
+      String what = "deletes: " + doubt(settings, compacted, trails);
+      throw compacted && settings.known() ? loss(asked, what) : unserved(asked, what);
     }
     long leftMillis = settings.deleteRetentionMillis() - Math.max(0, behindMillis);
     return deletes.cleared() == null
@@ -239,8 +262,14 @@ public final class GapRule {
   private static UnreadableLog loss(Fetch asked, String what) {
     return new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
-        "compaction has removed records after offset %d, and may have removed %s; RESUME WITH (history = 'available') goes on without them"
-            .formatted(asked.offset(), what));
+        "compaction has removed records after offset %d, and may have removed %s; %s"
+            .formatted(asked.offset(), what, GO_ON));
+  }
+
+  private static UnreadableLog unserved(Fetch asked, String what) {
+    return new UnreadableLog(
+        SourceFailure.Kind.RECORDS_GONE,
+        "%s; %s and RESUME".formatted(loss(asked, what).getMessage(), IF_REDPANDA));
   }
 
   /** Asks a broker that is ready. */
@@ -263,7 +292,6 @@ public final class GapRule {
       for (var result : answer.data().results()) {
         if (!(Errors.forCode(result.errorCode()).exception() instanceof RetriableException)) {
           cleanup = TopicQuestions.cleanupIn(result);
-          hasRedpandasSettings = TopicQuestions.areRedpandas(result);
           rechecked = forWaitingFetch;
           wanted = false;
           outdatedNanos = askedNanos + SETTING_LASTS_NANOS;

@@ -76,6 +76,14 @@ public final class TailWatch {
     return marks;
   }
 
+  /** Returns whether a leader has said that its log goes on from an offset. */
+  public synchronized boolean confirms(int partition, int leaderEpoch, long offset, int mark) {
+    Answer answer = answers.get(partition);
+    return answer != null
+        && answer.question.equals(new Question(Marks.leaderEpoch(mark), leaderEpoch))
+        && answer.confirms(offset, mark);
+  }
+
   /** Returns the doubts by partition, and notes what to ask about those that are unchecked. */
   public synchronized SortedMap<Integer, TailDoubt> doubtsAbout(Places read, Layout layout) {
     SortedMap<Integer, TailDoubt> doubts = new TreeMap<>();

@@ -86,7 +86,7 @@ class TransactionEndsTest {
       FetchedBatches fetched =
           FetchedBatches.of(new PartitionData().setRecords(fetch(position)), 0);
       ends.forgetBefore(position);
-      ends.begin(fetched, log.size(), goesBack && random.nextInt(10) == 0);
+      ends.begin(fetched, log.size());
       while (ends.isSearching()) {
         ends.search(fetch((int) ends.searchOffset()).batches());
       }

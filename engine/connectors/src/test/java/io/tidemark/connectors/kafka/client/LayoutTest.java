@@ -30,6 +30,6 @@ class LayoutTest {
   }
 
   private static Layout layout(Uuid id, Map<Integer, Integer> leaderEpochs) {
-    return new Layout(id, leaderEpochs.size(), Map.of(), leaderEpochs, Set.of(), false);
+    return new Layout(id, leaderEpochs.size(), Map.of(), leaderEpochs, Set.of());
   }
 }

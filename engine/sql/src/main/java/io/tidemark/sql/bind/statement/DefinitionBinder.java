@@ -65,7 +65,7 @@ final class DefinitionBinder {
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
               + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after"
-              + "|key_order");
+              + "|key_order|missing_offsets");
 
   private DefinitionBinder() {}
 
