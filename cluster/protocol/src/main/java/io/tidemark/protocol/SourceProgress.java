@@ -1,8 +1,8 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.catalog.UnfilledReads;
 import io.tidemark.plan.source.DecodingNotes;
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.TailDoubt;

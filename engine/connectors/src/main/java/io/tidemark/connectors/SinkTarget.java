@@ -15,9 +15,12 @@ import java.util.concurrent.CompletableFuture;
 public interface SinkTarget {
   /**
    * Checks that the target exists, and reads those positions that some slices have, by their names.
-   * Those of all others that have written to it since are included, and the latest comes last.
+   * Those that others have since stored in the same place are included, and the latest comes last.
    */
   CompletableFuture<SequencedMap<String, String>> positions(List<String> slices);
+
+  /** Returns why the last changes at the target may not be those of a sink's slices, if so. */
+  CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices);
 
   /**
    * Makes a writer for the slice with this name, which is unique among all clusters.

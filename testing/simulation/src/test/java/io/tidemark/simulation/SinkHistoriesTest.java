@@ -200,6 +200,19 @@ class SinkHistoriesTest {
     assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining("topic is ahead");
   }
 
+  @Test
+  void norIfAnyOtherRecordFollowsItsOwnUnlessItsTopicIsShared() {
+    RestorePoint backup = backup();
+    topics.intrude("out");
+    RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
+
+    String remedy = "ALTER SINK out SET (shared_topic = true)";
+    assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining(remedy);
+    run(remedy);
+    run("ALTER SINK out RESUME");
+    assertThatItSendsTheNextRow();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aSecondRestoreForgetsNoSuccessor(boolean hasSuccessor) {

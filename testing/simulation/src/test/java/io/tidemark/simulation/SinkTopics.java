@@ -36,6 +36,7 @@ final class SinkTopics {
   private final Map<String, List<Change>> topics = new HashMap<>();
   private final SequencedMap<String, String> positions = new LinkedHashMap<>();
   private final Map<String, String> topicOfSlice = new HashMap<>();
+  private final Map<String, String> lastWriters = new HashMap<>();
   private final Map<String, Object> writers = new HashMap<>();
 
   /** Whether calls can take seconds, and fail before or after they have had their effect. */
@@ -91,6 +92,11 @@ final class SinkTopics {
         .toList();
   }
 
+  /** Has another program write to a topic. */
+  void intrude(String topic) {
+    lastWriters.put(topic, "another");
+  }
+
   void forgetPositions() {
     positions.clear();
     writers.clear();
@@ -106,6 +112,14 @@ final class SinkTopics {
       @Override
       public CompletableFuture<SequencedMap<String, String>> positions(List<String> slices) {
         return call(() -> positionsAt(sink));
+      }
+
+      @Override
+      public CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices) {
+        return call(() ->
+            Optional.ofNullable(lastWriters.get(sink.options().get("topic")))
+                .filter(last -> !slices.contains(last))
+                .map(_ -> "another writer's record follows its own"));
       }
 
       @Override
@@ -183,6 +197,7 @@ final class SinkTopics {
         changes.forEachRemaining(
             some -> IntStream.range(0, some.size()).forEach(i -> records.add(recordOf(some, i))));
         of(sink.options().get("topic")).addAll(records);
+        lastWriters.put(sink.options().get("topic"), slice);
         return positions.putLast(slice, position);
       });
     }

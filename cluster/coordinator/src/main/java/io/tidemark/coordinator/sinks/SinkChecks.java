@@ -2,10 +2,13 @@ package io.tidemark.coordinator.sinks;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkFailure;
+import io.tidemark.connectors.SinkTarget;
 import io.tidemark.coordinator.backup.BackupSupervisor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
@@ -111,13 +114,13 @@ public final class SinkChecks {
     }
     for (Sink sink : starts.newSinks()) {
       // A sink may be created while its brokers are away.
-      checks.add(ask(sink, List.of(), _ -> Optional.empty(), Optional.empty()));
+      checks.add(ask(connectors.target(sink).positions(List.of()).thenApply(_ -> Optional.empty()), Optional.empty()));
     }
     for (SinkProgress progress : state.history().latest().sinks()) {
       progress
           .versionIn(starts.catalog())
           .flatMap(starts::resumedSink)
-          .ifPresent(sink -> checks.add(checkResume(sink, progress)));
+          .ifPresent(sink -> checks.addAll(checkResume(sink, progress)));
     }
     return checks;
   }
@@ -125,27 +128,45 @@ public final class SinkChecks {
   /**
    * Each slice of a restored sink checks its own position too, but none may go on unless all can.
    */
-  private Check checkResume(Sink sink, SinkProgress progress) {
+  private List<Check> checkResume(Sink sink, SinkProgress progress) {
     String lead = "sink %s cannot go on: ".formatted(sink.name());
     Optional<String> missing = SecretOptions.missingFrom(sink.options());
     if (missing.isPresent()) {
-      return Check.decided(missing.map(lead::concat));
+      return List.of(Check.decided(missing.map(lead::concat)));
     }
     SinkProgress.Identity identity = progress.identity();
     if (progress.hasLostChanges() || identity.earlierHistories().isEmpty()) {
-      return Check.decided(
+      return List.of(Check.decided(
           Optional.ofNullable(progress.stop())
               .filter(SinkProgress.Stop::forGood)
-              .map(stop -> lead + stop.reason()));
+              .map(stop -> lead + stop.reason())));
     }
-    return ask(
-        sink,
+    List<String> slices =
         IntStream.range(0, sink.slices(state.placement().shards().size()))
             .mapToObj(identity::sliceName)
-            .toList(),
-        positions -> conflictIn(positions, identity).map(lead::concat),
-        Optional.of(
-            lead + "it was restored, and its brokers do not say how far its topic has got"));
+            .toList();
+    Optional<String> ifSilent =
+        Optional.of(lead + "it was restored, and its brokers do not say how far its topic has got");
+    SinkTarget target = connectors.target(sink);
+    Check ofPositions =
+        ask(target.positions(slices).thenApply(found -> conflictIn(found, identity).map(lead::concat)), ifSilent);
+    if (sink.sharesTopic() || !awaitsFirstResume(progress)) {
+      return List.of(ofPositions);
+    }
+    String remedy =
+        "; if no other sink has taken its place since the backup, ALTER SINK %s SET (shared_topic = true) lets RESUME go on, and otherwise create it again on an empty topic"
+            .formatted(sink.name());
+    return List.of(
+        ofPositions,
+        ask(target.doubtAboutEnd(slices).thenApply(doubt -> doubt.map(why -> lead + why + remedy)), ifSilent));
+  }
+
+  private boolean awaitsFirstResume(SinkProgress progress) {
+    Catalog catalog = state.history().newestCatalog();
+    return progress
+        .versionIn(catalog)
+        .map(id -> Sink.of((Relation.View) catalog.get(id)).mayAwaitFirstResume())
+        .orElse(true);
   }
 
   /** Takes the positions of all slices that have written a sink's topic, the latest last. */
@@ -177,16 +198,9 @@ public final class SinkChecks {
         : Optional.empty();
   }
 
-  private Check ask(
-      Sink sink,
-      List<String> slices,
-      Function<SequencedMap<String, String>, Optional<String>> conflict,
-      Optional<String> ifSilent) {
+  private static Check ask(CompletableFuture<Optional<String>> conflict, Optional<String> ifSilent) {
     return new Check(
-        connectors
-            .target(sink)
-            .positions(slices)
-            .thenApply(conflict)
+        conflict
             .exceptionally(thrown -> {
               SinkFailure failure = SinkFailure.of(thrown);
               return failure.kind() == SinkFailure.Kind.PASSING

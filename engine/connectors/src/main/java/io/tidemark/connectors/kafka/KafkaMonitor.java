@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.kafka.gaps.LeaderWatch;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -13,6 +12,7 @@ import io.tidemark.connectors.kafka.client.TopicLink;
 import io.tidemark.connectors.kafka.client.TopicLink.Layout;
 import io.tidemark.connectors.kafka.client.TopicQuestions;
 import io.tidemark.connectors.kafka.client.TopicQuestions.Offsets;
+import io.tidemark.connectors.kafka.gaps.LeaderWatch;
 import io.tidemark.connectors.kafka.gaps.TailWatch;
 import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.TailDoubt;

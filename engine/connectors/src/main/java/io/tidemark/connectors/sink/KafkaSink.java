@@ -12,9 +12,11 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -83,22 +85,34 @@ public final class KafkaSink implements SinkTarget {
 
   @Override
   public CompletableFuture<SequencedMap<String, String>> positions(List<String> slices) {
+    return check(asked -> progressOf(slices, asked).positions());
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices) {
+    return check(
+        asked -> new ForeignRecords(this, asked, slices).after(progressOf(slices, asked)));
+  }
+
+  private ProgressTopic.Contents progressOf(List<String> slices, SinkBrokers asked)
+      throws ExecutionException, InterruptedException {
+    String topicId = asked.awaitTarget().topicId().toString();
+    ProgressTopic progress = new ProgressTopic(this, asked);
+    progress.requireKeptForGood();
+    return !slices.isEmpty() && progress.exists()
+        ? progress.readOwn(slices, topicId, progress.claimedEnd())
+        : new ProgressTopic.Contents();
+  }
+
+  private interface Question<T> {
+    T ask(SinkBrokers brokers) throws ExecutionException, InterruptedException;
+  }
+
+  private <T> CompletableFuture<T> check(Question<T> question) {
     return run(
         () -> {
           try (SinkBrokers asked = new SinkBrokers(this)) {
-            String topicId = asked.awaitTarget().topicId().toString();
-            ProgressTopic progress = new ProgressTopic(this, asked);
-            progress.requireKeptForGood();
-            SequencedMap<String, String> positions = new LinkedHashMap<>();
-            if (!slices.isEmpty() && progress.exists()) {
-              positions.putAll(
-                  progress.readOwn(slices, topicId, progress.claimedEnd()).positions());
-            }
-            if (!slices.isEmpty()) {
-              TopicNeighbours neighbours = new TopicNeighbours(this, asked);
-              positions.putAll(neighbours.positionsElsewhere(neighbours.slices(), topicId));
-            }
-            return positions;
+            return question.ask(asked);
           }
         },
         Thread.ofPlatform().name("sink-check").daemon()::start);

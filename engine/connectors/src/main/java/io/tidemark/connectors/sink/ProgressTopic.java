@@ -58,6 +58,10 @@ final class ProgressTopic {
       Set<String> slices,
       Set<String> strangers,
       Map<String, Map<Integer, Long>> mends) {
+    Contents() {
+      this(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
+    }
+
     SequencedMap<String, String> positions() {
       SequencedMap<String, String> positions = new LinkedHashMap<>();
       progress.forEach((slice, found) -> positions.put(slice, found.position()));
@@ -185,8 +189,7 @@ final class ProgressTopic {
         end = start;
       }
     }
-    Contents contents =
-        new Contents(new LinkedHashMap<>(), new HashSet<>(), new HashSet<>(), new HashMap<>());
+    Contents contents = new Contents();
     for (ProgressScan.Entry entry : scan.entries()) {
       int mends = entry.key().indexOf(MENDS);
       if (!entry.value().startsWith(topicId)) {

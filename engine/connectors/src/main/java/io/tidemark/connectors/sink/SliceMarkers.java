@@ -168,7 +168,7 @@ final class SliceMarkers {
     }
   }
 
-  private long producerId() throws ExecutionException, InterruptedException {
+  long producerId() throws ExecutionException, InterruptedException {
     return awaitEnd().map(TransactionDescription::producerId).orElse(RecordBatch.NO_PRODUCER_ID);
   }
 

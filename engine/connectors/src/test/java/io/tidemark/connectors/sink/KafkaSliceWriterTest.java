@@ -106,8 +106,53 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
 
     assertThat(opened(sink, "tidemark-revived-0").foundPositions())
         .containsEntry(successor, "later");
-    assertThat(sink.positions(List.of("tidemark-revived-0")).join().values())
-        .containsExactly("own", "later");
+    assertThat(doubtAboutEnd(sink, "tidemark-revived-0")).contains("at offset 2 in partition 0");
+  }
+
+  @Test
+  void onlyMarkersAbortedRecordsAndItsOwnOpenTransactionMayFollowASinksLastRecord() throws Exception {
+    KafkaSink sink = newSink("followed");
+    String[] slices = {"tidemark-followed-0", "tidemark-followed-1"};
+    var record = new ProducerRecord<byte[], byte[]>(sink.topic, new byte[1]);
+    assertThat(doubtAboutEnd(sink, slices)).isEmpty();
+    send(sink, slices[1], 1, "first");
+    send(sink, slices[0], 1, "last");
+    try (var own = inTransaction(kafka, slices[1]);
+        var other = inTransaction(kafka, "other")) {
+      own.send(record).get();
+      assertThat(doubtAboutEnd(sink, slices)).isEmpty();
+
+      other.send(record).get();
+      assertThat(doubtAboutEnd(sink, slices)).contains("another writer's record");
+      other.abortTransaction();
+      TestTopic.await(() -> doubtAboutEnd(sink, slices).isEmpty());
+    }
+    try (var plain =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", kafka.address()),
+            new ByteArraySerializer(),
+            new ByteArraySerializer())) {
+      plain.send(record).get();
+    }
+    assertThat(doubtAboutEnd(sink, slices)).contains("another writer's record");
+  }
+
+  @Test
+  void retentionMayTakeASinksLastRecordAndItsMarkerButNoMore() {
+    KafkaSink sink = newSink("trimmed");
+    send(sink, "tidemark-trimmed-0", 1, "own");
+    // This waits for the marker.
+    opened(sink, "tidemark-trimmed-0");
+    kafka.expire(sink.topic, 2);
+    assertThat(doubtAboutEnd(sink, "tidemark-trimmed-0")).isEmpty();
+
+    send(sink, "tidemark-later-0", 1, "later");
+    kafka.expire(sink.topic, 3);
+    assertThat(doubtAboutEnd(sink, "tidemark-trimmed-0")).contains("nothing shows", "is gone");
+  }
+
+  private static String doubtAboutEnd(KafkaSink sink, String... slices) {
+    return settled(() -> sink.doubtAboutEnd(List.of(slices))).orElse("");
   }
 
   @Test

@@ -28,10 +28,11 @@ public record Sink(
   static final String SNAPSHOT = "snapshot";
   private static final String MAX_BACKLOG = "max_backlog";
   private static final String PARALLELISM = "parallelism";
+  private static final String SHARED_TOPIC = "shared_topic";
 
   /** The options that mean the same for every connector. */
   public static final List<String> COMMON_OPTIONS =
-      List.of(KEY, ENVELOPE, SNAPSHOT, MAX_BACKLOG, PARALLELISM, ViewOptions.HISTORY);
+      List.of(KEY, ENVELOPE, SNAPSHOT, MAX_BACKLOG, PARALLELISM, SHARED_TOPIC, ViewOptions.HISTORY);
 
   private static final int MAX_SLICES = 256;
   private static final Pattern SIZE = Pattern.compile("(?i)([1-9]\\d{0,17}) *(|[kMGT])B?");
@@ -65,6 +66,7 @@ public record Sink(
     }
     var _ = envelope();
     var _ = hasSnapshot();
+    var _ = sharesTopic();
     var _ = maxBacklogBytes();
     var _ = slices(1);
     var _ = choice(ViewOptions.HISTORY, "all", "all", ViewOptions.AVAILABLE);
@@ -105,6 +107,14 @@ public record Sink(
 
   public boolean hasSnapshot() {
     return choice(SNAPSHOT, "true", "true", "false").equals("true");
+  }
+
+  /**
+   * Returns whether others' records may follow its own when it is restored. That lets it share a
+   * topic. It is off because a successor's rows look the same. See journal/stops-at-gaps.md.
+   */
+  public boolean sharesTopic() {
+    return choice(SHARED_TOPIC, "false", "true", "false").equals("true");
   }
 
   public long maxBacklogBytes() {

@@ -1,4 +1,4 @@
-package io.tidemark.plan;
+package io.tidemark.plan.source;
 
 /**
  * Which leaders of a partition may lack the last record that a source has read. Without that

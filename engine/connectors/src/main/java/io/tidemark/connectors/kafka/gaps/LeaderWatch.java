@@ -1,4 +1,4 @@
-package io.tidemark.connectors.kafka;
+package io.tidemark.connectors.kafka.gaps;
 
 import static java.util.Objects.requireNonNullElse;
 
