@@ -95,7 +95,11 @@ public record CommittedEpoch(
   /** Returns all that fails reads at this epoch. Whatever asks what can be read goes by this. */
   public List<ViewError> readErrors(Catalog catalog) {
     return ViewError.withSuspensions(
-        Stream.of(errors.stream(), unclosedRows(catalog), viewsAheadOfTime(catalog), uncomparedSources(catalog))
+        Stream.of(
+                errors.stream(),
+                unclosedRows(catalog),
+                viewsAheadOfTime(catalog),
+                uncomparedSources(catalog))
             .flatMap(some -> some)
             .toList(),
         catalog.suspended());

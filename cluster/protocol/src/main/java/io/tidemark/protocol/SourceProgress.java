@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  *     keys with the topic's, as releases before 0.5.0 did, and has had none since
  * @param unfilled null if there are none. Those that have led to a mark are struck off.
  * @param hasTrustedGap whether it has surely passed such a gap. Its rows are not served meanwhile.
- * @param leaderProofs by partition, where the mark alone does not do. It is null in what releases up
- *     to 0.5.0 stored.
+ * @param leaderProofs by partition, where the mark alone does not do. It is null in what releases
+ *     up to 0.5.0 stored.
  */
 public record SourceProgress(
     String identity,

@@ -157,7 +157,9 @@ final class OldCluster {
             null,
             new TreeMap<>(),
             false,
-            null, false, null));
+            null,
+            false,
+            null));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

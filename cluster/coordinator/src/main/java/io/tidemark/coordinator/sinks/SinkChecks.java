@@ -28,7 +28,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -114,7 +113,10 @@ public final class SinkChecks {
     }
     for (Sink sink : starts.newSinks()) {
       // A sink may be created while its brokers are away.
-      checks.add(ask(connectors.target(sink).positions(List.of()).thenApply(_ -> Optional.empty()), Optional.empty()));
+      checks.add(
+          ask(
+              connectors.target(sink).positions(List.of()).thenApply(_ -> Optional.empty()),
+              Optional.empty()));
     }
     for (SinkProgress progress : state.history().latest().sinks()) {
       progress
@@ -136,10 +138,11 @@ public final class SinkChecks {
     }
     SinkProgress.Identity identity = progress.identity();
     if (progress.hasLostChanges() || identity.earlierHistories().isEmpty()) {
-      return List.of(Check.decided(
-          Optional.ofNullable(progress.stop())
-              .filter(SinkProgress.Stop::forGood)
-              .map(stop -> lead + stop.reason())));
+      return List.of(
+          Check.decided(
+              Optional.ofNullable(progress.stop())
+                  .filter(SinkProgress.Stop::forGood)
+                  .map(stop -> lead + stop.reason())));
     }
     List<String> slices =
         IntStream.range(0, sink.slices(state.placement().shards().size()))
@@ -149,7 +152,11 @@ public final class SinkChecks {
         Optional.of(lead + "it was restored, and its brokers do not say how far its topic has got");
     SinkTarget target = connectors.target(sink);
     Check ofPositions =
-        ask(target.positions(slices).thenApply(found -> conflictIn(found, identity).map(lead::concat)), ifSilent);
+        ask(
+            target
+                .positions(slices)
+                .thenApply(found -> conflictIn(found, identity).map(lead::concat)),
+            ifSilent);
     if (sink.sharesTopic() || !awaitsFirstResume(progress)) {
       return List.of(ofPositions);
     }
@@ -158,7 +165,9 @@ public final class SinkChecks {
             .formatted(sink.name());
     return List.of(
         ofPositions,
-        ask(target.doubtAboutEnd(slices).thenApply(doubt -> doubt.map(why -> lead + why + remedy)), ifSilent));
+        ask(
+            target.doubtAboutEnd(slices).thenApply(doubt -> doubt.map(why -> lead + why + remedy)),
+            ifSilent));
   }
 
   private boolean awaitsFirstResume(SinkProgress progress) {
@@ -198,15 +207,15 @@ public final class SinkChecks {
         : Optional.empty();
   }
 
-  private static Check ask(CompletableFuture<Optional<String>> conflict, Optional<String> ifSilent) {
+  private static Check ask(
+      CompletableFuture<Optional<String>> conflict, Optional<String> ifSilent) {
     return new Check(
-        conflict
-            .exceptionally(thrown -> {
-              SinkFailure failure = SinkFailure.of(thrown);
-              return failure.kind() == SinkFailure.Kind.PASSING
-                  ? ifSilent.map(reason -> reason + ": " + failure.getMessage())
-                  : Optional.ofNullable(failure.getMessage());
-            }),
+        conflict.exceptionally(thrown -> {
+          SinkFailure failure = SinkFailure.of(thrown);
+          return failure.kind() == SinkFailure.Kind.PASSING
+              ? ifSilent.map(reason -> reason + ": " + failure.getMessage())
+              : Optional.ofNullable(failure.getMessage());
+        }),
         ifSilent);
   }
 }

@@ -36,9 +36,7 @@ public final class GapReviews implements AutoCloseable {
   /** Each comparison holds a 64th of the heap in prints. */
   private static final int HEAP_BYTES_PER_KEY = 64 * Long.BYTES;
 
-  /**
-   * Comparisons that nobody waits for take at most one in this many parts of a source's time.
-   */
+  /** Comparisons that nobody waits for take at most one in this many parts of a source's time. */
   private static final int REST_FACTOR = 20;
 
   private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();

@@ -209,7 +209,10 @@ public final class Resumptions {
    * delete back, and a reader does not know the keys' partitions.
    */
   private static boolean outlastsTrial(
-      @Nullable SourceFailure stop, Statement.PauseSource resume, Relation.Source source, @Nullable SourceProgress progress) {
+      @Nullable SourceFailure stop,
+      Statement.PauseSource resume,
+      Relation.Source source,
+      @Nullable SourceProgress progress) {
     return stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED
         ? !KeyOrder.isByRecordTime(source)
         : !resume.skipsGaps() && missesRecords(stop) && !skipsMissingOffsets(source, progress);
@@ -246,7 +249,8 @@ public final class Resumptions {
             compacted ? clock.wallMillis() : source.gaps().acceptedMillis(),
             Stream.concat(
                     compacted
-                        ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends()).stream()
+                        ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
+                            .stream()
                         : Stream.empty(),
                     unprovenRecords(source, progress, found))
                 .toList());
@@ -260,12 +264,15 @@ public final class Resumptions {
             watch.leaderProofs(source.id(), progress.offsets(), progress.marks(), progress))
         .flatMap(proofs -> proofs.entrySet().stream())
         .filter(each -> each.getValue().isOutdated())
-        .map(each -> new SourceGaps.Gap(each.getKey(), each.getValue().offset() - 1, each.getValue().offset()))
+        .map(each ->
+            new SourceGaps.Gap(
+                each.getKey(), each.getValue().offset() - 1, each.getValue().offset()))
         .filter(gap -> found.starts()[gap.partition()] == gap.to());
   }
 
   /** Returns whether the source's option may take it past a gap, which a trial then shows. */
-  private static boolean skipsMissingOffsets(Relation.Source source, @Nullable SourceProgress progress) {
+  private static boolean skipsMissingOffsets(
+      Relation.Source source, @Nullable SourceProgress progress) {
     return SourceGaps.SKIP.equals(source.options().get(SourceGaps.MISSING_OFFSETS))
         && progress != null
         && progress.deletesGoneMillis() == 0;

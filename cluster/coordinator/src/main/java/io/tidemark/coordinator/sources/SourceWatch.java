@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.coordinator.epochs.EpochPlanner;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.LeaderProof;
@@ -167,7 +166,8 @@ public final class SourceWatch implements AutoCloseable {
   public @Nullable SortedMap<Integer, LeaderProof> leaderProofs(
       RelationId source, long[] offsets, int[] marks, @Nullable SourceProgress before) {
     Watched entry = watched.get(source);
-    SortedMap<Integer, LeaderProof> earlier = before == null ? new TreeMap<>() : before.leaderProofs();
+    SortedMap<Integer, LeaderProof> earlier =
+        before == null ? new TreeMap<>() : before.leaderProofs();
     return entry == null
         ? earlier
         : entry.monitor.leaderProofs(new SourceMonitor.Places(offsets, marks), earlier);
@@ -227,7 +227,8 @@ public final class SourceWatch implements AutoCloseable {
           long[] starts = source.gaps().past(progress.offsets());
           NeededRecords needs =
               ReaderNeeds.neededRecords(
-                  source, true, progress, starts, progress.completeMillis(), clock.wallMillis()).provenBy(progress.leaderProofs());
+                      source, true, progress, starts, progress.completeMillis(), clock.wallMillis())
+                  .provenBy(progress.leaderProofs());
           return new TrialRead(connectors, source, progress, starts, needs, partitions);
         });
   }

@@ -67,7 +67,9 @@ class ReplayAuditTest {
             null,
             new TreeMap<>(),
             false,
-            null, false, null);
+            null,
+            false,
+            null);
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

@@ -98,7 +98,9 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             null,
             new TreeMap<>(),
             false,
-            null, false, null);
+            null,
+            false,
+            null);
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

@@ -45,7 +45,9 @@ class ViewCutsTest {
             null,
             new TreeMap<>(),
             false,
-            null, false, null),
+            null,
+            false,
+            null),
         START);
   }
 

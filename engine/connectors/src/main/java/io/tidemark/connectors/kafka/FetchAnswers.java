@@ -246,7 +246,8 @@ final class FetchAnswers {
         return Next.GO_ON;
       }
     }
-    if (!gapRule.followsLastRecord(asked, partition.continuity.tracelessEpoch(), data.logStartOffset())) {
+    if (!gapRule.followsLastRecord(
+        asked, partition.continuity.tracelessEpoch(), data.logStartOffset())) {
       return Next.GO_ON;
     }
     Integer batchBytes = records.firstBatchSize();

@@ -39,7 +39,12 @@ import org.apache.kafka.common.utils.Utils;
  * @param skipsMissingOffsets see {@link SourceGaps#MISSING_OFFSETS}
  */
 public record KafkaSource(
-    List<Node> seeds, String topic, BrokerLogin login, SourceFormat format, long startAt, boolean skipsMissingOffsets)
+    List<Node> seeds,
+    String topic,
+    BrokerLogin login,
+    SourceFormat format,
+    long startAt,
+    boolean skipsMissingOffsets)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
@@ -53,7 +58,9 @@ public record KafkaSource(
         // Skipping lets a source read transactions from Redpanda, which begins each with an offset
         // that it never serves. It is off because a lost record looks the same.
         // See journal/stops-at-gaps.md.
-        options.choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP).equals(SourceGaps.SKIP));
+        options
+            .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
+            .equals(SourceGaps.SKIP));
   }
 
   /** Reads the option {@code brokers}. */
@@ -103,7 +110,7 @@ public record KafkaSource(
             format.errors,
             format.widths(wanted, unfilled),
             FetchBudget.of(surroundings),
- skipsMissingOffsets,
+            skipsMissingOffsets,
             surroundings);
     // A process's first decoder loads hundreds of classes. A lane would do that at low priority,
     // within the epoch of the first event. Any failure is left for the lanes to meet.

@@ -9,7 +9,6 @@ import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.plan.catalog.Sink;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -90,8 +89,7 @@ public final class KafkaSink implements SinkTarget {
 
   @Override
   public CompletableFuture<Optional<String>> doubtAboutEnd(List<String> slices) {
-    return check(
-        asked -> new ForeignRecords(this, asked, slices).after(progressOf(slices, asked)));
+    return check(asked -> new ForeignRecords(this, asked, slices).after(progressOf(slices, asked)));
   }
 
   private ProgressTopic.Contents progressOf(List<String> slices, SinkBrokers asked)

@@ -120,7 +120,8 @@ class ManyTopicsTest implements SourceReader.Sink {
 
   private KafkaSource source(int topic) {
     KafkaSource any = UnusualBrokersTest.source(front, "");
-    return new KafkaSource(any.seeds(), "t" + topic, any.login(), any.format(), any.startAt(), false);
+    return new KafkaSource(
+        any.seeds(), "t" + topic, any.login(), any.format(), any.startAt(), false);
   }
 
   @Override

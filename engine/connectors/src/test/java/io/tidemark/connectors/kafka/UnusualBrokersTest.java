@@ -72,7 +72,8 @@ public class UnusualBrokersTest implements SourceReader.Sink {
     "MkU3OEVBNTcwNTJENDM2Qk, retention.ms, stop",
     "redpanda.1f0c, redpanda.remote.write, skip"
   })
-  void aMissingOffsetStopsAReaderOfAnyBrokerUnlessItsOptionSkipsIt(String clusterId, String setting, String option) {
+  void aMissingOffsetStopsAReaderOfAnyBrokerUnlessItsOptionSkipsIt(
+      String clusterId, String setting, String option) {
     var other = new DescribeConfigsResourceResult().setName(setting);
     String identity = awaitFound(source(front, "")).identity();
     var policy = new DescribeConfigsResourceResult().setName("cleanup.policy").setValue("delete");
@@ -96,12 +97,14 @@ public class UnusualBrokersTest implements SourceReader.Sink {
         };
 
     try (SourceReader fresh =
-        source(front, " missing_offsets=" + option).reader(surroundings, new WantedColumns(new BitSet()))) {
+        source(front, " missing_offsets=" + option)
+            .reader(surroundings, new WantedColumns(new BitSet()))) {
       fresh.needs(NeededRecords.events(true, 0, List.of()));
       fresh.seek(identity, 0, 0);
       TestTopic.await(
           () -> fresh.poll(1, SourceReader.UNLIMITED, this) > 0 || fresh.failure().isPresent());
-      assertThat(fresh.failure().orElse("")).matches(option.equals("stop") ? ".*missing_offsets = 'skip'.*" : "");
+      assertThat(fresh.failure().orElse(""))
+          .matches(option.equals("stop") ? ".*missing_offsets = 'skip'.*" : "");
     }
   }
 

@@ -110,7 +110,8 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
   }
 
   @Test
-  void onlyMarkersAbortedRecordsAndItsOwnOpenTransactionMayFollowASinksLastRecord() throws Exception {
+  void onlyMarkersAbortedRecordsAndItsOwnOpenTransactionMayFollowASinksLastRecord()
+      throws Exception {
     KafkaSink sink = newSink("followed");
     String[] slices = {"tidemark-followed-0", "tidemark-followed-1"};
     var record = new ProducerRecord<byte[], byte[]>(sink.topic, new byte[1]);

@@ -1,6 +1,5 @@
 package io.tidemark.plan.source;
 
-import io.tidemark.plan.source.LeaderProof;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +87,15 @@ public record NeededRecords(
   /** Returns the same needs, with what the leader has committed of the partitions' leaders. */
   public NeededRecords provenBy(@Nullable SortedMap<Integer, LeaderProof> proofs) {
     return new NeededRecords(
-        nowMillis, sinceMillis, goneBeforeMillis, firstOffsets, waived, allEvents, unwatchedMillis, cleared, proofs);
+        nowMillis,
+        sinceMillis,
+        goneBeforeMillis,
+        firstOffsets,
+        waived,
+        allEvents,
+        unwatchedMillis,
+        cleared,
+        proofs);
   }
 
   /** Returns whether only the record before an offset could show that a leader's log goes on. */

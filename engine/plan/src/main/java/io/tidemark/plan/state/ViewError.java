@@ -3,7 +3,6 @@ package io.tidemark.plan.state;
 import static java.util.Objects.requireNonNull;
 
 import io.soabase.recordbuilder.core.RecordBuilder;
-import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

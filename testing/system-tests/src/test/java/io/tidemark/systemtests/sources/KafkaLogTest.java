@@ -268,7 +268,8 @@ class KafkaLogTest extends TwoBrokers {
     put(name, "b", 1);
     long value = Files.size(segment);
     put(name, "a", 2);
-    site.createSource(name, "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
+    site.createSource(
+        name, "k TEXT PRIMARY KEY, n INT", site.kafka.address(), ", envelope = 'upsert'");
     site.run("CREATE MATERIALIZED VIEW %s_rows AS SELECT k FROM %s".formatted(name, name));
     String rows = "TABLE " + name + "_rows";
     try (var open = site.producer(Map.of("transactional.id", name))) {

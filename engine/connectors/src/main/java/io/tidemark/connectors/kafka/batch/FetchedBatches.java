@@ -40,7 +40,8 @@ public record FetchedBatches(
   /** The objects that stand for a batch, which may be larger than its bytes. */
   private static final int BYTES_PER_BATCH = 128;
 
-  public FetchedBatches(List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
+  public FetchedBatches(
+      List<DefaultRecordBatch> committed, List<DefaultRecordBatch> all, long heapBytes) {
     this(committed, all, heapBytes, Set.of(), false);
   }
 

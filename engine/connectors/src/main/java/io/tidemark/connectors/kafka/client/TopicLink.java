@@ -278,8 +278,7 @@ public final class TopicLink implements AutoCloseable {
       partition.leaderEpoch.ifPresent(epoch -> epochs.put(partition.partition(), epoch));
       partition.replicaIds.stream().map(live::get).filter(Objects::nonNull).forEach(replicas::add);
     }
-    return new Layout(
-        topic.topicId(), topic.partitionMetadata().size(), leaders, epochs, replicas);
+    return new Layout(topic.topicId(), topic.partitionMetadata().size(), leaders, epochs, replicas);
   }
 
   private void tryNextContact(String reason) {

@@ -38,8 +38,6 @@ public final class TopicQuestions {
   public static final SharedQuestions.Kind<OffsetForLeaderTopic, OffsetForLeaderTopicResult>
       EPOCH_ENDS = new EpochEnds();
 
-
-
   private TopicQuestions() {}
 
   /** What a broker has said of a topic, and the wall time before it was asked. */
@@ -69,9 +67,7 @@ public final class TopicQuestions {
     @Override
     public DescribeConfigsRequest.Builder request(List<String> topics) {
       List<String> keys =
-          List.of(
-              TopicConfig.CLEANUP_POLICY_CONFIG,
-              TopicConfig.DELETE_RETENTION_MS_CONFIG);
+          List.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.DELETE_RETENTION_MS_CONFIG);
       DescribeConfigsRequestData request = new DescribeConfigsRequestData();
       for (String topic : topics) {
         request

@@ -132,7 +132,8 @@ public final class Continuity {
    *
    * @param isInLog false if the log begins after that record
    */
-  public void lookedBack(@Nullable RecordBatch batch, boolean isInLog, long fetchOffset) throws UnreadableLog {
+  public void lookedBack(@Nullable RecordBatch batch, boolean isInLog, long fetchOffset)
+      throws UnreadableLog {
     boolean isEarlier = batch != null && batch.partitionLeaderEpoch() < lastEpoch();
     boolean isLater = batch != null && batch.partitionLeaderEpoch() > lastEpoch();
     if ((isEarlier && Marks.isExact(mark))

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Judges the offsets that a fetch has passed without a record. Such a gap stops the reader, unless
  * it is known to have held nothing that is needed.
  *
- * <p>That is known of transactions' markers and aborted batches. An upsert source needs
- * only deletes, since a record that compaction removed has a successor. Kafka keeps a delete for at
+ * <p>That is known of transactions' markers and aborted batches. An upsert source needs only
+ * deletes, since a record that compaction removed has a successor. Kafka keeps a delete for at
  * least {@code delete.retention.ms}, so only a reader that trails by more can miss one. But that
  * setting may change unseen, so a gap also needs a {@link Clearance}.
  */
@@ -141,7 +141,8 @@ public final class GapRule {
    *
    * @param leaderEpoch see {@link Continuity#tracelessEpoch}
    */
-  public boolean followsLastRecord(Fetch asked, int leaderEpoch, long logStart) throws UnreadableLog {
+  public boolean followsLastRecord(Fetch asked, int leaderEpoch, long logStart)
+      throws UnreadableLog {
     Needed latest = needed;
     NeededRecords needs = latest.deletes;
     long offset = asked.offset();

@@ -27,7 +27,8 @@ import java.util.regex.Pattern;
 final class SinkBinder {
   /** Those that change neither the records nor their topic. */
   private static final Pattern ALTERABLE_OPTION =
-      Pattern.compile("brokers|security_protocol|(sasl|ssl)_.*|registry.*|max_backlog|compression|shared_topic");
+      Pattern.compile(
+          "brokers|security_protocol|(sasl|ssl)_.*|registry.*|max_backlog|compression|shared_topic");
 
   private SinkBinder() {}
 
