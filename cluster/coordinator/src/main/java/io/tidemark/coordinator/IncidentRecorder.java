@@ -212,10 +212,10 @@ final class IncidentRecorder {
   /** Leaves out short bursts, and the views that are behind only because their input is. */
   private Map<String, Finding> findBehind() {
     Catalog catalog = state.history().newestCatalog();
+    CommittedEpoch latest = state.history().latest();
     Map<RelationId, Long> since = new HashMap<>();
     Map<String, Finding> behind = new TreeMap<>();
-    for (ViewError error :
-        ViewError.withSuspensions(state.history().latest().errors(), catalog.suspended())) {
+    for (ViewError error : latest.readErrors(state.history().catalogOf(latest))) {
       Relation relation = catalog.find(error.view()).orElse(null);
       if (error.passes() && relation != null && !relation.building()) {
         long began = behindSinceNanos.getOrDefault(error.view(), lookedNanos);

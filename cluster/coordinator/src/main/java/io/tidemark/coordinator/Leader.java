@@ -171,7 +171,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch = new SourceWatch(clock, connectors);
     cutTaker =
         new CutTaker(
-            clock, state.cuts(), watch::finding, cut -> append(new CommitLogRecord.CutTaken(cut)));
+            clock, state.cuts(), watch::logFinding, cut -> append(new CommitLogRecord.CutTaken(cut)));
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
     gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
@@ -344,7 +344,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
                     workers,
                     broadcast,
                     watch,
-                    cutTaker.cuts(),
+                    cutTaker,
                     pacing,
                     readers,
                     this))

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param precedesRest whether the next epoch may take seconds to come, unless a query asks for it
  * @param stoppedSources those that had stopped when the epoch was planned, and why
  * @param isTimeAhead whether its time is so far ahead of the clocks that nothing may go by it
+ * @param skews null if they were not looked for, as by releases up to 0.5.0
  */
 @RecordBuilder
 public record CommittedEpoch(
@@ -44,7 +45,8 @@ public record CommittedEpoch(
     boolean precedesRest,
     SortedMap<RelationId, String> stoppedSources,
     List<SinkProgress> sinks,
-    boolean isTimeAhead)
+    boolean isTimeAhead,
+    @Nullable List<Skew> skews)
     implements CommittedEpochBuilder.With {
   /** After a smaller correction of the clocks, the time only stands still for a moment. */
   private static final long TOLERATED_LEAD_MILLIS = 10_000;
@@ -70,7 +72,8 @@ public record CommittedEpoch(
         false,
         Collections.emptySortedMap(),
         List.of(),
-        false);
+        false,
+        null);
   }
 
   public static final CommittedEpoch ORIGIN =
@@ -99,7 +102,8 @@ public record CommittedEpoch(
                 errors.stream(),
                 unclosedRows(catalog),
                 viewsAheadOfTime(catalog),
-                uncomparedSources(catalog))
+                uncomparedSources(catalog),
+                Skew.errorsOf(knownSkews(), catalog, timeMicros))
             .flatMap(some -> some)
             .toList(),
         catalog.suspended());
@@ -110,6 +114,10 @@ public record CommittedEpoch(
         .filter(source -> source.getValue().hasTrustedGap())
         .flatMap(source -> catalog.find(source.getKey()).stream())
         .map(source -> ViewError.uncompared(source.id(), source.name()));
+  }
+
+  public List<Skew> knownSkews() {
+    return skews == null ? List.of() : skews;
   }
 
   private Stream<ViewError> viewsAheadOfTime(Catalog catalog) {

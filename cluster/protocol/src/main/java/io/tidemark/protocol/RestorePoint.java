@@ -47,7 +47,8 @@ public record RestorePoint(
                 .filter(sink -> published.find(sink.version()).isPresent())
                 .map(sink -> sink.restoredAt(epoch.epoch()))
                 .toList(),
-            /* isTimeAhead= */ false);
+            /* isTimeAhead= */ false,
+            epoch.skews());
     return new RestorePoint(shards, first, published, stateFormat);
   }
 

@@ -144,6 +144,14 @@ public interface Cluster {
    */
   CompletableFuture<Void> waitForOffset(String source, int partition, long offset, Duration age);
 
+  /**
+   * Completes once none of some views is {@linkplain io.tidemark.plan.state.RelationState#ALIGNING
+   * aligning}, for better or worse. Complete it to stop waiting.
+   */
+  default CompletableFuture<Void> awaitAlignment(List<RelationId> views) {
+    return new CompletableFuture<>();
+  }
+
   /** Makes this gateway's sessions known to operators on all gateways. */
   default void serve(Sessions sessions) {}
 

@@ -2,6 +2,7 @@ package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
@@ -243,6 +244,16 @@ public final class ClusterClient implements Cluster {
       String source, int partition, long offset, Duration age) {
     return new OffsetWait(visibility, wakeUp, loop, clock(), source, partition, offset, age)
         .start();
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitAlignment(List<RelationId> views) {
+    return visibility.await(
+        snapshot ->
+            snapshot.errors().stream()
+                .noneMatch(
+                    error -> error.kind() == RelationState.ALIGNING && views.contains(error.view())),
+        null);
   }
 
   @Override

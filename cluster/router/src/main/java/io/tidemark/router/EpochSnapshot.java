@@ -132,7 +132,7 @@ final class EpochSnapshot implements Snapshot {
 
   @Override
   public Snapshot underPin() {
-    return errors.stream().noneMatch(ViewError::passes) && !isTimeAhead()
+    return errors.stream().allMatch(error -> error.underPin().equals(error)) && !isTimeAhead()
         ? this
         : new EpochSnapshot(
             client, heard, shardCount, errors.stream().map(ViewError::underPin).toList(), true);

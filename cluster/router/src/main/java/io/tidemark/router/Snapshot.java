@@ -51,6 +51,15 @@ public interface Snapshot extends ShardAccess {
     return whyUnfinished(_ -> true);
   }
 
+  /**
+   * Does the same for what a backup or a subscription needs of its pin. Neither is held up by views
+   * that it need not read: those that have been left behind, and those whose sources are apart.
+   */
+  default Optional<SqlException> whyCriticalAreUnfinished() {
+    List<ViewError> work = errors().stream().filter(error -> !error.kind().isSkewed()).toList();
+    return new UnfinishedRelations(catalog(), work, catalog()::isCritical).first();
+  }
+
   /** Does the same for only some relations. */
   default Optional<SqlException> whyUnfinished(Predicate<RelationId> needed) {
     return errors().isEmpty()

@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.PriorVersion;
@@ -32,7 +33,7 @@ final class UnfinishedRelations {
     readEarlier = PriorVersion.epochsIn(errors).keySet();
     stopped =
         this.errors.stream()
-            .filter(error -> error.blocks() || error.lastsForGood())
+            .filter(error -> error.blocks() || error.lastsForGood() || error.kind() == RelationState.SOURCE_STOPPED)
             .flatMap(this::affectedBy)
             .map(Relation::id)
             .collect(Collectors.toSet());

@@ -19,6 +19,11 @@ public interface SourceMonitor extends AutoCloseable {
   /** Returns the latest finding without blocking. */
   Finding latest();
 
+  /** Does the same for the log alone, which may answer while something else that is needed fails. */
+  default Finding latestOfLog() {
+    return latest();
+  }
+
   /**
    * Says that the source's first offsets are committed, so that they need not be looked for again.
    */

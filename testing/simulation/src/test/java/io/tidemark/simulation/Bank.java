@@ -118,6 +118,22 @@ final class Bank {
     return expected;
   }
 
+  /** Returns by how much the newest event read of a source came after one unread of the other. */
+  long skewMillis(List<String> offsets) {
+    Map<String, long[]> read = new TreeMap<>();
+    logs.forEach((source, log) -> read.put(source, new long[log.partitionCount()]));
+    for (String row : offsets) {
+      String[] fields = row.split(" ", -1);
+      read.get(fields[0])[Integer.parseInt(fields[1])] = Long.parseLong(fields[2]);
+    }
+    return Math.max(leadMillis("wires", "cheques", read), leadMillis("cheques", "wires", read));
+  }
+
+  private long leadMillis(String source, String other, Map<String, long[]> read) {
+    return logs.get(source).lastArrivalBefore(read.get(source))
+        - logs.get(other).firstArrivalFrom(read.get(other));
+  }
+
   /** Returns the time of the oldest event past some rows of {@link #OFFSETS}. */
   long oldestUnread(List<String> offsets, String source) {
     return offsets.stream()

@@ -112,7 +112,7 @@ final class Clients {
     Snapshot.Hold hold = snapshot.hold();
     SortedMap<String, CompletableFuture<List<String>>> reads = new TreeMap<>();
     bank.queries(snapshot.catalog())
-        .forEach(query -> reads.put(query, session.query(query, snapshot)));
+        .forEach(query -> reads.put(query, session.audit(query, snapshot)));
     return CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new))
         .whenComplete((_, _) -> hold.close())
         .thenRun(() ->

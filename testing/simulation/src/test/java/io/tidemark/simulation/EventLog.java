@@ -1,6 +1,7 @@
 package io.tidemark.simulation;
 
 import io.tidemark.runtime.Clock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -8,16 +9,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * A partitioned log of transfers in memory, with gaps in its offsets, that stands in for a topic.
  */
 final class EventLog {
   /** Moves an amount between two accounts. A null amount makes the event unreadable. */
-  record Event(long offset, long timeMillis, long payer, long payee, Long amount) {}
+  record Event(long offset, long timeMillis, long payer, long payee, Long amount, long arrivalMillis) {}
 
   static final String IDENTITY = "log";
 
@@ -25,6 +29,7 @@ final class EventLog {
   private final List<NavigableMap<Long, Event>> partitions;
   private final List<Long> ends;
   private final EventLog original;
+  private Supplier<Duration> arrivalClock = () -> Duration.ZERO;
   private long[] starts = {};
   private boolean reachable = true;
   private final Set<Clock> cutOff = new HashSet<>();
@@ -69,7 +74,7 @@ final class EventLog {
     Long amount = random.nextInt(60) == 0 ? null : Long.valueOf(random.nextInt(1, 100));
     partitions
         .get(partition)
-        .put(offset, new Event(offset, timeMillis, payer, random.nextInt(40), amount));
+        .put(offset, new Event(offset, timeMillis, payer, random.nextInt(40), amount, arrivalClock.get().toMillis()));
     ends.set(partition, offset + (random.nextInt(10) == 0 ? 2 : 1));
   }
 
@@ -79,7 +84,7 @@ final class EventLog {
 
   void append(int partition, long timeMillis, long payer, long payee, Long amount) {
     long offset = ends.get(partition);
-    partitions.get(partition).put(offset, new Event(offset, timeMillis, payer, payee, amount));
+    partitions.get(partition).put(offset, new Event(offset, timeMillis, payer, payee, amount, arrivalClock.get().toMillis()));
     ends.set(partition, offset + 1);
   }
 
@@ -193,6 +198,31 @@ final class EventLog {
 
   Collection<Event> before(int partition, long offset) {
     return partitions.get(partition).headMap(offset).values();
+  }
+
+  /** Has it note when each further event arrives, whatever time that carries. */
+  void timeArrivalsBy(Supplier<Duration> clock) {
+    arrivalClock = clock;
+  }
+
+  /** Returns when the last of the events before some offsets arrived, or 0. */
+  long lastArrivalBefore(long[] offsets) {
+    return IntStream.range(0, offsets.length)
+        .mapToObj(p -> partitions.get(p).lowerEntry(offsets[p]))
+        .filter(Objects::nonNull)
+        .mapToLong(entry -> entry.getValue().arrivalMillis())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns when the first of the events from some offsets on arrived, or a time to come. */
+  long firstArrivalFrom(long[] offsets) {
+    return IntStream.range(0, offsets.length)
+        .mapToObj(p -> next(p, offsets[p]))
+        .filter(Objects::nonNull)
+        .mapToLong(Event::arrivalMillis)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   String identity() {

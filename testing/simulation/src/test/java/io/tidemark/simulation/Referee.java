@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.router.Snapshot;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class Referee {
   final Migrations migrations = new Migrations();
 
   private final Bank bank;
+  private final long toleratedSkewMillis;
   private final Map<Long, Map<String, List<String>>> contentsByEpoch = new HashMap<>();
   private final Set<String> sentNotes = new HashSet<>();
   private final Set<String> refusedNotes = new HashSet<>();
@@ -37,6 +39,12 @@ final class Referee {
   }
 
   Referee(Bank bank) {
+    this(bank, 2000);
+  }
+
+  /** Takes how far apart, by arrival, the sources of a view may be where it can be read. */
+  Referee(Bank bank, long toleratedSkewMillis) {
+    this.toleratedSkewMillis = toleratedSkewMillis;
     this.bank = bank;
   }
 
@@ -90,6 +98,13 @@ final class Referee {
     assertThat(results)
         .as("epoch %d, read again", epoch)
         .isEqualTo(contentsByEpoch.computeIfAbsent(epoch, _ -> results));
+
+    RelationId balances = snapshot.catalog().find("balances").orElseThrow().id();
+    if (snapshot.errors().stream().noneMatch(error -> error.view().equals(balances))) {
+      assertThat(bank.skewMillis(results.get(Bank.OFFSETS)))
+          .as("the milliseconds between the sources of a view that is served at epoch %d", epoch)
+          .isLessThanOrEqualTo(toleratedSkewMillis);
+    }
 
     Set<String> stored = new HashSet<>(notes);
     assertThat(stored.size()).as("distinct notes at epoch %d", epoch).isEqualTo(notes.size());

@@ -26,7 +26,7 @@ final class Run {
 
   private final Simulation simulation;
   private final Bank bank = new Bank();
-  private final Referee referee = new Referee(bank);
+  private final Referee referee;
   private final SimulatedCluster cluster;
   private final Clients clients;
   private final Nemesis nemesis;
@@ -48,6 +48,8 @@ final class Run {
   private Run(long seed, SimulatedCluster.Shape shape) {
     simulation = new Simulation(seed);
     cluster = new SimulatedCluster(simulation, shape, bank.logs);
+    bank.logs.values().forEach(log -> log.timeArrivalsBy(simulation::now));
+    referee = new Referee(bank, shape.nodes() >= shape.groupedFrom() ? 3000 : 2000);
     nemesis = new Nemesis(simulation, cluster, bank);
     clients = new Clients(simulation, cluster, bank, referee, nemesis::wasDiskFullLately);
     simulation.afterEveryStep(referee::rule);

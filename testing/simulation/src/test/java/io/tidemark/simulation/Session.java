@@ -4,6 +4,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.Command;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
@@ -172,6 +173,19 @@ final class Session {
 
   /** Returns the rows, sorted, each as its values joined by spaces. */
   CompletableFuture<List<String>> query(String sql, Snapshot snapshot) {
+    return query(sql, snapshot, snapshot.errors());
+  }
+
+  /** Also reads the views whose sources are apart, which must be right for their offsets too. */
+  CompletableFuture<List<String>> audit(String sql, Snapshot snapshot) {
+    return query(
+        sql,
+        snapshot,
+        snapshot.errors().stream().filter(error -> !error.kind().isSkewed()).toList());
+  }
+
+  private CompletableFuture<List<String>> query(
+      String sql, Snapshot snapshot, List<ViewError> errors) {
     Prepared plan =
         prepared.computeIfAbsent(
             List.of(sql, snapshot.catalog().version()),
@@ -183,7 +197,7 @@ final class Session {
     CompletableFuture<List<String>> result = new CompletableFuture<>();
     starting.add(() -> {
       try {
-        pull(plan.query.open(context(snapshot)), plan.columns, new ArrayList<>(), result);
+        pull(plan.query.open(context(snapshot, errors)), plan.columns, new ArrayList<>(), result);
       } catch (SqlException e) {
         result.completeExceptionally(e);
       }
@@ -246,12 +260,17 @@ final class Session {
   }
 
   private static QueryContext context(Snapshot snapshot, Vector... parameters) {
+    return context(snapshot, snapshot.errors(), parameters);
+  }
+
+  private static QueryContext context(
+      Snapshot snapshot, List<ViewError> errors, Vector... parameters) {
     return new QueryContext(
         parameters,
         snapshot,
         snapshot.epoch(),
         snapshot.timeMicros(),
-        snapshot.errors(),
+        errors,
         snapshot::rows);
   }
 }

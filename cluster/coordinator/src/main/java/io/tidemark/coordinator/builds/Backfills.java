@@ -274,7 +274,7 @@ public final class Backfills {
       boolean isReady =
           views.stream().allMatch(view -> isBuilt(build, view, epoch))
               // A handover holds sources back, so they could not reach further goals.
-              && (handovers.hasBegun(build) || haveDrained(catalog, views, epoch));
+              && (handovers.hasBegun(build) || (haveDrained(catalog, views, epoch) && addsNoSkew(catalog, build, views, epoch)));
       if (paced.maySwitch(catalog, build, epoch, isReady)
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && views.stream()
@@ -410,6 +410,30 @@ public final class Backfills {
                 this::hasMetCompaction,
                 state.history().latest()))
         .filter(starts -> !starts.awaitsCommit());
+  }
+
+  /** A switch must not take a view from its readers, as it would for a new source that trails. */
+  private static boolean addsNoSkew(
+      Catalog catalog, Build build, List<RelationId> views, CommittedEpoch epoch) {
+    if (epoch.knownSkews().isEmpty()) {
+      return true;
+    }
+    return views.stream()
+        .allMatch(view ->
+            build.predecessorOf(view).stream()
+                .allMatch(old -> skewsUnder(old, catalog, epoch).containsAll(skewsUnder(view, catalog, epoch))));
+  }
+
+  /** Returns the pairs of sources that keep a view from being read. */
+  private static List<List<RelationId>> skewsUnder(
+      RelationId view, Catalog catalog, CommittedEpoch epoch) {
+    return catalog
+        .views()
+        .filter(under -> catalog.inputs().needs(view, under.id()))
+        .flatMap(under ->
+            epoch.knownSkews().stream()
+                .flatMap(skew -> skew.aheadIn(under, catalog).map(other -> List.of(skew.source(), other))))
+        .toList();
   }
 
   /** Each view is asked, so that their rounds run side by side. */

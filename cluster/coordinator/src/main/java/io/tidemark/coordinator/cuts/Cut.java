@@ -8,9 +8,8 @@ import java.util.SortedMap;
  * that did not answer in time.
  *
  * @param number rises from cut to cut, also from one leader to the next
- * @param millis all answers had come by this wall time
  */
-public record Cut(long number, long millis, SortedMap<RelationId, LogEnd> logs) {
+public record Cut(long number, SortedMap<RelationId, LogEnd> logs) {
   /** The offset after each partition's last readable event, in the log with that identity. */
   public record LogEnd(String identity, long[] offsets) {}
 }

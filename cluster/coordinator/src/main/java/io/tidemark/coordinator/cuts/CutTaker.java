@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a {@link Cut} of each round in which the monitors ask for their logs' ends. It belongs to
@@ -36,11 +37,15 @@ public final class CutTaker {
    */
   private static final int LOGGED_EVERY = 4;
 
+  /** They last longer than an epoch may take to commit. */
+  private static final int TIMED_CUTS = 256;
+
   private final Clock clock;
   private final Function<RelationId, SourceMonitor.Finding> findings;
   private final Consumer<Cut> log;
   private final Cuts cuts;
   private final Map<RelationId, long[]> logged = new HashMap<>();
+  private final Map<Long, Span> spans = new HashMap<>();
 
   private Set<RelationId> sources = Set.of();
   private long catalogVersion = -1;
@@ -49,6 +54,9 @@ public final class CutTaker {
   private long roundNanos;
 
   private SortedMap<RelationId, Cut.LogEnd> gathered = new TreeMap<>();
+
+  /** The time, on the monotonic clock, in which the logs had a cut's ends. */
+  record Span(long fromNanos, long toNanos) {}
 
   /** Goes on from the cuts that earlier leaders have logged, and logs some for later ones. */
   public CutTaker(
@@ -75,6 +83,11 @@ public final class CutTaker {
 
   public Cuts cuts() {
     return cuts;
+  }
+
+  /** Returns null unless this leader has taken the cut lately. */
+  @Nullable Span spanOf(long number) {
+    return spans.get(number);
   }
 
   /** Takes the answers that have come. No epoch may roll back behind the one that is given. */
@@ -118,9 +131,11 @@ public final class CutTaker {
 
   private void finish(CommittedEpoch committed) {
     if (!gathered.isEmpty()) {
-      Cut cut = new Cut(cuts.lastNumber() + 1, clock.wallMillis(), gathered);
+      Cut cut = new Cut(cuts.lastNumber() + 1, gathered);
       gathered = new TreeMap<>();
       cuts.add(cut);
+      spans.put(cut.number(), new Span(roundNanos, clock.nanos()));
+      spans.remove(cut.number() - TIMED_CUTS);
       if (cut.number() % LOGGED_EVERY == 0 && isNews(cut)) {
         cut.logs().forEach((source, end) -> logged.put(source, end.offsets()));
         log.accept(cut);

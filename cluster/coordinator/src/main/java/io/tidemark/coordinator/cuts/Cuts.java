@@ -37,10 +37,8 @@ public final class Cuts {
   /**
    * The cuts from one number to another, in which a log ended at the same place. A log only grows,
    * so that holds for the cuts between them too, whether it answered or not.
-   *
-   * @param millis that of the first
    */
-  public record Stretch(long first, long last, long millis, Cut.LogEnd end) {}
+  public record Stretch(long first, long last, Cut.LogEnd end) {}
 
   /** All that a snapshot keeps. */
   public record Image(long lastNumber, SortedMap<RelationId, List<Stretch>> sources) {
@@ -82,8 +80,8 @@ public final class Cuts {
     Stretch last = stretches.isEmpty() ? null : stretches.lastEntry().getValue();
     Stretch next =
         last != null && Arrays.equals(last.end.offsets(), end.offsets())
-            ? new Stretch(last.first, cut.number(), last.millis, last.end)
-            : new Stretch(cut.number(), cut.number(), cut.millis(), end);
+            ? new Stretch(last.first, cut.number(), last.end)
+            : new Stretch(cut.number(), cut.number(), end);
     stretches.put(next.first, next);
     int most =
         Math.clamp(
@@ -129,8 +127,13 @@ public final class Cuts {
 
   /** Returns the first cut that holds all events which a source has read, or {@link #FUTURE}. */
   public long holding(RelationId source, SourceProgress progress) {
-    Stretch holding = firstHolding(source, progress);
-    return holding == null ? FUTURE : holding.first;
+    for (Stretch stretch : of(source).values()) {
+      if (stretch.end.identity().equals(progress.identity())
+          && covers(stretch.end.offsets(), progress.offsets())) {
+        return stretch.first;
+      }
+    }
+    return FUTURE;
   }
 
   /** Returns where a source's log ended in a cut, if that is known. Do not change the array. */
@@ -165,16 +168,6 @@ public final class Cuts {
       sameUntil = Math.min(sameUntil, stretch == null ? number : stretch.last);
     }
     return sameUntil == FUTURE ? FUTURE : firstWith(together, sameUntil + 1);
-  }
-
-  @Nullable Stretch firstHolding(RelationId source, SourceProgress progress) {
-    for (Stretch stretch : of(source).values()) {
-      if (stretch.end.identity().equals(progress.identity())
-          && covers(stretch.end.offsets(), progress.offsets())) {
-        return stretch;
-      }
-    }
-    return null;
   }
 
   private @Nullable Stretch lastReached(RelationId source, SourceProgress progress) {

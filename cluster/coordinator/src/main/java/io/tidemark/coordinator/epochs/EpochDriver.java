@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.builds.Backfills;
 import io.tidemark.coordinator.builds.WatermarkPlanner;
-import io.tidemark.coordinator.cuts.Cuts;
+import io.tidemark.coordinator.cuts.AlignmentGate;
+import io.tidemark.coordinator.cuts.CutTaker;
 import io.tidemark.coordinator.pacing.EpochLength;
 import io.tidemark.coordinator.pacing.EpochSizer;
 import io.tidemark.coordinator.placement.ReplicaIndex;
@@ -65,7 +66,7 @@ public final class EpochDriver {
   private final ClusterState state;
   private final WorkerHeartbeats workers;
   private final SourceWatch watch;
-  private final Cuts cuts;
+  private final AlignmentGate gate;
   private final EpochSizer pacing;
   private final Commits commits;
   private final Backfills builds;
@@ -115,7 +116,7 @@ public final class EpochDriver {
       WorkerHeartbeats workers,
       Broadcast broadcast,
       SourceWatch watch,
-      Cuts cuts,
+      CutTaker cutTaker,
       EpochSizer pacing,
       PartitionAssigner readers,
       Commits commits) {
@@ -129,7 +130,6 @@ public final class EpochDriver {
     this.state = state;
     this.workers = workers;
     this.watch = watch;
-    this.cuts = cuts;
     this.pacing = pacing;
     this.commits = commits;
     builds = new Backfills(clock, state, watch, pacing.paced(), commits::append);
@@ -138,6 +138,9 @@ public final class EpochDriver {
     generation = state.placement().generation();
     proposed = state.history().latest();
     priorVersions = new PriorVersions(proposed, state.history().catalogOf(proposed));
+    gate =
+        new AlignmentGate(
+            clock, cutTaker, watch::isUnreachable, proposed, state.history().catalogOf(proposed));
     time = new EpochTime(proposed, state.history().catalogOf(proposed), clock.nanos());
     proposedNanos = clock.nanos();
     resentNanos = proposedNanos;
@@ -451,6 +454,7 @@ public final class EpochDriver {
             epoch.planned, epoch.timeMicros, epoch.leapMicros, epoch.results, proposed);
     CommittedEpoch next =
         summary.toCommit(watch, clock.wallMillis()).withStopped(epoch.stoppedSources);
+    next = gate.addTo(next, epoch.planned.catalog(), epoch.openedNanos, timings());
     next =
         priorVersions.addTo(
             next, epoch.planned.catalog(), () -> PinLimits.refusal(workers) == null);
@@ -471,6 +475,7 @@ public final class EpochDriver {
     proposedNanos = clock.nanos();
     cadence.committed(proposedNanos - epoch.closedNanos, timings(), pacing);
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
+        || next.knownSkews().stream().anyMatch(skew -> skew.isAwaitedAt(epoch.timeMicros))
         || WatermarkPlanner.isAnyRising(next, clock.wallMillis())
         || ViewError.withSuspensions(next.errors(), epoch.planned.catalog().suspended()).stream()
             .anyMatch(ViewError::passes)

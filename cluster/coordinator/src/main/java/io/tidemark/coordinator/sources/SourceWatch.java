@@ -137,6 +137,12 @@ public final class SourceWatch implements AutoCloseable {
         : entry.monitor.latest();
   }
 
+  /** See {@link SourceMonitor#latestOfLog}. */
+  public SourceMonitor.Finding logFinding(RelationId source) {
+    Watched entry = watched.get(source);
+    return entry == null ? finding(source) : entry.monitor.latestOfLog();
+  }
+
   public SourceMonitor.@Nullable Found found(RelationId source) {
     return finding(source) instanceof SourceMonitor.Found found ? found : null;
   }

@@ -35,7 +35,7 @@ final class Definitions {
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _, Statement.WidenColumns _ ->
           "ALTER SOURCE";
-      case Statement.SetPriority _ -> "ALTER MATERIALIZED VIEW";
+      case Statement.AlterView _ -> "ALTER MATERIALIZED VIEW";
       case Statement.AlterSink _ -> "ALTER SINK";
       case Statement.ChangeBackup change -> change.verb() + " BACKUP";
       case Statement.AcceptState accept -> "ALTER " + accept.kind().keywords();

@@ -15,6 +15,7 @@ import io.tidemark.query.Allowance;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.LockTimeouts;
 import io.tidemark.router.Snapshot;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Vector;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the epoch and the plan for one statement of a text. It may have to wait for both. */
@@ -48,6 +50,7 @@ public final class Planning implements AutoCloseable {
   /** When it first met the lock that it waits for. */
   private OptionalLong lockedNanos = OptionalLong.empty();
 
+  private OptionalLong aligningNanos = OptionalLong.empty();
   private OptionalLong cutOffNanos = OptionalLong.empty();
   private @Nullable CompletableFuture<?> turn;
 
@@ -92,8 +95,7 @@ public final class Planning implements AutoCloseable {
       return false;
     }
     releaseText();
-    if (needsLaterEpoch()) {
-      awaitLaterEpoch();
+    if (mayTakeLaterEpoch() && (awaitsTables() || awaitsAlignment())) {
       return false;
     }
     lockedNanos = OptionalLong.empty();
@@ -123,20 +125,55 @@ public final class Planning implements AutoCloseable {
   }
 
   /** A statement that is tied to its epoch gets a retryable error instead. */
-  private boolean needsLaterEpoch() {
-    if (!runs
-        || snapshot == null
-        || snapshot().errors().isEmpty()
-        || requireNonNull(plan).isCompletedExceptionally()
-        || session.transaction().snapshot() != null
-        || session.variables().current().readEpoch().isPresent()) {
+  private boolean mayTakeLaterEpoch() {
+    return runs
+        && snapshot != null
+        && !snapshot().errors().isEmpty()
+        && !requireNonNull(plan).isCompletedExceptionally()
+        && session.transaction().snapshot() == null
+        && session.variables().current().readEpoch().isEmpty();
+  }
+
+  /** Has the session wait, if the sources of a view that it needs will soon be in step again. */
+  private boolean awaitsAlignment() {
+    List<RelationId> views = TableWaits.aligningFor(plan(), snapshot());
+    Duration longest = TableWaits.LONGEST_CATCHING_UP;
+    if (views.isEmpty() && plan().query() != null && (session.inBlock() || statementCount > 1)) {
+      // The transaction's further statements are tied to this epoch, and so could not wait.
+      views = TableWaits.aligning(snapshot());
+      longest = TableWaits.LONGEST_FORESIGHT;
+    }
+    if (views.isEmpty() || isTooStale(views)) {
       return false;
     }
-    return TableWaits.isLocked(plan(), snapshot())
+    aligningNanos = OptionalLong.of(aligningNanos.orElseGet(System::nanoTime));
+    long leftNanos = longest.toNanos() - (System.nanoTime() - aligningNanos.getAsLong());
+    if (leftNanos <= 0) {
+      return false;
+    }
+    CompletableFuture<Void> aligned = session.services().cluster().awaitAlignment(views);
+    startAgain();
+    session.waiter().await(aligned.completeOnTimeout(null, leftNanos, TimeUnit.NANOSECONDS));
+    return true;
+  }
+
+  /** Whoever has set a limit would rather hear at once that a view is beyond it. */
+  private boolean isTooStale(List<RelationId> views) {
+    Duration limit = session.variables().current().maxStaleness();
+    return !limit.isZero()
+        && views.stream().anyMatch(view -> snapshot().staleness(view).compareTo(limit) > 0);
+  }
+
+  private boolean awaitsTables() {
+    boolean waits = TableWaits.isLocked(plan(), snapshot())
         || (!last(polls - lockedPolls, TableWaits.LONGEST_CATCHING_UP)
             && TableWaits.pinMustWait(plan(), snapshot()))
         || (!last(polls, TableWaits.LONGEST_BACKPRESSURE)
             && TableWaits.addsToBacklog(plan(), snapshot()));
+    if (waits) {
+      awaitLaterEpoch();
+    }
+    return waits;
   }
 
   private static boolean last(int polls, Duration time) {

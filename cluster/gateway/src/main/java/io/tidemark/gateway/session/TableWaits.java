@@ -25,13 +25,44 @@ public final class TableWaits {
   /** A write is slowed and never refused, since the backlog may need it in order to end. */
   static final Duration LONGEST_BACKPRESSURE = Duration.ofSeconds(5);
 
-  /** For how long a pin waits for views to catch up, beyond the time that large writes take. */
+  /** For how long a pin or a read waits for views to catch up, beyond the time that large writes take. */
   static final Duration LONGEST_CATCHING_UP = Duration.ofSeconds(10);
+
+  /** For how long a transaction's first query waits for views that a later one might read. */
+  static final Duration LONGEST_FORESIGHT = Duration.ofSeconds(2);
 
   private TableWaits() {}
 
+  /** Returns whether a statement may have to wait for a later epoch, unless it pins or writes. */
+  public static boolean holdsUp(Plan plan, Snapshot snapshot) {
+    return !snapshot.errors().isEmpty()
+        && (isLocked(plan, snapshot) || !aligningFor(plan, snapshot).isEmpty());
+  }
+
+  /** Returns the views whose sources are expected to be in step again soon. */
+  static List<RelationId> aligning(Snapshot snapshot) {
+    return snapshot.errors().stream()
+        .filter(error -> error.kind() == RelationState.ALIGNING)
+        .map(ViewError::view)
+        .toList();
+  }
+
+  /** Returns those of them that a statement reads, unless it fails for another reason too. */
+  static List<RelationId> aligningFor(Plan plan, Snapshot snapshot) {
+    if (aligning(snapshot).isEmpty()) {
+      return List.of();
+    }
+    List<ViewError> met =
+        snapshot.errors().stream()
+            .filter(error -> !error.isLargeWrite() && stopsRead(error, plan, snapshot.catalog()))
+            .toList();
+    return met.stream().allMatch(error -> error.kind() == RelationState.ALIGNING)
+        ? met.stream().map(ViewError::view).toList()
+        : List.of();
+  }
+
   /** Returns whether a large write keeps a statement from running. Every such write ends. */
-  public static boolean isLocked(Plan plan, Snapshot snapshot) {
+  static boolean isLocked(Plan plan, Snapshot snapshot) {
     return !snapshot.errors().isEmpty()
         && snapshot.errors().stream()
             .filter(ViewError::isLargeWrite)
@@ -62,7 +93,7 @@ public final class TableWaits {
    */
   public static Optional<SqlException> whyNoPin(Plan plan, Snapshot snapshot) {
     return calls(plan, SessionCall.Kind.BACKUP_ORIGIN)
-        ? snapshot.whyUnfinished(snapshot.catalog()::isCritical)
+        ? snapshot.whyCriticalAreUnfinished()
         : snapshot.whyUnfinished();
   }
 
@@ -86,9 +117,15 @@ public final class TableWaits {
 
   /** A write is better off with the new rows. */
   private static boolean stops(ViewError lock, Plan plan, Catalog catalog) {
-    return stopsBackup(lock, plan, catalog)
-        || (plan.query() != null && plan.query().isStoppedBy(lock))
-        || feeds(lock.view(), usedToWrite(plan), catalog);
+    return stopsBackup(lock, plan, catalog) || stopsRead(lock, plan, catalog);
+  }
+
+  private static boolean stopsRead(ViewError error, Plan plan, Catalog catalog) {
+    if (plan.query() != null && plan.query().isStoppedBy(error)) {
+      return true;
+    }
+    List<RelationId> used = usedToWrite(plan);
+    return !used.isEmpty() && feeds(error.view(), used, catalog);
   }
 
   /** Returns whether a statement pins its epoch, and may not pin this one. */

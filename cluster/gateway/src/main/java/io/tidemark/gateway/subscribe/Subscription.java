@@ -167,7 +167,7 @@ public final class Subscription implements AutoCloseable {
 
   /** The query has just been read at this epoch, so other views that are behind do no harm. */
   private void tryToPin(Snapshot epoch) {
-    if (epoch.whyUnfinished(epoch.catalog()::isCritical).isEmpty()) {
+    if (epoch.whyCriticalAreUnfinished().isEmpty()) {
       pinning = pin.apply(epoch);
     } else if (System.nanoTime() - urgentNanos >= 0
         && epoch.errors().stream().anyMatch(ViewError::isLargeWrite)) {

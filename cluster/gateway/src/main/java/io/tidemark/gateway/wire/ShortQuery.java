@@ -144,7 +144,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
 
   private boolean suits(Snapshot snapshot) {
     return snapshot.catalog().version() == request.catalogVersion()
-        && !TableWaits.isLocked(request.plan(), snapshot);
+        && !TableWaits.holdsUp(request.plan(), snapshot);
   }
 
   private @Nullable Restriction check(Snapshot snapshot) {

@@ -41,6 +41,11 @@ public final class RegistryMonitor implements SourceMonitor {
   }
 
   @Override
+  public Finding latestOfLog() {
+    return brokers.latestOfLog();
+  }
+
+  @Override
   public @Nullable Sighting sighting() {
     return brokers.sighting();
   }

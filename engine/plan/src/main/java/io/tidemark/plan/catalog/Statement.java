@@ -1,6 +1,7 @@
 package io.tidemark.plan.catalog;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Rel;
@@ -53,7 +54,7 @@ public sealed interface Statement {
         case Drop drop -> drop.names();
         case Rename rename -> List.of(rename.name());
         case AcceptState accept -> List.of(accept.name());
-        case SetPriority change -> List.of(change.name());
+        case AlterView change -> List.of(change.name());
         case PauseSource pause -> List.of(pause.name());
         case AlterSink alter -> List.of(alter.name());
         case AddColumns change -> List.of(change.widened().qualifiedName());
@@ -310,8 +311,23 @@ public sealed interface Statement {
   /** ALTER with ACCEPT STATE, which declares a relation right in spite of its {@link Defect}s. */
   record AcceptState(ObjectKind kind, QualifiedName name) implements Ddl {}
 
-  /** ALTER MATERIALIZED VIEW with SET or RESET of its priority. */
-  record SetPriority(QualifiedName name, boolean ifExists, ViewPriority priority) implements Ddl {}
+  /** ALTER MATERIALIZED VIEW with SET or RESET. What is null stays as it is. */
+  @JsonTypeName("SetPriority")
+  record AlterView(
+      QualifiedName name, boolean ifExists, @Nullable ViewPriority priority, @Nullable String skew)
+      implements Ddl {
+    /** Returns the options that it sets. */
+    public Map<String, String> options() {
+      Map<String, String> options = new TreeMap<>();
+      if (priority != null) {
+        options.put(ViewOptions.PRIORITY, priority.label());
+      }
+      if (skew != null) {
+        options.put(ViewOptions.SKEW, skew);
+      }
+      return options;
+    }
+  }
 
   /**
    * ALTER SINK.

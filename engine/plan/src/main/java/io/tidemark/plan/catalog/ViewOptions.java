@@ -53,6 +53,21 @@ public final class ViewOptions {
   /** See {@link ViewPriority}. */
   public static final String PRIORITY = "priority";
 
+  public static final String SKEW = "skew";
+
+  /**
+   * Keeps a view readable while one of its sources is behind another; no other gain was measured.
+   * It is off because the view can then show deliveries without the sales that came with them. Turn
+   * it on where one source only adds names or the like. See journal/sources-meet-by-arrival.md.
+   */
+  private static final String ALLOW = "allow";
+
+  private static final String REFUSE = "refuse";
+
+  /** The options that shape no state, and so need no replacement, with their defaults. */
+  private static final Map<String, String> ALTERABLE =
+      Map.of(PRIORITY, ViewPriority.NORMAL.label(), SKEW, REFUSE);
+
   private static final SortedMap<String, List<String>> VALUES =
       new TreeMap<>(
           Map.of(
@@ -64,10 +79,32 @@ public final class ViewOptions {
               List.of("fail", SKIP),
               PRIORITY,
               Stream.of(ViewPriority.values()).map(ViewPriority::label).toList(),
+              SKEW,
+              List.of(REFUSE, ALLOW),
               SHARD_BY,
               List.of("first_column", ALL_COLUMNS)));
 
   private ViewOptions() {}
+
+  /** Returns those of some options that ALTER can set. */
+  public static Map<String, String> alterable(Map<String, String> options) {
+    Map<String, String> some = new TreeMap<>(options);
+    some.keySet().retainAll(ALTERABLE.keySet());
+    return some;
+  }
+
+  /** Returns the value of one of those, or throws if ALTER cannot set it. */
+  public static String valueOf(String name, Map<String, String> options) {
+    String usual = ALTERABLE.get(name);
+    if (usual == null) {
+      throw SqlException.unsupported("altering a view option other than priority and skew");
+    }
+    return options.getOrDefault(name, usual);
+  }
+
+  public static boolean allowSkew(Map<String, String> options) {
+    return ALLOW.equals(options.get(SKEW));
+  }
 
   public static boolean emitOnClose(Map<String, String> options) {
     return options.containsKey(EMIT);
@@ -134,7 +171,7 @@ public final class ViewOptions {
     Map<String, String> shaping = new TreeMap<>(options);
     shaping.remove(HISTORY);
     shaping.remove(DISCARDED);
-    shaping.remove(PRIORITY);
+    shaping.keySet().removeAll(ALTERABLE.keySet());
     shaping.remove(ON_ERROR, "fail");
     shaping.remove(LATE_EVENTS, "count");
     return shaping;

@@ -9,7 +9,7 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ObjectKind;
-import io.tidemark.plan.catalog.ViewPriority;
+import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.ClusterVersion;
@@ -19,8 +19,10 @@ import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Applies DDL to a catalog, with PostgreSQL's rules and errors. */
@@ -44,7 +46,7 @@ public final class CatalogChanges {
       case Statement.AcceptState(ObjectKind kind, QualifiedName name) ->
           catalog.updating(
               CostlyRetractions.accepting(require(catalog, name, kind).withDefects(List.of())));
-      case Statement.SetPriority change -> setPriority(catalog, change);
+      case Statement.AlterView change -> alterView(catalog, change);
       case Statement.FinalizeUpgrade _ ->
           catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
       case Statement.ResetTime reset -> TimeResets.apply(catalog, reset);
@@ -118,34 +120,39 @@ public final class CatalogChanges {
     return catalog.updating(relation.renamed(newName));
   }
 
-  private static Catalog setPriority(Catalog catalog, Statement.SetPriority change) {
+  private static Catalog alterView(Catalog catalog, Statement.AlterView change) {
     if (change.ifExists() && named(catalog, change.name()).isEmpty()) {
       return catalog;
     }
     Relation view = require(catalog, change.name(), ObjectKind.MATERIALIZED_VIEW);
     refuseIfBeingReplaced(catalog, List.of(view.id()));
-    return withPriority(catalog, view, change.priority());
+    return withAltered(catalog, view, change.options());
   }
 
-  private static Catalog withPriority(Catalog catalog, Relation view, ViewPriority priority) {
-    return priorityOf(view).orElse(ViewPriority.NORMAL) == priority
-        ? catalog
-        : catalog.updating(priority.givenTo((Relation.View) view));
+  private static Catalog withAltered(Catalog catalog, Relation relation, Map<String, String> changes) {
+    if (!(relation instanceof Relation.View view)
+        || changes.entrySet().stream()
+            .allMatch(each -> each.getValue().equals(ViewOptions.valueOf(each.getKey(), view.options())))) {
+      return catalog;
+    }
+    Map<String, String> options = new TreeMap<>(view.options());
+    options.putAll(changes);
+    return catalog.updating(view.withOptions(options));
   }
 
-  private static Optional<ViewPriority> priorityOf(Relation relation) {
-    return relation instanceof Relation.View view
-        ? ViewPriority.in(view.options())
-        : Optional.empty();
+  private static Map<String, String> alterableOf(Relation relation) {
+    return relation instanceof Relation.View view ? ViewOptions.alterable(view.options()) : Map.of();
   }
 
-  /** A new version keeps the old one's header, and its priority unless it names one. */
+  /** A new version keeps the old one's header, and the options that ALTER sets unless it names them. */
   private static List<Relation> succeeding(List<Relation> old, List<Relation> versions) {
     List<Relation> kept = new ArrayList<>(versions);
     for (int i = 0; i < kept.size(); i++) {
       kept.set(i, kept.get(i).withHeader(old.get(i).header()));
-      if (kept.get(i) instanceof Relation.View view && priorityOf(view).isEmpty()) {
-        kept.set(i, priorityOf(old.get(i)).map(priority -> priority.givenTo(view)).orElse(view));
+      if (kept.get(i) instanceof Relation.View view) {
+        Map<String, String> options = new TreeMap<>(alterableOf(old.get(i)));
+        options.putAll(view.options());
+        kept.set(i, view.withOptions(options));
       }
     }
     return kept;
@@ -162,9 +169,7 @@ public final class CatalogChanges {
         && ViewError.withSuspensions(errors, catalog.suspended()).stream()
             .noneMatch(
                 error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
-      return priorityOf(replace.versions().getFirst())
-          .map(priority -> withPriority(catalog, catalog.get(old), priority))
-          .orElse(catalog);
+      return withAltered(catalog, catalog.get(old), alterableOf(replace.versions().getFirst()));
     }
     List<Relation> affected = catalog.withDependents(Set.copyOf(replace.replaced()));
     refuseIfBuilding(affected);

@@ -14,7 +14,10 @@ public enum RelationState {
   /** A burst has lasted so long that the view gets no more input. */
   OVERLOADED,
 
-  /** Some of its sources have gone on for their other readers, while one has a backlog. */
+  /** One of its sources is behind another, which is expected to end soon. Reads wait for that. */
+  ALIGNING,
+
+  /** One of its sources has been behind another for so long that reads no longer wait. */
   UNALIGNED,
 
   /** Input that it had no time for is stored. */
@@ -29,6 +32,9 @@ public enum RelationState {
   AHEAD_OF_TIME,
   /** An upsert source has passed a gap, and its keys have yet to be compared with its topic. */
   UNCOMPARED,
+
+  /** One of its sources has stopped, and another has gone on. */
+  SOURCE_STOPPED,
   /** Rows fail in a view's formulas. That ends when they are retracted. */
   FAILING_ROWS,
   /** It may still count a row that has gone, until it is built again or its state is accepted. */
@@ -45,9 +51,14 @@ public enum RelationState {
     return compareTo(LOADING) >= 0 && compareTo(LOCKED) <= 0;
   }
 
-  /** Returns whether it ends without a user's help, although nothing waits for that. */
+  /** Returns whether the relation is right for its offsets, but those are too far apart. */
+  public boolean isSkewed() {
+    return this == ALIGNING || this == UNALIGNED || this == SOURCE_STOPPED;
+  }
+
+  /** Returns whether it can end without a new definition, although nothing waits for that. */
   public boolean isRetryable() {
-    return this == AHEAD_OF_TIME || this == UNCOMPARED;
+    return this == AHEAD_OF_TIME || this == UNCOMPARED || this == SOURCE_STOPPED;
   }
 
   /** Returns whether its sources go on without it, so that their staleness is not its own. */
@@ -64,8 +75,8 @@ public enum RelationState {
   public String label() {
     return switch (this) {
       case LIVE -> "live";
-      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA, LOCKED -> "behind";
-      case AHEAD_OF_TIME, UNCOMPARED, FAILING_ROWS, DOUBTED, BROKEN -> "failing";
+      case LOADING, BURSTING, OVERLOADED, ALIGNING, UNALIGNED, BEHIND, OVER_QUOTA, LOCKED -> "behind";
+      case AHEAD_OF_TIME, UNCOMPARED, SOURCE_STOPPED, FAILING_ROWS, DOUBTED, BROKEN -> "failing";
       case SUSPENDED, BLOCKED -> "suspended";
     };
   }

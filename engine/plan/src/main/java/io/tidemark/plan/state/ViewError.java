@@ -176,6 +176,11 @@ public record ViewError(
         1);
   }
 
+  /** Says that one of a view's sources is behind another. */
+  public static ViewError skewed(RelationId view, RelationState kind, String message) {
+    return of(view, kind, message, 1);
+  }
+
   /** Says that a view has the rows of a time that the clocks have yet to reach. */
   public static ViewError aheadOfTime(RelationId view, String message) {
     return of(view, RelationState.AHEAD_OF_TIME, message, 1);
@@ -326,7 +331,7 @@ public record ViewError(
     return switch (kind()) {
       case LIVE, BLOCKED, UNCOMPARED -> message;
       case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
-      case LOADING, BURSTING, OVERLOADED, UNALIGNED, BEHIND, OVER_QUOTA, AHEAD_OF_TIME ->
+      case LOADING, BURSTING, OVERLOADED, ALIGNING, UNALIGNED, BEHIND, OVER_QUOTA, AHEAD_OF_TIME, SOURCE_STOPPED ->
           "%s in \"%s\"".formatted(message, name);
       case SUSPENDED ->
           "materialized view \"%s\" is suspended: %s; resume, replace or drop it"

@@ -184,13 +184,13 @@ final class Replacements {
         : version;
   }
 
-  /** The stored text may name a priority that has been altered since. */
-  private static Relation withoutPriority(Relation version) {
+  /** The stored text may name an option that has been altered since. */
+  private static Relation withoutAlterable(Relation version) {
     if (!(version instanceof Relation.View view)) {
       return version;
     }
     Map<String, String> options = new TreeMap<>(view.options());
-    options.remove(ViewOptions.PRIORITY);
+    options.keySet().removeAll(ViewOptions.alterable(options).keySet());
     return view.withOptions(options);
   }
 
@@ -313,7 +313,7 @@ final class Replacements {
       boolean isInDoubt = dependent.defects().contains(Defect.OTHER_MEANING);
       binding.inputs().reveal((_, call) -> isInDoubt || isNew.test(call));
       // It may have been renamed, and an index that chose its own name might now choose another.
-      return withoutPriority(ViewBinder.bind(statement, definition.sql(), binding))
+      return withoutAlterable(ViewBinder.bind(statement, definition.sql(), binding))
           .renamed(dependent.qualifiedName());
     } catch (SqlException e) {
       throw Errors.of(

@@ -54,14 +54,13 @@ final class ViewBinder {
     Map<String, String> options =
         alter.label() == null
             ? ViewOptions.checked(Options.of(alter.option()))
-            : Map.of(alter.label().getText(), ViewPriority.NORMAL.label());
-    if (!options.keySet().equals(Set.of(ViewOptions.PRIORITY))) {
-      throw SqlException.unsupported("altering a view option other than priority");
-    }
-    return new Statement.SetPriority(
+            : Map.of(alter.label().getText(), ViewOptions.valueOf(alter.label().getText(), Map.of()));
+    options.keySet().forEach(name -> ViewOptions.valueOf(name, options));
+    return new Statement.AlterView(
         DefinitionBinder.userName(alter.qualifiedName()),
         alter.exists != null,
-        ViewPriority.in(options).orElseThrow());
+        ViewPriority.in(options).orElse(null),
+        options.get(ViewOptions.SKEW));
   }
 
   /** Returns the query of a plain or materialized view. */

@@ -1,0 +1,104 @@
+package io.tidemark.protocol;
+
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.catalog.ViewOptions;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+
+/**
+ * Says that other sources have been read further than one, by the arrival of their events, than
+ * they would be in a healthy cluster. The views in which they meet cannot be read.
+ *
+ * @param ahead each of those, with the epoch time since which it has been ahead without a break
+ */
+public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> ahead) {
+  /** For how long a skew is expected to end, so that reads wait for that. */
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  /** It covers an election among the brokers. */
+  private static final Duration PATIENCE_IF_UNREACHABLE = Duration.ofSeconds(3);
+
+  /** Why the source is behind. */
+  public enum Cause {
+    BACKLOG,
+    UNREACHABLE,
+    STOPPED
+  }
+
+  /** Returns the gravest error for each view that some skews keep from being read. */
+  static Stream<ViewError> errorsOf(List<Skew> skews, Catalog catalog, long timeMicros) {
+    return skews.isEmpty()
+        ? Stream.empty()
+        : catalog
+            .views()
+            .flatMap(view ->
+                skews.stream()
+                    .flatMap(skew ->
+                        skew.aheadIn(view, catalog)
+                            .map(other -> skew.errorIn(view, other, catalog, timeMicros)))
+                    .max(Comparator.comparing(ViewError::kind))
+                    .stream());
+  }
+
+  /**
+   * Returns those ahead that this source meets in a view itself, and not only in one of its inputs.
+   * So an index, a sink or a filter over a view goes by that view's option. A pause is exempt, since
+   * the operator has asked for it.
+   */
+  public Stream<RelationId> aheadIn(Relation.View view, Catalog catalog) {
+    if (ViewOptions.allowSkew(view.options())
+        || !catalog.inputs().rootsOf(view.id()).contains(source)
+        || (catalog.get(source) instanceof Relation.Source own && own.paused())) {
+      return Stream.empty();
+    }
+    List<RelationId> carriers = carriersOf(source, view, catalog);
+    return ahead.keySet().stream()
+        .filter(other ->
+            carriersOf(other, view, catalog).stream()
+                .anyMatch(input -> !carriers.equals(List.of(input))));
+  }
+
+  private static List<RelationId> carriersOf(RelationId root, Relation.View view, Catalog catalog) {
+    return view.reads().stream()
+        .filter(input -> input.equals(root) || catalog.inputs().needs(input, root))
+        .toList();
+  }
+
+  /** Returns whether reads wait for the end of any part of it. */
+  public boolean isAwaitedAt(long timeMicros) {
+    return ahead.keySet().stream()
+        .anyMatch(other -> stateAt(other, timeMicros) == RelationState.ALIGNING);
+  }
+
+  private RelationState stateAt(RelationId other, long timeMicros) {
+    if (cause == Cause.STOPPED) {
+      return RelationState.SOURCE_STOPPED;
+    }
+    Duration patience = cause == Cause.BACKLOG ? PATIENCE : PATIENCE_IF_UNREACHABLE;
+    return (timeMicros - ahead.getOrDefault(other, timeMicros)) / 1000 < patience.toMillis()
+        ? RelationState.ALIGNING
+        : RelationState.UNALIGNED;
+  }
+
+  private ViewError errorIn(
+      Relation.View view, RelationId other, Catalog catalog, long timeMicros) {
+    String trouble =
+        switch (cause) {
+          case BACKLOG -> "has a backlog";
+          case UNREACHABLE -> "is unreachable";
+          case STOPPED -> "has stopped";
+        };
+    return ViewError.skewed(
+        view.id(),
+        stateAt(other, timeMicros),
+        "source \"%s\" %s, and is behind source \"%s\""
+            .formatted(catalog.get(source).name(), trouble, catalog.get(other).name()));
+  }
+}
