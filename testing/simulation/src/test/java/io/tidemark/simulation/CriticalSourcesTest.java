@@ -54,7 +54,7 @@ class CriticalSourcesTest {
     salesPerClick = 401;
     startSlowly(false);
     define(
-        "CREATE MATERIALIZED VIEW apart AS SELECT abs((SELECT max(payer) FROM clicks) - (SELECT max(payer) FROM sales))");
+        "CREATE MATERIALIZED VIEW apart WITH (skew = 'allow') AS SELECT abs((SELECT max(payer) FROM clicks) - (SELECT max(payer) FROM sales))");
     long killedMillis = wallMillis();
     simulation.nodes().forEach(SimulatedNode::kill);
     load(90, killedMillis);

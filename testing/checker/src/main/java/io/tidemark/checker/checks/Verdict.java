@@ -16,6 +16,7 @@ public record Verdict(List<Finding> findings) {
             List.of(
                 check("Exactly once", history, Contents::exactlyOnce),
                 check("One epoch", history, Epochs::oneEpoch),
+                check("Sources in step", history, Skews::inStep),
                 check("Epochs rise", history, Epochs::rise),
                 check("Durable writes", history, Writes::durable),
                 check("No lost updates", history, Writes::noLostUpdates),

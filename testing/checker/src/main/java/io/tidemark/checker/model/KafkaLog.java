@@ -53,6 +53,29 @@ public final class KafkaLog {
     return oldestMissing(read).map(run -> Math.max(0, read.call().start() - run.time())).orElse(0L);
   }
 
+  /**
+   * Returns by how much the newest event that an answer has of the plain or the transactional topic
+   * came after the oldest that it lacks of the other.
+   */
+  public long skew(Read read) {
+    long[] offsets = offsets(read);
+    return Math.max(lead(offsets, 0, Schema.PARTITIONS), lead(offsets, Schema.PARTITIONS, 0));
+  }
+
+  private long lead(long[] offsets, int firstLog, int othersFirstLog) {
+    long newest = 0;
+    long oldest = Long.MAX_VALUE;
+    for (int partition = 0; partition < Schema.PARTITIONS; partition++) {
+      int own = firstLog + partition;
+      int other = othersFirstLog + partition;
+      Map.Entry<Long, Ingest> had = logs.get(own).floorEntry(offsets[own]);
+      Map.Entry<Long, Ingest> lacked = logs.get(other).higherEntry(offsets[other]);
+      newest = had == null ? newest : Math.max(newest, had.getValue().time());
+      oldest = lacked == null ? oldest : Math.min(oldest, lacked.getValue().time());
+    }
+    return newest - oldest;
+  }
+
   void forEachSerial(int log, long from, long to, LongConsumer action) {
     for (Ingest run : logs.get(log).tailMap(from, false).values()) {
       if (run.firstOffset() >= to) {
