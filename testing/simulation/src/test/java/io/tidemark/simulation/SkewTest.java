@@ -3,7 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.RelationStates;
+import io.tidemark.plan.catalog.RelationStates;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

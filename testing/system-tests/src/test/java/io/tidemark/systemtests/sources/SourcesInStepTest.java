@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** No read shows one source of a view far ahead of another, whatever times their records carry. */
-@Timeout(240)
+@Timeout(120)
 class SourcesInStepTest {
   private static final long HOUR = Duration.ofHours(1).toMillis();
   private static final String REFUSED = "error 57P03";
@@ -52,7 +52,7 @@ class SourcesInStepTest {
     HISTORY;
 
     long ofSale(int step) {
-      return this == HISTORY ? (step + 1) * HOUR : System.currentTimeMillis();
+      return System.currentTimeMillis() - (this == HISTORY ? (48 - step) * HOUR : 0);
     }
 
     long ofDelivery(int step, int record, boolean isUnlucky) {
@@ -117,7 +117,7 @@ class SourcesInStepTest {
         FROM held_in d JOIN branches b USING (item) GROUP BY 1\
         """);
     for (int i = 0; i < 200; i++) {
-      var _ = rig.producer.send(new ProducerRecord<>("held_in", 0, i + 1L, null, item(-2)));
+      var _ = rig.producer.send(new ProducerRecord<>("held_in", 0, null, item(-2)));
     }
     rig.await("SELECT state FROM tidemark.relations WHERE name = 'bursting'", "behind");
     try (var trader = Executors.newSingleThreadExecutor()) {
