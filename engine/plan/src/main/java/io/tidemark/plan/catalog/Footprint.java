@@ -64,7 +64,7 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
           Statement.PauseSource _,
           Statement.AlterSink _,
           Statement.AcceptState _,
-          Statement.SetPriority _ -> {
+          Statement.AlterView _ -> {
         // They touch only their targets, and what differs between the catalogs.
       }
       case Statement.FinalizeUpgrade _, Statement.ResetTime _, Statement.Steps _ -> {

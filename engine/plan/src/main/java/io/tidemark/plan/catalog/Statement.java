@@ -87,7 +87,7 @@ public sealed interface Statement {
             PauseSource _,
             AlterSink _,
             AcceptState _,
-            SetPriority _,
+            AlterView _,
             ChangeBackup _,
             FinalizeUpgrade _,
             ResetTime _,
