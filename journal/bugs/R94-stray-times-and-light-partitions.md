@@ -81,8 +81,8 @@ Our own runs had shown only up to twice the time. These are R110's backlogs, wit
 ## What is left
 
 A head with fewer than three whole records has no vote, and one in which most are ahead votes wrongly.
-[stray-times-let-a-light-source-run-ahead.py](../../testing/known-bugs/sources/stray-times-let-a-light-source-run-ahead.py) now gives each stray record 40 kB, and shows that in 15 of 21 epochs.
+`stray-times-let-a-light-source-run-ahead.py` now gives each stray record 40 kB, and shows that in 15 of 21 epochs.
 
-[late-batches-let-a-light-source-run-ahead.py](../../testing/known-bugs/sources/late-batches-let-a-light-source-run-ahead.py) shows the span that grew. One fetched record from the future had also lifted its bound.
+`late-batches-let-a-light-source-run-ahead.py` shows the span that grew. One fetched record from the future had also lifted its bound.
 
 A window is narrowed only by what has been fetched. If a worker's buffers hold fewer events than that takes, as with large ones, a light partition can still run ahead. This was read, not run.
