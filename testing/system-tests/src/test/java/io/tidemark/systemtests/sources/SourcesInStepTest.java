@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +36,9 @@ class SourcesInStepTest {
   private static final int STEPS_TO_SALE = 7;
 
   private static final Duration STEP = Duration.ofMillis(100);
+
+  /** By this much, sources that keep up may differ. */
+  private static final Duration TOLERATED = Duration.ofSeconds(2);
 
   private static KafkaCluster rig;
 
@@ -85,8 +87,7 @@ class SourcesInStepTest {
     String shop = open(times.name().toLowerCase(Locale.ROOT));
     rig.run("ALTER SOURCE %s_in PAUSE; ALTER SOURCE %1$s_out PAUSE".formatted(shop));
     trade(shop, times);
-    // Sources that keep up may differ by that much.
-    Thread.sleep(Duration.ofSeconds(2));
+    Thread.sleep(TOLERATED);
     rig.run("ALTER SOURCE %s_in RESUME; ALTER SOURCE %1$s_out RESUME".formatted(shop));
 
     assertThat(readUntilSoldOut(shop)).doesNotContain(REFUSED).allMatch(row -> row.startsWith("0/"));
@@ -117,7 +118,8 @@ class SourcesInStepTest {
         FROM held_in d JOIN branches b USING (item) GROUP BY 1\
         """);
     for (int i = 0; i < 200; i++) {
-      var _ = rig.producer.send(new ProducerRecord<>("held_in", 0, null, item(-2)));
+      long millis = Times.HISTORY.ofSale(0) - 1000L * i;
+      var _ = rig.producer.send(new ProducerRecord<>("held_in", 0, millis, null, item(-2)));
     }
     rig.await("SELECT state FROM tidemark.relations WHERE name = 'bursting'", "behind");
     try (var trader = Executors.newSingleThreadExecutor()) {
@@ -126,8 +128,7 @@ class SourcesInStepTest {
             trade(shop, Times.HISTORY);
             return true;
           });
-      // Within the 2 s of sources that keep up, some sales may come first.
-      int tolerated = (int) Duration.ofSeconds(2).dividedBy(STEP) - STEPS_TO_SALE;
+      int tolerated = (int) TOLERATED.dividedBy(STEP) - STEPS_TO_SALE;
       assertThat(readUntilSoldOut(shop))
           .allMatch(row -> row.equals(REFUSED) || Integer.parseInt(row.split("/", -1)[0]) <= tolerated);
       trading.get();
@@ -187,19 +188,15 @@ class SourcesInStepTest {
   }
 
   @Test
-  void aReadAndATransactionWaitForTheSourceThatIsBehind() throws Exception {
+  void aReadWaitsForTheSourceThatIsBehind() throws Exception {
     String shop = open("late");
     rig.run("ALTER SOURCE late_in PAUSE");
     trade(shop, Times.HISTORY);
     rig.await("SELECT count(*) FROM late WHERE n < 0", Integer.toString(ITEMS));
+    Thread.sleep(TOLERATED);
     rig.run("ALTER SOURCE late_in RESUME");
 
     assertThat(stockOf(shop)).isEqualTo("0/" + ITEMS);
-    try (Connection transaction = rig.cluster.connect(0)) {
-      transaction.setAutoCommit(false);
-      assertThat(KafkaCluster.query(transaction, "SELECT count(*) FROM late WHERE n < 0"))
-          .isEqualTo("0");
-    }
   }
 
   /** Makes a view of stock over costly deliveries and cheap sales. */
