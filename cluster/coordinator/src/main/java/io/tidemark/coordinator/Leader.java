@@ -171,7 +171,10 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     watch = new SourceWatch(clock, connectors);
     cutTaker =
         new CutTaker(
-            clock, state.cuts(), watch::logFinding, cut -> append(new CommitLogRecord.CutTaken(cut)));
+            clock,
+            state.cuts(),
+            watch::logFinding,
+            cut -> append(new CommitLogRecord.CutTaken(cut)));
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
     gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
@@ -339,15 +342,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         newGeneration
             ? new Running(
                 new EpochDriver(
-                    platform,
-                    state,
-                    workers,
-                    broadcast,
-                    watch,
-                    cutTaker,
-                    pacing,
-                    readers,
-                    this))
+                    platform, state, workers, broadcast, watch, cutTaker, pacing, readers, this))
             : before;
     driver().ifPresent(EpochDriver::placed);
   }

@@ -2,9 +2,9 @@ package io.tidemark.protocol;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.RelationState;
 import io.tidemark.plan.state.ViewError;
-import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.Comparator;
@@ -49,8 +49,8 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
 
   /**
    * Returns those ahead that this source meets in a view itself, and not only in one of its inputs.
-   * So an index, a sink or a filter over a view goes by that view's option. A pause is exempt, since
-   * the operator has asked for it.
+   * So an index, a sink or a filter over a view goes by that view's option. A pause is exempt,
+   * since the operator has asked for it.
    */
   public Stream<RelationId> aheadIn(Relation.View view, Catalog catalog) {
     if (ViewOptions.allowSkew(view.options())

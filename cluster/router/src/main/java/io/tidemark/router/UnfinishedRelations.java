@@ -1,9 +1,9 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.state.RelationState;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.PriorVersion;
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -33,7 +33,10 @@ final class UnfinishedRelations {
     readEarlier = PriorVersion.epochsIn(errors).keySet();
     stopped =
         this.errors.stream()
-            .filter(error -> error.blocks() || error.lastsForGood() || error.kind() == RelationState.SOURCE_STOPPED)
+            .filter(error ->
+                error.blocks()
+                    || error.lastsForGood()
+                    || error.kind() == RelationState.SOURCE_STOPPED)
             .flatMap(this::affectedBy)
             .map(Relation::id)
             .collect(Collectors.toSet());

@@ -19,7 +19,9 @@ public interface SourceMonitor extends AutoCloseable {
   /** Returns the latest finding without blocking. */
   Finding latest();
 
-  /** Does the same for the log alone, which may answer while something else that is needed fails. */
+  /**
+   * Does the same for the log alone, which may answer while something else that is needed fails.
+   */
   default Finding latestOfLog() {
     return latest();
   }

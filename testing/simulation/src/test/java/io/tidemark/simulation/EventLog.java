@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  */
 final class EventLog {
   /** Moves an amount between two accounts. A null amount makes the event unreadable. */
-  record Event(long offset, long timeMillis, long payer, long payee, Long amount, long arrivalMillis) {}
+  record Event(
+      long offset, long timeMillis, long payer, long payee, Long amount, long arrivalMillis) {}
 
   static final String IDENTITY = "log";
 
@@ -74,7 +75,15 @@ final class EventLog {
     Long amount = random.nextInt(60) == 0 ? null : Long.valueOf(random.nextInt(1, 100));
     partitions
         .get(partition)
-        .put(offset, new Event(offset, timeMillis, payer, random.nextInt(40), amount, arrivalClock.get().toMillis()));
+        .put(
+            offset,
+            new Event(
+                offset,
+                timeMillis,
+                payer,
+                random.nextInt(40),
+                amount,
+                arrivalClock.get().toMillis()));
     ends.set(partition, offset + (random.nextInt(10) == 0 ? 2 : 1));
   }
 
@@ -84,7 +93,11 @@ final class EventLog {
 
   void append(int partition, long timeMillis, long payer, long payee, Long amount) {
     long offset = ends.get(partition);
-    partitions.get(partition).put(offset, new Event(offset, timeMillis, payer, payee, amount, arrivalClock.get().toMillis()));
+    partitions
+        .get(partition)
+        .put(
+            offset,
+            new Event(offset, timeMillis, payer, payee, amount, arrivalClock.get().toMillis()));
     ends.set(partition, offset + 1);
   }
 

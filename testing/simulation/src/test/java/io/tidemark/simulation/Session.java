@@ -266,11 +266,6 @@ final class Session {
   private static QueryContext context(
       Snapshot snapshot, List<ViewError> errors, Vector... parameters) {
     return new QueryContext(
-        parameters,
-        snapshot,
-        snapshot.epoch(),
-        snapshot.timeMicros(),
-        errors,
-        snapshot::rows);
+        parameters, snapshot, snapshot.epoch(), snapshot.timeMicros(), errors, snapshot::rows);
   }
 }

@@ -2,8 +2,8 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.state.RelationState;
 import io.tidemark.plan.catalog.RelationStates;
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -118,7 +118,8 @@ class SkewTest {
     run(3);
     wires.append(0, 1, 2, 3);
     run(2);
-    assertThat(state("moves").isSkewed() || nodes.query("SELECT n FROM moves").equals(List.of("20")))
+    assertThat(
+            state("moves").isSkewed() || nodes.query("SELECT n FROM moves").equals(List.of("20")))
         .isTrue();
   }
 
@@ -130,7 +131,9 @@ class SkewTest {
     assertThat(state("moves")).isEqualTo(RelationState.LIVE);
 
     CompletableFuture<Void> replaced =
-        nodes.session(0).define(MOVES.formatted("moves WITH (skew = 'refuse')", BOTH + " WHERE payer > 0"));
+        nodes
+            .session(0)
+            .define(MOVES.formatted("moves WITH (skew = 'refuse')", BOTH + " WHERE payer > 0"));
     for (int second = 0; second < 4; second++) {
       trade(1);
       assertThat(state("moves")).isEqualTo(RelationState.LIVE);

@@ -274,7 +274,9 @@ public final class Backfills {
       boolean isReady =
           views.stream().allMatch(view -> isBuilt(build, view, epoch))
               // A handover holds sources back, so they could not reach further goals.
-              && (handovers.hasBegun(build) || (haveDrained(catalog, views, epoch) && addsNoSkew(catalog, build, views, epoch)));
+              && (handovers.hasBegun(build)
+                  || (haveDrained(catalog, views, epoch)
+                      && addsNoSkew(catalog, build, views, epoch)));
       if (paced.maySwitch(catalog, build, epoch, isReady)
           && views.stream().noneMatch(view -> isResuming(catalog, view, epoch))
           && views.stream()
@@ -421,7 +423,8 @@ public final class Backfills {
     return views.stream()
         .allMatch(view ->
             build.predecessorOf(view).stream()
-                .allMatch(old -> skewsUnder(old, catalog, epoch).containsAll(skewsUnder(view, catalog, epoch))));
+                .allMatch(old ->
+                    skewsUnder(old, catalog, epoch).containsAll(skewsUnder(view, catalog, epoch))));
   }
 
   /** Returns the pairs of sources that keep a view from being read. */
@@ -432,7 +435,8 @@ public final class Backfills {
         .filter(under -> catalog.inputs().needs(view, under.id()))
         .flatMap(under ->
             epoch.knownSkews().stream()
-                .flatMap(skew -> skew.aheadIn(under, catalog).map(other -> List.of(skew.source(), other))))
+                .flatMap(skew ->
+                    skew.aheadIn(under, catalog).map(other -> List.of(skew.source(), other))))
         .toList();
   }
 

@@ -131,7 +131,8 @@ public final class AlignmentGate {
         if (held > reached
             && !keepsUp(reached, held)
             && (before.containsKey(other) || !staysInStep(source, other))) {
-          ahead.put(other, Math.min(epoch.timeMicros(), before.getOrDefault(other, Long.MAX_VALUE)));
+          ahead.put(
+              other, Math.min(epoch.timeMicros(), before.getOrDefault(other, Long.MAX_VALUE)));
         }
       }
       Skew.Cause cause =

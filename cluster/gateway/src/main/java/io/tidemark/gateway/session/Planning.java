@@ -165,11 +165,12 @@ public final class Planning implements AutoCloseable {
   }
 
   private boolean awaitsTables() {
-    boolean waits = TableWaits.isLocked(plan(), snapshot())
-        || (!last(polls - lockedPolls, TableWaits.LONGEST_CATCHING_UP)
-            && TableWaits.pinMustWait(plan(), snapshot()))
-        || (!last(polls, TableWaits.LONGEST_BACKPRESSURE)
-            && TableWaits.addsToBacklog(plan(), snapshot()));
+    boolean waits =
+        TableWaits.isLocked(plan(), snapshot())
+            || (!last(polls - lockedPolls, TableWaits.LONGEST_CATCHING_UP)
+                && TableWaits.pinMustWait(plan(), snapshot()))
+            || (!last(polls, TableWaits.LONGEST_BACKPRESSURE)
+                && TableWaits.addsToBacklog(plan(), snapshot()));
     if (waits) {
       awaitLaterEpoch();
     }

@@ -25,7 +25,10 @@ public final class TableWaits {
   /** A write is slowed and never refused, since the backlog may need it in order to end. */
   static final Duration LONGEST_BACKPRESSURE = Duration.ofSeconds(5);
 
-  /** For how long a pin or a read waits for views to catch up, beyond the time that large writes take. */
+  /**
+   * For how long a pin or a read waits for views to catch up, beyond the time that large writes
+   * take.
+   */
   static final Duration LONGEST_CATCHING_UP = Duration.ofSeconds(10);
 
   /** For how long a transaction's first query waits for views that a later one might read. */

@@ -129,10 +129,12 @@ public final class CatalogChanges {
     return withAltered(catalog, view, change.options());
   }
 
-  private static Catalog withAltered(Catalog catalog, Relation relation, Map<String, String> changes) {
+  private static Catalog withAltered(
+      Catalog catalog, Relation relation, Map<String, String> changes) {
     if (!(relation instanceof Relation.View view)
         || changes.entrySet().stream()
-            .allMatch(each -> each.getValue().equals(ViewOptions.valueOf(each.getKey(), view.options())))) {
+            .allMatch(each ->
+                each.getValue().equals(ViewOptions.valueOf(each.getKey(), view.options())))) {
       return catalog;
     }
     Map<String, String> options = new TreeMap<>(view.options());
@@ -141,10 +143,14 @@ public final class CatalogChanges {
   }
 
   private static Map<String, String> alterableOf(Relation relation) {
-    return relation instanceof Relation.View view ? ViewOptions.alterable(view.options()) : Map.of();
+    return relation instanceof Relation.View view
+        ? ViewOptions.alterable(view.options())
+        : Map.of();
   }
 
-  /** A new version keeps the old one's header, and the options that ALTER sets unless it names them. */
+  /**
+   * A new version keeps the old one's header, and the options that ALTER sets unless it names them.
+   */
   private static List<Relation> succeeding(List<Relation> old, List<Relation> versions) {
     List<Relation> kept = new ArrayList<>(versions);
     for (int i = 0; i < kept.size(); i++) {

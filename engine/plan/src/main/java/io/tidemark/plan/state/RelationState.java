@@ -75,7 +75,8 @@ public enum RelationState {
   public String label() {
     return switch (this) {
       case LIVE -> "live";
-      case LOADING, BURSTING, OVERLOADED, ALIGNING, UNALIGNED, BEHIND, OVER_QUOTA, LOCKED -> "behind";
+      case LOADING, BURSTING, OVERLOADED, ALIGNING, UNALIGNED, BEHIND, OVER_QUOTA, LOCKED ->
+          "behind";
       case AHEAD_OF_TIME, UNCOMPARED, SOURCE_STOPPED, FAILING_ROWS, DOUBTED, BROKEN -> "failing";
       case SUSPENDED, BLOCKED -> "suspended";
     };

@@ -331,7 +331,15 @@ public record ViewError(
     return switch (kind()) {
       case LIVE, BLOCKED, UNCOMPARED -> message;
       case LOCKED -> "%s to \"%s\" at this epoch; try a later one".formatted(message, name);
-      case LOADING, BURSTING, OVERLOADED, ALIGNING, UNALIGNED, BEHIND, OVER_QUOTA, AHEAD_OF_TIME, SOURCE_STOPPED ->
+      case LOADING,
+          BURSTING,
+          OVERLOADED,
+          ALIGNING,
+          UNALIGNED,
+          BEHIND,
+          OVER_QUOTA,
+          AHEAD_OF_TIME,
+          SOURCE_STOPPED ->
           "%s in \"%s\"".formatted(message, name);
       case SUSPENDED ->
           "materialized view \"%s\" is suspended: %s; resume, replace or drop it"

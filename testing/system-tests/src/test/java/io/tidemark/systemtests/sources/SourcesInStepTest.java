@@ -90,7 +90,9 @@ class SourcesInStepTest {
     Thread.sleep(TOLERATED);
     rig.run("ALTER SOURCE %s_in RESUME; ALTER SOURCE %1$s_out RESUME".formatted(shop));
 
-    assertThat(readUntilSoldOut(shop)).doesNotContain(REFUSED).allMatch(row -> row.startsWith("0/"));
+    assertThat(readUntilSoldOut(shop))
+        .doesNotContain(REFUSED)
+        .allMatch(row -> row.startsWith("0/"));
   }
 
   @Test
@@ -130,7 +132,8 @@ class SourcesInStepTest {
           });
       int tolerated = (int) TOLERATED.dividedBy(STEP) - STEPS_TO_SALE;
       assertThat(readUntilSoldOut(shop))
-          .allMatch(row -> row.equals(REFUSED) || Integer.parseInt(row.split("/", -1)[0]) <= tolerated);
+          .allMatch(
+              row -> row.equals(REFUSED) || Integer.parseInt(row.split("/", -1)[0]) <= tolerated);
       trading.get();
     }
     rig.run("DROP TABLE branches CASCADE");
@@ -150,8 +153,7 @@ class SourcesInStepTest {
         CREATE MATERIALIZED VIEW halt_moved AS SELECT count(*) FROM halt_moves\
         """);
     send("halt_out", "{\"item\":\"one\"}");
-    rig.await(
-        "SELECT state FROM tidemark.sources WHERE name = 'halt_out'", "stopped");
+    rig.await("SELECT state FROM tidemark.sources WHERE name = 'halt_out'", "stopped");
     rig.await(
         "SELECT staleness > interval '3 s' FROM tidemark.relations WHERE name = 'halt_out'", "t");
     assertThat(rig.query("TABLE halt_items")).isEqualTo("0");
@@ -168,10 +170,13 @@ class SourcesInStepTest {
       assertThatThrownBy(() -> rig.run(read))
           .as(read)
           .hasFieldOrPropertyWithValue("SQLState", "57P03")
-          .hasMessageContaining("source \"halt_out\" has stopped, and is behind source \"halt_in\"");
+          .hasMessageContaining(
+              "source \"halt_out\" has stopped, and is behind source \"halt_in\"");
       rig.run("ROLLBACK");
     }
-    assertThat(rig.query("SELECT name FROM tidemark.relations WHERE state = 'failing' AND kind <> 'index'"))
+    assertThat(
+            rig.query(
+                "SELECT name FROM tidemark.relations WHERE state = 'failing' AND kind <> 'index'"))
         .isEqualTo("halt,halt_items");
     assertThat(rig.query("TABLE halt_moved")).isEqualTo("1");
     String pin = rig.query("SELECT pin_epoch()");
@@ -235,7 +240,9 @@ class SourcesInStepTest {
       rig.producer.flush();
       if (step >= STEPS_TO_SALE) {
         String sale = item(step - STEPS_TO_SALE);
-        rig.producer.send(new ProducerRecord<>(shop + "_out", 0, times.ofSale(step), null, sale)).get();
+        rig.producer
+            .send(new ProducerRecord<>(shop + "_out", 0, times.ofSale(step), null, sale))
+            .get();
       }
       Thread.sleep(STEP);
     }

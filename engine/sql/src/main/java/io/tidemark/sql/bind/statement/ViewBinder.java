@@ -28,10 +28,8 @@ import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.sql.optimize.Optimizer;
 import io.tidemark.sql.syntax.ScriptParser;
-import io.tidemark.types.SqlException;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that define a relation in terms of others. */
@@ -54,7 +52,8 @@ final class ViewBinder {
     Map<String, String> options =
         alter.label() == null
             ? ViewOptions.checked(Options.of(alter.option()))
-            : Map.of(alter.label().getText(), ViewOptions.valueOf(alter.label().getText(), Map.of()));
+            : Map.of(
+                alter.label().getText(), ViewOptions.valueOf(alter.label().getText(), Map.of()));
     options.keySet().forEach(name -> ViewOptions.valueOf(name, options));
     return new Statement.AlterView(
         DefinitionBinder.userName(alter.qualifiedName()),
