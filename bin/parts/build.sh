@@ -54,24 +54,33 @@ current_build() (
 
 # Builds the checkout in place, and hands over to testing/runner.
 run_tests() {
-  local argument build=true maven=() runner=()
+  local argument build=true full=true maven=() runner=()
   for argument in "$@"; do
     case $argument in
       --no-build) build=false ;;
       -P* | -Dquick) maven+=("$argument") ;;
-      --quick | --help) maven+=(-Dquick) runner+=("$argument") ;;
-      *) runner+=("$argument") ;;
+      --minutes=*) runner+=("$argument") ;;
+      --quick | --help) full=false maven+=(-Dquick) runner+=("$argument") ;;
+      *) full=false runner+=("$argument") ;;
     esac
   done
-  # A full run has the checks in CheckedBuildTest, so that no other test waits for them.
-  ((${#runner[@]})) || maven+=(-Dquick)
   cd "$home" || exit
+  if $full; then
+    install_test_tools
+    "$TEST_TOOLS/ruff/bin/ruff" check --quiet --no-cache testing/known-bugs
+    # A full run has the checks in CheckedBuildTest, so that no other test waits for them.
+    maven+=(-Dquick)
+  fi
   if $build; then
     echo "tidemark: building" >&2
     # With -q, Maven would hide the warnings that fail the build.
     ./mvnw -B -T 1C -Dorg.slf4j.simpleLogger.defaultLogLevel=warn -DskipTests \
       ${maven[@]+"${maven[@]}"} verify || fail "the build failed"
     echo "tidemark: built in $SECONDS s" >&2
+  fi
+  if $full; then
+    # The cache of classes saves a third of each node's start. Without it they only start more slowly.
+    TIDEMARK_BUILD=$home "$home/bin/tidemark" prepare >/dev/null 2>&1 || true
   fi
   exec "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmx512m \
     -cp "$(class_path "$home" testing/runner)" io.tidemark.runner.Runner ${runner[@]+"${runner[@]}"}

@@ -1,10 +1,7 @@
 package io.tidemark.runner;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -15,11 +12,13 @@ import java.util.stream.Stream;
  * @param ownCpus how many CPUs nothing else may use meanwhile, or 0 if the job shares its CPUs
  */
 record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
-  /** A longer class is split by its methods, so that the run does not wait for it in the end. */
-  private static final double SPLIT_SECONDS = 240;
+  /**
+   * A longer class is split by its methods, so that the run does not wait for it in the end.
+   * Shorter ones share a JVM for this long, since each JVM compiles the code under test anew.
+   */
+  private static final double LONGEST_SECONDS = 240;
 
-  /** Shorter classes share a JVM, so that the code under test is not compiled for each again. */
-  private static final double BATCH_SECONDS = 60;
+  private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
 
   private static final int TIMED_CPUS = 4;
   private static final int UNDER_LOAD_CPUS = 16;
@@ -27,22 +26,22 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
   /** Puts every method into exactly one job. */
   static List<Job> plan(List<TestClass> tests, Costs costs) {
     List<List<TestClass>> groups = new ArrayList<>();
-    Map<Path, List<TestClass>> batches = new HashMap<>();
+    List<List<TestClass>> batches = new ArrayList<>();
     for (TestClass test : tests) {
-      if (test.isSystemTest()
+      if ((test.isSystemTest() && !test.hasTag("shared-cluster"))
           || ownCpus(test) > 0
-          || costs.of(test).wallSeconds() > BATCH_SECONDS) {
+          || test.hasTag("full-compiler")) {
         groups.add(List.of(test));
         continue;
       }
-      List<TestClass> batch = batches.get(test.module());
-      if (batch == null || sum(batch, costs).wallSeconds() > BATCH_SECONDS) {
-        batch = new ArrayList<>();
-        batches.put(test.module(), batch);
-        groups.add(batch);
-      }
-      batch.add(test);
+      batches.stream()
+          .filter(batch -> batch.getFirst().module().equals(test.module()))
+          .filter(batch -> sum(batch, costs).plus(costs.of(test)).wallSeconds() <= LONGEST_SECONDS)
+          .findFirst()
+          .ifPresentOrElse(
+              batch -> batch.add(test), () -> batches.add(new ArrayList<>(List.of(test))));
     }
+    groups.addAll(batches);
     return groups.stream().flatMap(group -> jobsOf(group, sum(group, costs))).toList();
   }
 
@@ -54,7 +53,7 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
       return Stream.of(new Job(name + "+" + (group.size() - 1), group, cost, 0));
     }
     int parts =
-        Math.clamp((long) Math.ceil(cost.wallSeconds() / SPLIT_SECONDS), 1, first.methods().size());
+        Math.clamp((long) Math.ceil(cost.wallSeconds() / LONGEST_SECONDS), 1, first.methods().size());
     return IntStream.range(0, parts)
         .mapToObj(part -> {
           TestClass some = first.only(method -> first.methods().indexOf(method) % parts == part);
@@ -75,6 +74,25 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
 
   private static Cost sum(List<TestClass> tests, Costs costs) {
     return tests.stream().map(costs::of).reduce(Cost.NONE, Cost::plus);
+  }
+
+  boolean hasTag(String tag) {
+    return classes.stream().anyMatch(test -> test.hasTag(tag));
+  }
+
+  /**
+   * Gives the job's nodes and brokers only the quick compiler. They end before the other would have
+   * paid for itself. Tests of faults and of times run them as users do.
+   */
+  void chooseCompilers(ProcessBuilder jvm) {
+    if (ownCpus == 0 && !hasTag("full-compiler")) {
+      for (String name : List.of("TIDEMARK_JAVA_OPTS", "TIDEMARK_BROKER_JAVA_OPTS")) {
+        jvm.environment().merge(name, QUICK_COMPILER, (given, quick) -> quick + " " + given);
+      }
+      if (classes.getFirst().isSystemTest()) {
+        jvm.command().add(1, QUICK_COMPILER);
+      }
+    }
   }
 
   List<TestMethod> methods() {

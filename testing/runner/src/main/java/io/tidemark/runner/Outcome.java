@@ -14,6 +14,8 @@ record Outcome(Status status, String id, String title, double seconds, String me
     PASSED,
     FAILED,
     SKIPPED,
+    /** The machine is too small for it. */
+    LEFT_OUT,
     /** A class or method is through. Its tests have outcomes of their own. */
     ENDED
   }

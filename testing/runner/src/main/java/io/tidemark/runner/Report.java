@@ -23,12 +23,20 @@ final class Report {
 
   private final PrintStream out;
   private final int jobs;
+  private final boolean mustRunAll;
   private final List<Result> results = new ArrayList<>();
+  private final List<Outcome> leftOut = new ArrayList<>();
   private final long startNanos = System.nanoTime();
 
-  Report(PrintStream out, int jobs) {
+  Report(PrintStream out, int jobs, boolean mustRunAll) {
     this.out = out;
     this.jobs = jobs;
+    this.mustRunAll = mustRunAll;
+  }
+
+  void leaveOut(Job job, String reason) {
+    job.methods()
+        .forEach(method -> leftOut.add(new Outcome(Status.LEFT_OUT, method.id(), "", 0, reason)));
   }
 
   void add(Result result) {
@@ -45,7 +53,7 @@ final class Report {
   }
 
   boolean passed() {
-    return count(Status.FAILED) == 0;
+    return count(Status.FAILED) == 0 && (leftOut.isEmpty() || !mustRunAll);
   }
 
   /** Prints the summary, and leaves it in the folder beside the lists of all tests and costs. */
@@ -68,6 +76,17 @@ final class Report {
             .sorted()
             .toList());
     List<String> summary = new ArrayList<>();
+    outcomes()
+        .filter(outcome -> outcome.status() == Status.SKIPPED)
+        .map(outcome -> "SKIPPED %s: %s".formatted(outcome.id(), outcome.message()))
+        .sorted()
+        .forEach(summary::add);
+    leftOut.stream()
+        .map(outcome ->
+            "LEFT OUT %s %s".formatted(TestMethod.classOf(outcome.id()), outcome.message()))
+        .distinct()
+        .sorted()
+        .forEach(summary::add);
     results.forEach(result -> summary.addAll(failuresOf(result)));
     double cpuSeconds = results.stream().mapToDouble(result -> result.cost().cpuSeconds()).sum();
     summary.add(
@@ -76,6 +95,11 @@ final class Report {
     summary.add(
         "%d passed, %d failed, %d skipped"
             .formatted(count(Status.PASSED), count(Status.FAILED), count(Status.SKIPPED)));
+    if (!leftOut.isEmpty()) {
+      summary.add(
+          "%s: %d test methods did not fit this machine, and were not run. tests.txt names each."
+              .formatted(mustRunAll ? "FAILED" : "INCOMPLETE", leftOut.size()));
+    }
     Files.write(folder.resolve("summary.txt"), summary);
     out.printf(
         "%n%s%n%n%s%n",
@@ -114,7 +138,8 @@ final class Report {
   }
 
   private Stream<Outcome> outcomes() {
-    return results.stream().flatMap(result -> result.outcomes().stream());
+    return Stream.concat(
+        results.stream().flatMap(result -> result.outcomes().stream()), leftOut.stream());
   }
 
   private long count(Status status) {

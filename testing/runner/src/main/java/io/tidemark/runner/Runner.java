@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -40,6 +41,12 @@ public final class Runner implements Callable<Integer> {
       names = "--quick",
       description = "Leaves out the checks, the system tests and tests with the tag slow.")
   boolean quick;
+
+  @Option(
+      names = "--minutes",
+      paramLabel = "N",
+      description = "Runs as many tests as fit into so many minutes, and names the others.")
+  Optional<Integer> minutes = Optional.empty();
 
   @Option(
       names = "-D",
@@ -91,13 +98,36 @@ public final class Runner implements Callable<Integer> {
     }
     Path results = checkout.startNewResults();
     List<Job> jobs = Job.plan(chosenOf(all), Costs.read(home.resolve("testing/runner/costs.txt")));
+    Fit fit = names.isEmpty() ? Fit.of(jobs, machine, timeLimit()) : whateverTheyNeed(jobs);
     System.out.printf(
-        "Running %d jobs on %d CPUs and %d GiB. Their logs are in %s.%n",
-        jobs.size(), machine.cpus().size(), machine.memoryMib() >> 10, results);
-    Report report = new Report(System.out, jobs.size());
-    run(jobs, checkout, results, report);
+        "Running %d of %d jobs on %d CPUs and %d GiB. Their logs are in %s.%n",
+        fit.fitting().size(),
+        jobs.size(),
+        machine.cpus().size(),
+        machine.memoryMib() >> 10,
+        results);
+    boolean mustRunAll =
+        Boolean.parseBoolean(System.getenv("CI"))
+            && jobs.stream().allMatch(job -> Fit.lackOf(job, machine).isEmpty());
+    Report report = new Report(System.out, fit.fitting().size(), mustRunAll);
+    fit.leftOut().forEach(report::leaveOut);
+    run(fit.fitting(), checkout, results, report);
     report.finish(results);
     return report.passed() ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private Optional<Duration> timeLimit() {
+    return minutes.map(Duration::ofMinutes);
+  }
+
+  /** Tests that were asked for by name run on any machine. */
+  private Fit whateverTheyNeed(List<Job> jobs) {
+    for (Job job : jobs) {
+      Fit.lackOf(job, machine)
+          .ifPresent(lack ->
+              System.out.printf("%s %s, and may fail for want of that.%n", job.name(), lack));
+    }
+    return new Fit(jobs, Map.of());
   }
 
   private List<TestClass> chosenOf(List<TestClass> all) {
@@ -116,7 +146,11 @@ public final class Runner implements Callable<Integer> {
     List<RunningJob> running = new CopyOnWriteArrayList<>();
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> running.forEach(job -> job.processes().kill())));
+    long startNanos = System.nanoTime();
     while (!schedule.isDone()) {
+      if (timeLimit().map(limit -> System.nanoTime() - startNanos > limit.toNanos()).orElse(false)) {
+        schedule.giveUpWaiting().forEach(job -> report.leaveOut(job, Fit.NEEDS_TIME));
+      }
       // One start for each look, since a job is at its busiest in the beginning.
       double sharedLoad =
           running.stream()

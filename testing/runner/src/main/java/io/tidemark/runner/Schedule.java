@@ -69,6 +69,13 @@ final class Schedule {
     return slot;
   }
 
+  /** Starts no more jobs, and returns those that still waited. */
+  List<Job> giveUpWaiting() {
+    List<Job> rest = List.copyOf(waiting);
+    waiting.clear();
+    return rest;
+  }
+
   void ended(Job job) {
     running.removeIf(slot -> slot.job().equals(job));
   }

@@ -11,7 +11,7 @@ import java.util.function.Predicate;
  * @param name with its package
  */
 record TestClass(Path module, String name, List<TestMethod> methods) {
-  /** Says whether it may start clusters, and so gets a JVM of its own. */
+  /** Says whether it may start clusters. */
   boolean isSystemTest() {
     return module.endsWith("system-tests");
   }

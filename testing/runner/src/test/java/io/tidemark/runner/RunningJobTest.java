@@ -26,7 +26,7 @@ class RunningJobTest {
       delimiter = '|',
       textBlock =
           """
-          @Test @Disabled void b() {}                              | 1 passed, 0 failed, 1 skipped | ok
+          @Test @Disabled void b() {}                              | 1 passed, 0 failed, 1 skipped | SKIPPED some.Sample#b()
           @Test void b() { assert false : "wrong"; }               | 1 passed, 1 failed, 0 skipped | AssertionError: wrong
           @RepeatedTest(3) void b() { throw new Error("again"); }  | 1 passed, 3 failed, 0 skipped | again
           @BeforeAll static void b() { throw new Error("early"); } | 0 passed, 1 failed, 0 skipped | early
@@ -48,7 +48,7 @@ class RunningJobTest {
       Thread.sleep(20);
     }
     ByteArrayOutputStream printed = new ByteArrayOutputStream();
-    Report report = new Report(new PrintStream(printed, true, UTF_8), 1);
+    Report report = new Report(new PrintStream(printed, true, UTF_8), 1, true);
     report.add(job.end());
     report.finish(results);
 

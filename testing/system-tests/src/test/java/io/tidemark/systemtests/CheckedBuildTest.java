@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.testkit.Commands;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** These checks take minutes on a few CPUs, so a full run has them beside the other tests. */
+@Tag("essential")
 class CheckedBuildTest {
   @Test
   void allCodePassesTheFormatterErrorProneAndNullAway(@TempDir Path dir) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -20,7 +21,10 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
-/** A real Kafka broker on loopback, in a process of its own, run from this JVM's class path. */
+/**
+ * A real Kafka broker on loopback, in a process of its own, run from this JVM's class path. {@code
+ * TIDEMARK_BROKER_JAVA_OPTS} has further options for its JVM.
+ */
 public final class KafkaBroker implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
   private static final String HOST = "127.0.0.1";
@@ -218,9 +222,12 @@ public final class KafkaBroker implements AutoCloseable {
     if (options.cpus() != null) {
       command.addAll(List.of("taskset", "-c", options.cpus()));
     }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    Stream.of(System.getenv().getOrDefault("TIDEMARK_BROKER_JAVA_OPTS", "").split(" ", -1))
+        .filter(option -> !option.isEmpty())
+        .forEach(command::add);
     command.addAll(
         List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Xmx" + options.heapMegabytes() + "m",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",

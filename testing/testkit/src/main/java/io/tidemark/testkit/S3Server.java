@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A MinIO server on this machine, with one bucket. */
 public final class S3Server implements AutoCloseable {
-  /** Where {@code .ci/run} installs it. */
+  /** Where {@code bin/tidemark test} installs it. */
   public static final Path PROGRAM =
       Path.of(System.getProperty("user.home"), ".cache/tidemark/s3/bin/minio");
 

@@ -13,12 +13,14 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Moves a cluster between this build and the one that plays the next release. */
 @Timeout(480)
+@Tag("full-compiler")
 class RollingUpgradeTest {
   private static final String FINALIZE = "ALTER CLUSTER FINALIZE UPGRADE";
 

@@ -15,10 +15,12 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The commands that change a cluster's nodes, on real processes. */
+@Tag("full-compiler")
 class MembershipTest {
   @TempDir Path dir;
 

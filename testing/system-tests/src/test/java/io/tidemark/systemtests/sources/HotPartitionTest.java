@@ -11,11 +11,13 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Several lanes read one partition at once. Each event holds its own offset. */
+@Tag("full-compiler")
 class HotPartitionTest {
   private static final int HISTORY = 1_000_000;
   private static final String VIEW =

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Each seed makes 25 views. For a longer run, pass {@code -Dseeds=400} and maybe {@code
  * -DfirstSeed}.
  */
+@Tag("full-compiler")
 class RandomViewsTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 1);
