@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.cases;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
@@ -12,6 +13,7 @@ import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,6 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.TimeZone;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.PGConnection;
@@ -123,12 +124,10 @@ final class CaseRun implements AutoCloseable {
     }
   }
 
-  private void awaitRows(Step step) throws SQLException, InterruptedException {
-    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
-    while (!rowsOf(step.text()).equals(step.rows()) && System.nanoTime() < end) {
-      Thread.sleep(50);
-    }
-    assertThat(rowsOf(step.text())).isEqualTo(step.rows());
+  private void awaitRows(Step step) {
+    eventually()
+        .atMost(Duration.ofSeconds(TIMEOUT_SECONDS))
+        .untilAsserted(() -> assertThat(rowsOf(step.text())).isEqualTo(step.rows()));
   }
 
   private void awaitRecords() throws SQLException {

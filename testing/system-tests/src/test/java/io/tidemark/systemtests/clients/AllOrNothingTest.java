@@ -3,13 +3,13 @@ package io.tidemark.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.testkit.LocalCluster;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -21,27 +21,21 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What pgjdbc is told of a transaction with DDL agrees with what that did, and repeats no secret.
  */
+@SharedCluster
 class AllOrNothingTest {
   private static LocalCluster cluster;
 
   @BeforeAll
-  static void start(@TempDir Path dir) {
-    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
+  static void start(LocalCluster shared) {
+    cluster = shared;
   }
 
   @ParameterizedTest

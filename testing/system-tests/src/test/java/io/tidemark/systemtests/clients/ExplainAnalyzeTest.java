@@ -3,8 +3,8 @@ package io.tidemark.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.testkit.LocalCluster;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,16 +15,16 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@SharedCluster
 class ExplainAnalyzeTest {
   private static LocalCluster cluster;
   private static Connection sql;
 
   @BeforeAll
-  static void start(@TempDir Path dir) throws SQLException {
-    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
+  static void start(LocalCluster shared) throws SQLException {
+    cluster = shared;
     sql = cluster.connect(0);
     run("CREATE TABLE sales (id INT PRIMARY KEY, shop INT)");
     run("CREATE TABLE shops (shop INT PRIMARY KEY)");
@@ -35,7 +35,6 @@ class ExplainAnalyzeTest {
   @AfterAll
   static void stop() throws SQLException {
     sql.close();
-    cluster.close();
   }
 
   @Test

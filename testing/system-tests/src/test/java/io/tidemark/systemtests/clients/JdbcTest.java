@@ -3,13 +3,13 @@ package io.tidemark.systemtests.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.PostgresServer;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -29,24 +29,18 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
 /** pgjdbc against a real cluster. */
+@SharedCluster
 class JdbcTest {
   private static LocalCluster cluster;
 
   @BeforeAll
-  static void start(@TempDir Path dir) {
-    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
+  static void start(LocalCluster shared) {
+    cluster = shared;
   }
 
   @Test

@@ -2,29 +2,25 @@ package io.tidemark.systemtests.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** PostgreSQL's own programs against a real cluster. */
+@SharedCluster
 class PsqlAndPgbenchTest {
   private static LocalCluster cluster;
   @TempDir Path scripts;
 
   @BeforeAll
-  static void start(@TempDir Path dir) {
-    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
+  static void start(LocalCluster shared) {
+    cluster = shared;
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.clients;
 
+import static io.tidemark.testkit.Waiting.eventually;
+
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -75,10 +77,8 @@ final class SteadySubscriber implements AutoCloseable {
   /**
    * Waits for a pin at this epoch or a later one, and checks the rows that the stream had there.
    */
-  void checkAtPin(long leastEpoch, Check check) throws SQLException, InterruptedException {
-    while (newest.epoch() < leastEpoch && failure == null) {
-      Thread.sleep(10);
-    }
+  void checkAtPin(long leastEpoch, Check check) throws SQLException {
+    eventually().until(() -> newest.epoch() >= leastEpoch || failure != null);
     if (failure != null) {
       throw new AssertionError("the stream failed", failure);
     }

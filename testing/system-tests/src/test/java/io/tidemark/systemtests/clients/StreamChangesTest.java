@@ -2,32 +2,26 @@ package io.tidemark.systemtests.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.systemtests.SharedCluster;
 import io.tidemark.testkit.LocalCluster;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Streams over relations whose indexes and columns change. */
 @Timeout(120)
+@SharedCluster
 class StreamChangesTest {
   private static LocalCluster cluster;
 
   @BeforeAll
-  static void start(@TempDir Path dir) {
-    cluster = LocalCluster.start(dir, LocalCluster.Options.SMALL);
-  }
-
-  @AfterAll
-  static void stop() {
-    cluster.close();
+  static void start(LocalCluster shared) {
+    cluster = shared;
   }
 
   @Test

@@ -1,10 +1,12 @@
 package io.tidemark.systemtests.limits;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.testkit.LocalCluster;
 import io.tidemark.testkit.NodeLogs;
+import io.tidemark.testkit.Waiting;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -49,17 +51,8 @@ final class Bystander implements AutoCloseable {
   }
 
   /** Does the same once the views that a query reads have worked off their bursts. */
-  String runAfterBursts(String query) throws SQLException, InterruptedException {
-    while (true) {
-      try {
-        return run(query);
-      } catch (SQLException e) {
-        if (!e.getSQLState().equals("57P03")) {
-          throw e;
-        }
-        Thread.sleep(100);
-      }
-    }
+  String runAfterBursts(String query) throws SQLException {
+    return Waiting.firstAnswer(() -> run(query), "57P03");
   }
 
   static String run(Connection connection, String sql) throws SQLException {
@@ -99,10 +92,9 @@ final class Bystander implements AutoCloseable {
     }
   }
 
-  void assertNotStalled(String input) throws InterruptedException {
-    for (long before = rounds.get(); rounds.get() < before + 2 && failure == null; ) {
-      Thread.sleep(20);
-    }
+  void assertNotStalled(String input) {
+    long before = rounds.get();
+    eventually().until(() -> rounds.get() >= before + 2 || failure != null);
     Duration longest = Duration.ofNanos(longestNanos.getAndSet(0));
     System.out.printf("%s: the bystander waited at most %d ms%n", input, longest.toMillis());
     if (failure != null || longest.compareTo(STALL) >= 0) {

@@ -2,6 +2,7 @@ package io.tidemark.systemtests.limits;
 
 import static io.tidemark.systemtests.limits.Bystander.assertFails;
 import static io.tidemark.systemtests.limits.Bystander.run;
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.FreePorts;
@@ -81,9 +82,7 @@ class SessionsTest extends SmallClusterTest {
                       waiting, "SELECT wait_for_offset('unread', 0, 0)", "57014", "user request"),
               true);
       Thread.ofPlatform().start(cancelled);
-      while (!small.run("SELECT state FROM pg_stat_activity WHERE pid = " + pid).equals("active")) {
-        Thread.sleep(20);
-      }
+      eventually().until(() -> small.run("SELECT state FROM pg_stat_activity WHERE pid = " + pid).equals("active"));
       assertThat(small.run("SELECT pg_cancel_backend(%s)".formatted(pid))).isEqualTo("t");
       cancelled.get();
       assertThat(run(waiting, "SELECT 1")).isEqualTo("1");
@@ -115,9 +114,7 @@ class SessionsTest extends SmallClusterTest {
       run(idle, "SET idle_in_transaction_session_timeout = 200");
       Thread.sleep(400);
       run(idle, "BEGIN; SELECT n FROM bystander");
-      while (!small.run("SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid).equals("0")) {
-        Thread.sleep(20);
-      }
+      eventually().until(() -> small.run("SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid).equals("0"));
       assertFails(idle, "COMMIT", "25P03", "idle-in-transaction timeout");
     }
   }

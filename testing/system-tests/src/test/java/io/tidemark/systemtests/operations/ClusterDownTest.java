@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.operations;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -36,9 +37,7 @@ class ClusterDownTest {
       FileLock lock = lockFile.lock();
       CompletableFuture<?> down =
           CompletableFuture.runAsync(cluster::down, Thread::startVirtualThread);
-      while (first.info().arguments().isPresent()) {
-        Thread.sleep(20);
-      }
+      eventually().until(() -> first.info().arguments().isEmpty());
       assertThatThrownBy(() -> down.get(1, SECONDS)).isInstanceOf(TimeoutException.class);
 
       Process second = standIn.start();

@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.operations;
 
+import static io.tidemark.testkit.Waiting.eventually;
+
 import io.tidemark.testkit.Commands;
 import java.io.File;
 import java.nio.file.Path;
@@ -64,10 +66,8 @@ record ConsolePage(ChromeDriver browser) implements AutoCloseable {
     return ((List<?>) found).stream().map(String::valueOf).toList();
   }
 
-  void awaitText(String id, String text) throws InterruptedException {
-    while (!element(id).getText().contains(text)) {
-      Thread.sleep(100);
-    }
+  void awaitText(String id, String text) {
+    eventually().until(() -> element(id).getText().contains(text));
   }
 
   /** Returns all that the page holds, shown or hidden, with what is typed in the query box. */

@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.operations;
 
 import static io.tidemark.systemtests.operations.Sql.run;
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
@@ -31,7 +32,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
 /** The HTTP port of a cluster with credentials, as a browser and as monitoring see it. */
-@Timeout(90)
+@Timeout(300)
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=f()>";
 
@@ -97,9 +98,7 @@ class ConsoleTest {
       frozen.forEach(cluster.nodes()::resume);
     }
     awaitAllReady();
-    while (page.element("trouble").getText().contains("These figures are stale")) {
-      Thread.sleep(100);
-    }
+    eventually().until(() -> !page.element("trouble").getText().contains("These figures are stale"));
   }
 
   @Test
@@ -402,9 +401,7 @@ class ConsoleTest {
       assertThat(page.texts("#day .bar.stale")).isNotEmpty();
       assertThat(page.texts("#day .incident"))
           .anyMatch(text -> text.endsWith("the source was paused"));
-      while (!page.texts("#costs td:first-child").toString().matches(".*dear.*cheap.*")) {
-        Thread.sleep(100);
-      }
+      eventually().until(() -> page.texts("#costs td:first-child").toString().matches(".*dear.*cheap.*"));
       page.awaitText("costs", MARKUP);
       assertThat(
               get(
@@ -431,9 +428,7 @@ class ConsoleTest {
               .formatted(broker.address()),
           "CREATE MATERIALIZED VIEW click_count AS SELECT count(*) FROM clicks");
       open("reader", "pässword");
-      while (!page.element("lag").getText().matches("[\\d,]+")) {
-        Thread.sleep(100);
-      }
+      eventually().until(() -> page.element("lag").getText().matches("[\\d,]+"));
 
       broker.kill();
 
@@ -585,11 +580,9 @@ class ConsoleTest {
     }
   }
 
-  private static void awaitAllReady() throws InterruptedException {
-    for (int node = 0; node < 3; node++) {
-      while (!get(node, "/ready", "").endsWith("200")) {
-        Thread.sleep(100);
-      }
+  private static void awaitAllReady() {
+    for (int node : List.of(0, 1, 2)) {
+      eventually().until(() -> get(node, "/ready", "").endsWith("200"));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.systemtests.operations;
 
 import static io.tidemark.systemtests.operations.Sql.await;
 import static io.tidemark.systemtests.operations.Sql.run;
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A schema registry that resolves no references, and has troubles that pass. */
-@Timeout(90)
+@Timeout(300)
 class RegistryTroubleTest {
   private static final String NUMBERED =
       "{\"type\": \"record\", \"name\": \"r\", \"fields\": [{\"name\": \"n\", \"type\": \"int\"}]}";
@@ -134,9 +135,7 @@ class RegistryTroubleTest {
     denials.set(0);
     send("waiting", 11, 2);
     await(sql, "SELECT count(*) FROM tidemark.sources WHERE error LIKE '%schema 11%40403%'", "1");
-    while (denials.get() < 6) {
-      Thread.sleep(100);
-    }
+    eventually().until(() -> denials.get() >= 6);
     for (int status : List.of(401, 503)) {
       answers.put("/schemas/ids/11", new Answer(status, Map.of()));
       await(sql, "SELECT count(*) FROM tidemark.sources WHERE error LIKE '%" + status + "'", "1");

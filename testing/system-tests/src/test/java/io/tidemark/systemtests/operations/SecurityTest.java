@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.operations;
 
 import static io.tidemark.systemtests.operations.Sql.run;
+import static io.tidemark.testkit.Waiting.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -208,12 +209,15 @@ class SecurityTest {
             .redirectOutput(dir.resolve("stranger.log").toFile())
             .start();
     try {
-      while (!Files.readString(log)
-          .substring(logged)
-          .contains("lacks this cluster's credentials")) {
-        assertThat(stranger.isAlive()).isTrue();
-        Thread.sleep(100);
-      }
+      eventually()
+            .until(() -> {
+              boolean isRefused =
+                  Files.readString(log)
+                      .substring(logged)
+                      .contains("lacks this cluster's credentials");
+              assertThat(isRefused || stranger.isAlive()).isTrue();
+              return isRefused;
+            });
       assertThat(run(administrator, "SELECT count(*) FROM tidemark.nodes")).isEqualTo("3");
     } finally {
       stranger.destroyForcibly().waitFor();

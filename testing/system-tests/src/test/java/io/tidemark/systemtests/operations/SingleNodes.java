@@ -1,10 +1,10 @@
 package io.tidemark.systemtests.operations;
 
 import static io.tidemark.systemtests.operations.Sql.run;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.testkit.Commands;
 import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.Waiting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -52,15 +52,8 @@ abstract class SingleNodes {
     return processes.getLast();
   }
 
-  String awaitSql(int offset, String sql) throws InterruptedException {
-    while (true) {
-      try {
-        return query(offset, sql);
-      } catch (SQLException e) {
-        assertThat(e.getSQLState()).as(e.getMessage()).isIn("08001", "57P03");
-        Thread.sleep(100);
-      }
-    }
+  String awaitSql(int offset, String sql) throws SQLException {
+    return Waiting.firstAnswer(() -> query(offset, sql), "08001", "57P03");
   }
 
   String query(int offset, String sql) throws SQLException {

@@ -1,5 +1,8 @@
 package io.tidemark.systemtests.operations;
 
+import static io.tidemark.testkit.Waiting.eventually;
+import static org.hamcrest.Matchers.equalTo;
+
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -20,11 +23,8 @@ final class Sql {
     }
   }
 
-  /** Repeats a query until it gives the value. The test's own timeout ends the wait. */
-  static void await(Connection connection, String query, String value)
-      throws SQLException, InterruptedException {
-    while (!value.equals(run(connection, query))) {
-      Thread.sleep(50);
-    }
+  /** Repeats a query until it gives the value. */
+  static void await(Connection connection, String query, String value) {
+    eventually().alias(query).until(() -> run(connection, query), equalTo(value));
   }
 }

@@ -1,21 +1,24 @@
 package io.tidemark.systemtests.operations;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hamcrest.Matchers.equalTo;
 
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.Waiting;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.core.ConditionTimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +40,7 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
                   .toList();
           try {
             run(sql, words[0], words[words.length - 1], rows);
-          } catch (SQLException | AssertionError e) {
+          } catch (SQLException | AssertionError | ConditionTimeoutException e) {
             throw new AssertionError(step + "\n" + e.getMessage(), e);
           }
         }
@@ -75,20 +78,9 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
   }
 
   /** Repeats a query until it gives the rows. Its relations may be behind, or not yet published. */
-  static void await(Connection sql, String query, List<String> rows) throws Exception {
-    for (Instant end = Instant.now().plusSeconds(120); Instant.now().isBefore(end); ) {
-      try {
-        if (Rows.of(sql, query).equals(rows)) {
-          return;
-        }
-      } catch (SQLException e) {
-        if (!List.of("57P03", "42P01").contains(e.getSQLState())) {
-          throw e;
-        }
-      }
-      Thread.sleep(50);
-    }
-    assertThat(Rows.of(sql, query)).isEqualTo(rows);
+  static void await(Connection sql, String query, List<String> rows) throws SQLException {
+    eventually()
+        .until(() -> Waiting.firstAnswer(() -> Rows.of(sql, query), "57P03", "42P01"), equalTo(rows));
   }
 
   private void runUntilKilled(String statement) {

@@ -1,6 +1,8 @@
 package io.tidemark.systemtests.recovery;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hamcrest.Matchers.not;
 
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
@@ -108,13 +110,8 @@ class PinsAndStalenessTest {
   }
 
   /** Allows refusals, as a slow machine may really trail, but no other answer. */
-  private static void awaitAnswer(Connection connection, String expected)
-      throws InterruptedException {
-    String answer = run(connection, TOTAL);
-    while (answer.equals("error 57P03")) {
-      Thread.sleep(50);
-      answer = run(connection, TOTAL);
-    }
+  private static void awaitAnswer(Connection connection, String expected) {
+    String answer = eventually().until(() -> run(connection, TOTAL), not("error 57P03"));
     assertThat(answer).isEqualTo(expected);
   }
 

@@ -1,6 +1,8 @@
 package io.tidemark.systemtests.sources;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.hamcrest.Matchers.equalTo;
 
 import io.debezium.engine.ChangeEvent;
 import io.debezium.engine.DebeziumEngine;
@@ -134,19 +136,21 @@ class DebeziumTest {
             + " md5(details::text), md5(tags::text), md5(sizes::text), prices, md5(scan::text) from stock";
     String rejected = "select reason from tidemark.rejected_events";
     List<String> expected = Rows.of(database, query);
-    List<String> actual = List.of();
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!actual.equals(expected) && System.nanoTime() - deadline < 0) {
-      try (Connection gateway = cluster.connect(0)) {
-        actual = Rows.of(gateway, query);
-        assertThat(Rows.of(gateway, rejected)).isEmpty();
-      } catch (SQLException e) {
-        assertThat(e.getSQLState()).as(e.getMessage()).isIn("57P03", "53000");
-      }
-      assertThat(ended).as("Debezium's engine").isNotDone();
-      Thread.sleep(100);
-    }
-    assertThat(actual).containsExactlyElementsOf(expected);
+    eventually()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              assertThat(ended).as("Debezium's engine").isNotDone();
+              try (Connection gateway = cluster.connect(0)) {
+                List<String> actual = Rows.of(gateway, query);
+                assertThat(Rows.of(gateway, rejected)).isEmpty();
+                return actual;
+              } catch (SQLException e) {
+                assertThat(e.getSQLState()).as(e.getMessage()).isIn("57P03", "53000");
+                return List.of(e.getMessage());
+              }
+            },
+            equalTo(expected));
   }
 
   static void run(Connection connection, String... statements) throws SQLException {

@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.sources;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static io.tidemark.testkit.Waiting.eventually;
+import static org.hamcrest.Matchers.equalTo;
 
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
@@ -82,13 +83,7 @@ final class KafkaCluster implements AutoCloseable {
   }
 
   static <T> void await(Callable<T> value, T expected) throws Exception {
-    long start = System.nanoTime();
-    T last = value.call();
-    while (!expected.equals(last) && System.nanoTime() - start < PATIENCE.toNanos()) {
-      Thread.sleep(50);
-      last = value.call();
-    }
-    assertThat(last).isEqualTo(expected);
+    eventually().atMost(PATIENCE).until(value, equalTo(expected));
   }
 
   void restart() throws SQLException {

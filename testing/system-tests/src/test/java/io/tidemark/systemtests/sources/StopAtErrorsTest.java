@@ -1,7 +1,9 @@
 package io.tidemark.systemtests.sources;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.hamcrest.Matchers.startsWith;
 
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
@@ -138,13 +140,9 @@ class StopAtErrorsTest {
   }
 
   /** Returns the event that the source's error names. */
-  private static String awaitStop(String name) throws InterruptedException {
-    while (true) {
-      Thread.sleep(50);
-      String status = rig.source("state || ' ' || error", name);
-      if (status.startsWith("stopped")) {
-        return status.replaceAll(".*reject = '(.*)'.*", "$1");
-      }
-    }
+  private static String awaitStop(String name) {
+    return eventually()
+        .until(() -> rig.source("state || ' ' || error", name), startsWith("stopped"))
+        .replaceAll(".*reject = '(.*)'.*", "$1");
   }
 }

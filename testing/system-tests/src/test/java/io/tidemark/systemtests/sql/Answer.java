@@ -33,6 +33,11 @@ sealed interface Answer {
 
   record Failure(String state, String message) implements Answer {}
 
+  /** Says whether it is anything but the request to try again soon. */
+  default boolean isFinal() {
+    return !(this instanceof Failure failure && failure.state().equals("57P03"));
+  }
+
   /** Returns this answer with its rows in a fixed order. */
   default Answer sorted() {
     return this instanceof Rows(var types, var rows)

@@ -1,12 +1,13 @@
 package io.tidemark.systemtests.sql;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.systemtests.SharedCluster;
+import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -14,12 +15,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Documents and arrays give PostgreSQL's answers on a cluster, in queries and in views. */
+@SharedCluster
 class NestedValuesTest {
   private static final int STEPS = 10;
-  private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final List<String> VIEWS =
       """
       select id, doc, doc::json as raw, tags, doc -> 'buyer' as buyer, doc #>> '{lines,0,sku}' as sku from orders
@@ -45,8 +45,8 @@ class NestedValuesTest {
   private static Servers servers;
 
   @BeforeAll
-  static void start(@TempDir Path dir) throws IOException {
-    servers = Servers.start(dir);
+  static void start(LocalCluster shared) throws IOException {
+    servers = Servers.beside(shared);
   }
 
   @AfterAll
@@ -109,13 +109,8 @@ class NestedValuesTest {
           Stream.iterate(1, id -> id <= 40, id -> id + 1)
               .map(id -> row.formatted(id, 4999))
               .collect(Collectors.joining(", ", "insert into wide values ", "")));
-      long deadline = System.nanoTime() + PATIENCE.toNanos();
-      Answer answer;
-      do {
-        answer = Answer.of(gateway, "select * from lengths");
-      } while (answer instanceof Answer.Failure(String state, _)
-          && state.equals("57P03")
-          && System.nanoTime() - deadline < 0);
+      Answer answer =
+          eventually().until(() -> Answer.of(gateway, "select * from lengths"), Answer::isFinal);
       assertThat(answer).isEqualTo(succeed(gateway, "select 40 * 5000 * 1000::bigint"));
       assertThat(
               Answer.of(

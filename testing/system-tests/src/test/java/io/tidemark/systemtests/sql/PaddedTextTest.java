@@ -1,16 +1,17 @@
 package io.tidemark.systemtests.sql;
 
+import io.tidemark.systemtests.SharedCluster;
+import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The type {@code char(n)}, beside PostgreSQL. */
+@SharedCluster
 class PaddedTextTest {
   private static final List<String> MODES =
       List.of(
@@ -19,10 +20,10 @@ class PaddedTextTest {
           "&prepareThreshold=-1&binaryTransferEnable=1042");
 
   @Test
-  void statementsGivePostgresAnswers(@TempDir Path dir) throws IOException, SQLException {
+  void statementsGivePostgresAnswers(LocalCluster shared) throws IOException, SQLException {
     SoftAssertions softly = new SoftAssertions();
     PreparedAnswers answers = new PreparedAnswers("a ");
-    try (Servers servers = Servers.start(dir)) {
+    try (Servers servers = Servers.beside(shared)) {
       answers.compare(servers, "padded-statements.txt", MODES, softly);
       try (Connection untyped =
           DriverManager.getConnection(servers.cluster().jdbcUrl(0) + "&stringtype=unspecified")) {

@@ -8,9 +8,13 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /** A cluster, and the PostgreSQL server that it is compared with. */
-record Servers(LocalCluster cluster, PostgresServer postgres) implements AutoCloseable {
+record Servers(LocalCluster cluster, PostgresServer postgres, boolean ownsCluster) implements AutoCloseable {
   static Servers start(Path dir) throws IOException {
-    return new Servers(LocalCluster.start(dir, LocalCluster.Options.SMALL), PostgresServer.start());
+    return new Servers(LocalCluster.start(dir, LocalCluster.Options.SMALL), PostgresServer.start(), true);
+  }
+
+  static Servers beside(LocalCluster shared) throws IOException {
+    return new Servers(shared, PostgresServer.start(), false);
   }
 
   int nodes() {
@@ -29,7 +33,9 @@ record Servers(LocalCluster cluster, PostgresServer postgres) implements AutoClo
   @Override
   public void close() {
     try (postgres) {
-      cluster.close();
+      if (ownsCluster) {
+        cluster.close();
+      }
     }
   }
 }

@@ -2,8 +2,9 @@ package io.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.systemtests.SharedCluster;
+import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs sqllogictest's files over the wire, on PostgreSQL as well: the files hold SQLite's answers,
@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
  *
  * <p>{@code -DrandomFiles=N} runs the first N files of each random suite, and all their cases.
  */
+@SharedCluster
 class SqlLogicTest {
   private static final int RANDOM_FILES = Integer.getInteger("randomFiles", 0);
   private static final int SAMPLED_CASES = 1000;
@@ -44,8 +45,8 @@ class SqlLogicTest {
   private final SortedMap<String, Integer> refusals = new TreeMap<>();
 
   @Test
-  void eachCasePassesOrIsRefused(@TempDir Path dir) throws IOException, SQLException {
-    try (Servers servers = Servers.start(dir);
+  void eachCasePassesOrIsRefused(LocalCluster shared) throws IOException, SQLException {
+    try (Servers servers = Servers.beside(shared);
         Connection oracle = servers.postgres().connect();
         Connection gateway = servers.cluster().connect(0)) {
       for (String suite : List.of("select1", "select2", "select3")) {

@@ -2,8 +2,9 @@ package io.tidemark.systemtests.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.systemtests.SharedCluster;
+import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Values of each type pass through keys, state and retractions, and come out spelled as PostgreSQL
  * spells them. No two of a type's values are equal, so each view has one right answer.
  */
+@SharedCluster
 class TypedViewsTest {
   private static final int STEPS = 12;
   private static final String ORDERED =
@@ -45,8 +46,8 @@ class TypedViewsTest {
   private static Servers servers;
 
   @BeforeAll
-  static void start(@TempDir Path dir) throws IOException {
-    servers = Servers.start(dir);
+  static void start(LocalCluster shared) throws IOException {
+    servers = Servers.beside(shared);
   }
 
   @AfterAll

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.sql;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -236,14 +237,7 @@ final class ViewRound {
 
   /** Repeats a statement while the cluster is recovering, which promises that it had no effect. */
   private static Answer patiently(Supplier<Answer> statement) {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    Answer answer;
-    do {
-      answer = statement.get();
-    } while (answer instanceof Answer.Failure failure
-        && failure.state().equals("57P03")
-        && System.nanoTime() - deadline < 0);
-    return answer;
+    return eventually().atMost(PATIENCE).until(statement::get, Answer::isFinal);
   }
 
   private int anyNode() {

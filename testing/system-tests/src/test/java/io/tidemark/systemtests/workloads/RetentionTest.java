@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.workloads;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -348,16 +349,14 @@ class RetentionTest {
               Map.of(resource, List.of(new AlterConfigOp(policy, AlterConfigOp.OpType.SET))))
           .all()
           .get();
-      while (!admin
+      eventually().until(() -> admin
           .describeConfigs(List.of(resource))
           .values()
           .get(resource)
           .get()
           .get(policy.name())
           .value()
-          .equals(policy.value())) {
-        Thread.sleep(20);
-      }
+          .equals(policy.value()));
     }
   }
 
