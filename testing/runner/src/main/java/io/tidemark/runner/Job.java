@@ -53,7 +53,8 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
       return Stream.of(new Job(name + "+" + (group.size() - 1), group, cost, 0));
     }
     int parts =
-        Math.clamp((long) Math.ceil(cost.wallSeconds() / LONGEST_SECONDS), 1, first.methods().size());
+        Math.clamp(
+            (long) Math.ceil(cost.wallSeconds() / LONGEST_SECONDS), 1, first.methods().size());
     return IntStream.range(0, parts)
         .mapToObj(part -> {
           TestClass some = first.only(method -> first.methods().indexOf(method) % parts == part);

@@ -148,7 +148,9 @@ public final class Runner implements Callable<Integer> {
         .addShutdownHook(new Thread(() -> running.forEach(job -> job.processes().kill())));
     long startNanos = System.nanoTime();
     while (!schedule.isDone()) {
-      if (timeLimit().map(limit -> System.nanoTime() - startNanos > limit.toNanos()).orElse(false)) {
+      if (timeLimit()
+          .map(limit -> System.nanoTime() - startNanos > limit.toNanos())
+          .orElse(false)) {
         schedule.giveUpWaiting().forEach(job -> report.leaveOut(job, Fit.NEEDS_TIME));
       }
       // One start for each look, since a job is at its busiest in the beginning.

@@ -34,8 +34,8 @@ public final class Waiting {
   /** Repeats a request while it gets one of these SQLSTATEs, and throws any other error. */
   public static <T> T firstAnswer(Request<T> request, String... passingStates) throws SQLException {
     return eventually()
-        .ignoreExceptionsMatching(
-            e -> e instanceof SQLException error && List.of(passingStates).contains(error.getSQLState()))
+        .ignoreExceptionsMatching(e ->
+            e instanceof SQLException error && List.of(passingStates).contains(error.getSQLState()))
         .until(request::send, _ -> true);
   }
 }

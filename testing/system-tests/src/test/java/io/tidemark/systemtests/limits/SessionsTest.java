@@ -82,7 +82,9 @@ class SessionsTest extends SmallClusterTest {
                       waiting, "SELECT wait_for_offset('unread', 0, 0)", "57014", "user request"),
               true);
       Thread.ofPlatform().start(cancelled);
-      eventually().until(() -> small.run("SELECT state FROM pg_stat_activity WHERE pid = " + pid).equals("active"));
+      eventually()
+          .until(() ->
+              small.run("SELECT state FROM pg_stat_activity WHERE pid = " + pid).equals("active"));
       assertThat(small.run("SELECT pg_cancel_backend(%s)".formatted(pid))).isEqualTo("t");
       cancelled.get();
       assertThat(run(waiting, "SELECT 1")).isEqualTo("1");
@@ -114,7 +116,9 @@ class SessionsTest extends SmallClusterTest {
       run(idle, "SET idle_in_transaction_session_timeout = 200");
       Thread.sleep(400);
       run(idle, "BEGIN; SELECT n FROM bystander");
-      eventually().until(() -> small.run("SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid).equals("0"));
+      eventually()
+          .until(() ->
+              small.run("SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid).equals("0"));
       assertFails(idle, "COMMIT", "25P03", "idle-in-transaction timeout");
     }
   }

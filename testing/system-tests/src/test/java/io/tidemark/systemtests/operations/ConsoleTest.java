@@ -98,7 +98,8 @@ class ConsoleTest {
       frozen.forEach(cluster.nodes()::resume);
     }
     awaitAllReady();
-    eventually().until(() -> !page.element("trouble").getText().contains("These figures are stale"));
+    eventually()
+        .until(() -> !page.element("trouble").getText().contains("These figures are stale"));
   }
 
   @Test
@@ -401,7 +402,8 @@ class ConsoleTest {
       assertThat(page.texts("#day .bar.stale")).isNotEmpty();
       assertThat(page.texts("#day .incident"))
           .anyMatch(text -> text.endsWith("the source was paused"));
-      eventually().until(() -> page.texts("#costs td:first-child").toString().matches(".*dear.*cheap.*"));
+      eventually()
+          .until(() -> page.texts("#costs td:first-child").toString().matches(".*dear.*cheap.*"));
       page.awaitText("costs", MARKUP);
       assertThat(
               get(

@@ -210,14 +210,14 @@ class SecurityTest {
             .start();
     try {
       eventually()
-            .until(() -> {
-              boolean isRefused =
-                  Files.readString(log)
-                      .substring(logged)
-                      .contains("lacks this cluster's credentials");
-              assertThat(isRefused || stranger.isAlive()).isTrue();
-              return isRefused;
-            });
+          .until(() -> {
+            boolean isRefused =
+                Files.readString(log)
+                    .substring(logged)
+                    .contains("lacks this cluster's credentials");
+            assertThat(isRefused || stranger.isAlive()).isTrue();
+            return isRefused;
+          });
       assertThat(run(administrator, "SELECT count(*) FROM tidemark.nodes")).isEqualTo("3");
     } finally {
       stranger.destroyForcibly().waitFor();

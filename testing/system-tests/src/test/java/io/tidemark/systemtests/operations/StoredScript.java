@@ -80,7 +80,8 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
   /** Repeats a query until it gives the rows. Its relations may be behind, or not yet published. */
   static void await(Connection sql, String query, List<String> rows) throws SQLException {
     eventually()
-        .until(() -> Waiting.firstAnswer(() -> Rows.of(sql, query), "57P03", "42P01"), equalTo(rows));
+        .until(
+            () -> Waiting.firstAnswer(() -> Rows.of(sql, query), "57P03", "42P01"), equalTo(rows));
   }
 
   private void runUntilKilled(String statement) {

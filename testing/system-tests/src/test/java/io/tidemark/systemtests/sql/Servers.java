@@ -8,9 +8,11 @@ import java.sql.Connection;
 import java.sql.SQLException;
 
 /** A cluster, and the PostgreSQL server that it is compared with. */
-record Servers(LocalCluster cluster, PostgresServer postgres, boolean ownsCluster) implements AutoCloseable {
+record Servers(LocalCluster cluster, PostgresServer postgres, boolean ownsCluster)
+    implements AutoCloseable {
   static Servers start(Path dir) throws IOException {
-    return new Servers(LocalCluster.start(dir, LocalCluster.Options.SMALL), PostgresServer.start(), true);
+    return new Servers(
+        LocalCluster.start(dir, LocalCluster.Options.SMALL), PostgresServer.start(), true);
   }
 
   static Servers beside(LocalCluster shared) throws IOException {

@@ -349,14 +349,16 @@ class RetentionTest {
               Map.of(resource, List.of(new AlterConfigOp(policy, AlterConfigOp.OpType.SET))))
           .all()
           .get();
-      eventually().until(() -> admin
-          .describeConfigs(List.of(resource))
-          .values()
-          .get(resource)
-          .get()
-          .get(policy.name())
-          .value()
-          .equals(policy.value()));
+      eventually()
+          .until(() ->
+              admin
+                  .describeConfigs(List.of(resource))
+                  .values()
+                  .get(resource)
+                  .get()
+                  .get(policy.name())
+                  .value()
+                  .equals(policy.value()));
     }
   }
 
