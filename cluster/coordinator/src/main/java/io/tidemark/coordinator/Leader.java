@@ -38,7 +38,6 @@ import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.protocol.RestorePoint;
-import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.runtime.Clock;
@@ -112,7 +111,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final CutSurvey cuts;
   private final WorkerReach reach;
   private final EarlyWarmUps rehearsals;
-  private final Migration migration;
   private final long author;
   private final long startedNanos;
   private final PinTimers pinTimers;
@@ -139,7 +137,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       BackupSupervisor backups,
       Executor comparers) {
     this.backups = backups;
-    this.migration = migration;
     this.platform = platform;
     this.clock = platform.clock();
     pinTimers = new PinTimers(clock);
@@ -292,10 +289,6 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         stir();
       }
       sinkChecks.step();
-      if (state.format() == StateFormat.RUNNABLE) {
-        migration.finish(state).ifPresent(this::append);
-      }
-      migration.settle(state).ifPresent(this::append);
       if (phase instanceof Running && state.isUpgraded()) {
         schemaReviews.step();
       }

@@ -4,7 +4,7 @@ package io.tidemark.protocol;
 public enum StateFormat {
   /** As release 0.3.0 or an earlier one has left it. */
   UNMIGRATED,
-  /** Epochs can run. Nothing is served, since the migration needs what the first one finds. */
+  /** As release 0.4.0 or 0.5.0 has left it, if it ended before the first epoch of its migration. */
   RUNNABLE,
   /** All views have their graphs, and all relations their defects. */
   MIGRATED

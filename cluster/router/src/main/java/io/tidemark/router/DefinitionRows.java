@@ -2,6 +2,7 @@ package io.tidemark.router;
 
 import static io.tidemark.router.SystemRows.row;
 
+import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationStates;
 import io.tidemark.plan.catalog.Statement;
@@ -54,6 +55,13 @@ final class DefinitionRows {
               .dependencies()
               .forEach(
                   input -> rows.add(row(relation.name(), snapshot.catalog().get(input).name()))));
+    } else if (table.equals(SystemRelations.MARKS)) {
+      for (Relation relation : published) {
+        String kind = Statement.ObjectKind.of(relation).noun();
+        Defect.causesIn(relation)
+            .forEach(
+                cause -> rows.add(row(relation.name(), kind, cause, Defect.remedyFor(relation))));
+      }
     } else if (table.equals(SystemRelations.USERS)) {
       rows.add(row(User.BUILT_IN, true));
       snapshot.catalog().users().forEach(user -> rows.add(row(user.name(), user.administrator())));

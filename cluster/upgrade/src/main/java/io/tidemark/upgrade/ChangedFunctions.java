@@ -8,7 +8,6 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.Evidence;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType.Kind;
 import java.util.ArrayList;
@@ -78,12 +77,8 @@ final class ChangedFunctions {
         .toList();
   }
 
-  /**
-   * What is computed on one of an operator's edges, or in its join's condition.
-   *
-   * @param edge as in {@link Evidence}
-   */
-  record Part(int edge, boolean isRetractable, List<Expr> expressions) {}
+  /** What is computed on one of an operator's edges, or in its join's condition. */
+  record Part(boolean isRetractable, List<Expr> expressions) {}
 
   static List<Part> partsOf(OperatorNode node, Catalog catalog, ViewGraphs graphs) {
     List<Part> parts = new ArrayList<>();
@@ -95,11 +90,11 @@ final class ChangedFunctions {
           && catalog.get(id) instanceof Relation.View input) {
         computed = Stream.concat(computed, graphs.of(input).output().expressions());
       }
-      parts.add(new Part(parts.size(), edge.atOrigin().retractable(), computed.toList()));
+      parts.add(new Part(edge.atOrigin().retractable(), computed.toList()));
     }
     if (node instanceof OperatorNode.Joining joining) {
       List<Expr> condition = Optional.ofNullable(joining.join().condition()).stream().toList();
-      parts.add(new Part(Evidence.CONDITION, joining.retracts().contains(true), condition));
+      parts.add(new Part(joining.retracts().contains(true), condition));
     }
     return parts;
   }

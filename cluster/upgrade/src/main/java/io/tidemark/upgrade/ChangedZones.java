@@ -27,7 +27,7 @@ final class ChangedZones {
         .anyMatch(ChangedZones::areNamedByRows);
   }
 
-  static boolean areNamedByRows(ChangedFunctions.Part part) {
+  private static boolean areNamedByRows(ChangedFunctions.Part part) {
     return ExprTrees.nodes(part.expressions()).stream().anyMatch(ChangedZones::castsTextToInstant)
         || (ZoneUses.in(part.expressions()).contains(ZoneUses.ANY_ZONE)
             && hasChanged(ZoneUses.ANY_ZONE));

@@ -1,33 +1,114 @@
 package io.tidemark.upgrade;
 
+import static io.tidemark.upgrade.Release.V0_3;
+import static io.tidemark.upgrade.Release.V0_4;
+import static io.tidemark.upgrade.Release.V0_5;
+
 import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.types.RelationId;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Finds the defects that release 0.4.0 did not know of, in what it or an earlier one has left. */
-record LaterDefects(
-    Catalog catalog, CommittedEpoch latest, ViewGraphs graphs, OutdatedPlans plans) {
-  LaterDefects(Catalog catalog, CommittedEpoch latest) {
-    this(catalog, latest, new ViewGraphs(catalog), new OutdatedPlans(catalog));
+/** Finds the defects that a catalog with graphs may have, by its definitions alone. */
+final class LaterDefects {
+  private static final Defect LOST_RECORDS =
+      new Defect(
+          "release 0.4.0 sent on if the brokers lost records of its topic, and consumers then lack those",
+          0,
+          null);
+
+  private final Catalog catalog;
+  private final CommittedEpoch latest;
+  private final Provenance provenance;
+  private final Past past;
+  private final ViewGraphs graphs;
+  private final OutdatedPlans plans;
+
+  LaterDefects(Catalog catalog, CommittedEpoch latest, Provenance provenance, Past past) {
+    this.catalog = catalog;
+    this.latest = latest;
+    this.provenance = provenance;
+    this.past = past;
+    graphs = new ViewGraphs(catalog);
+    plans = new OutdatedPlans(catalog);
   }
 
   List<Defect> of(Relation relation) {
-    if (!(relation instanceof Relation.View view) || view.graph() == null) {
-      return List.of();
-    }
-    DoubtedInputs inputs = new DoubtedInputs(catalog, latest, graphs);
-    boolean isComplete = !view.building() && inputs.isLevelWithInput(view);
+    Stream<Defect> all =
+        switch (relation) {
+          case Relation.Source source when Upserts.feed(source) ->
+              bugsOf(source).stream().flatMap(bugs -> bugs.inRows().stream());
+          case Relation.View view when view.graph() != null ->
+              view.isSink() ? inSink(view) : inView(view);
+          case Relation.PlainView _, Relation.SqlFunction _ when past.mayInclude(V0_4) ->
+              plans.inCallsOf((Relation.Derived) relation).stream();
+          default -> Stream.empty();
+        };
+    return all.distinct().toList();
+  }
+
+  private Stream<Defect> inView(Relation.View view) {
+    PhysicalGraph graph = graphs.physical(view);
+    // Release 0.5.0 has made the first two comparisons, and its user may have accepted the result.
     return Stream.of(
-            plans.in(view, graphs).stream(),
-            SplitSums.suspectedIn(view.id(), graphs.physical(view), latest.epoch() + 1, isComplete)
-                .stream(),
-            inputs.in(view),
-            WidenedColumns.in(view, catalog, graphs))
-        .flatMap(defects -> defects)
-        .toList();
+            past.last() == V0_5 ? Stream.<Defect>empty() : plans.in(view, graphs).stream(),
+            past.last() == V0_4
+                ? WidenedColumns.added(view, catalog, graphs)
+                : Stream.<Defect>empty(),
+            past.mayInclude(V0_4)
+                ? WidenedColumns.padded(view, catalog, graphs, provenance)
+                : Stream.<Defect>empty(),
+            past.mayInclude(V0_3) ? SplitSums.in(graph, provenance) : Stream.<Defect>empty(),
+            new RareValues(catalog, latest, graphs, provenance).in(view),
+            inEventsOf(view))
+        .flatMap(some -> some);
+  }
+
+  /** What is wrong with a sink lies in its topic, which no replacement of an operator mends. */
+  private Stream<Defect> inSink(Relation.View view) {
+    boolean isOfFourthRelease =
+        latest.sinks().stream()
+            .filter(progress -> progress.versionIn(catalog).equals(Optional.of(view.id())))
+            .anyMatch(
+                progress -> !progress.identity().sink().endsWith(Sink.of(view).identitySuffix()));
+    return Stream.concat(
+        Stream.of(LOST_RECORDS).filter(_ -> isOfFourthRelease),
+        inEventsOf(view).map(each -> new Defect(each.cause(), 0, each.column(), true)));
+  }
+
+  private Stream<Defect> inEventsOf(Relation.View view) {
+    List<RelationId> owners =
+        graphs.physical(view).operators().stream()
+            .map(operator -> operator.tables().owner())
+            .distinct()
+            .toList();
+    return view.reads().stream()
+        .flatMap(id ->
+            catalog.get(id) instanceof Relation.Source source && !Upserts.feed(source)
+                ? bugsOf(source).stream()
+                : Stream.empty())
+        .flatMap(bugs ->
+            owners.stream()
+                .flatMap(owner ->
+                    new MisreadFields(bugs.source(), bugs.inEventsOf(owner).toList(), owner::equals)
+                        .in(view, graphs)));
+  }
+
+  /** Nothing is wrong with a source that has read nothing from Kafka. */
+  private Optional<SourceBugs> bugsOf(Relation.Source source) {
+    return provenance
+        .progressOf(source)
+        .filter(_ -> "kafka".equalsIgnoreCase(source.options().get("connector")))
+        .filter(read -> !Arrays.equals(read.offsets(), read.origins()))
+        .map(read -> new SourceBugs(source, read, provenance, past));
   }
 }

@@ -51,6 +51,15 @@ final class OutdatedPlans {
     return differs ? Optional.of(Defect.OTHER_MEANING) : Optional.empty();
   }
 
+  /**
+   * Judges a plain view or a function. An overload that fits better may be younger than the text,
+   * which must then keep its choice, or may only have been replaced since.
+   */
+  Optional<Defect> inCallsOf(Relation.Derived text) {
+    return Optional.of(Defect.OTHER_MEANING)
+        .filter(_ -> StoredTexts.mayMeanOtherCalls(text, afterBuildOf(text).orElse(stored)));
+  }
+
   private static boolean callsFunction(Relation relation, Catalog catalog) {
     return relation.dependencies().stream()
         .flatMap(id -> catalog.find(id).stream())

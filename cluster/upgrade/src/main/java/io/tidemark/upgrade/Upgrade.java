@@ -2,6 +2,7 @@ package io.tidemark.upgrade;
 
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.Migration;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.dataflow.compiler.ViewGraphs;
@@ -13,7 +14,6 @@ import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPriority;
-import io.tidemark.plan.state.RelationState;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
@@ -23,7 +23,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -32,7 +31,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Migrates the coordinators' state of releases 0.1.0 to 0.4.0, from a folder or a backup. Each view
+ * Migrates the coordinators' state of releases 0.1.0 to 0.5.0, from a folder or a backup. Each view
  * gets its graph, and each relation the defects that those releases may have left in it.
  */
 public final class Upgrade implements Migration {
@@ -59,7 +58,7 @@ public final class Upgrade implements Migration {
         backup.shards(),
         MisreadDurations.withoutOldErrors(backup.epoch()),
         migrating(backup.shards(), provenance, backup.epoch()).apply(backup.catalog()),
-        reached(backup.catalog(), backup.epoch(), provenance));
+        StateFormat.MIGRATED);
   }
 
   @Override
@@ -70,36 +69,32 @@ public final class Upgrade implements Migration {
         history.rewritten(
             MisreadDurations::withoutOldErrors,
             migrating(state.placement().shards().size(), provenance, history.latest())),
-        reached(history.newestCatalog(), history.latest(), provenance));
+        StateFormat.MIGRATED);
   }
 
   @Override
-  public Optional<CommitLogRecord.FinishMigration> finish(ClusterState state) {
-    return RejectedUpserts.uncounted(state.history().newestCatalog(), state.history().latest())
-        .map(CommitLogRecord.FinishMigration::new);
-  }
-
-  @Override
-  public CommitLogRecord.MarkDefects judge(ClusterState state) {
+  public CommitLogRecord.MarkDefects judge(ClusterState state, LogFormat found) {
+    Past past = Past.of(state, found);
     List<Catalog> stored = state.history().catalogs();
     SortedMap<RelationId, Definition.Repair> texts =
-        new TreeMap<>(OutdatedPlans.withOtherCalls(stored.getLast()));
+        new TreeMap<>(
+            past.last() == Release.V0_4
+                ? OutdatedPlans.withOtherCalls(stored.getLast())
+                : Map.of());
     List<Catalog> repaired =
         stored.stream().map(catalog -> Definition.replaceAll(texts, catalog)).toList();
-    return new CommitLogRecord.MarkDefects(laterDefects(repaired, state.history().latest()), texts);
+    return new CommitLogRecord.MarkDefects(
+        laterDefects(repaired, state.history().image().epochs(), past), texts);
   }
 
   static SortedMap<RelationId, List<Defect>> laterDefects(
-      List<Catalog> catalogs, CommittedEpoch latest) {
+      List<Catalog> catalogs, List<CommittedEpoch> epochs, Past past) {
+    Provenance provenance = new Provenance(catalogs, epochs, past.first());
     SortedMap<RelationId, List<Defect>> defects = new TreeMap<>();
     for (Catalog catalog : catalogs.reversed()) {
-      LaterDefects judge = new LaterDefects(catalog, latest);
+      LaterDefects judge = new LaterDefects(catalog, epochs.getLast(), provenance, past);
       catalog.relations().forEach(each -> defects.computeIfAbsent(each.id(), _ -> judge.of(each)));
     }
-    // No epoch will look at what only a pin still has.
-    Catalog newest = catalogs.getLast();
-    defects.replaceAll((id, all) ->
-        all.stream().filter(each -> !each.isSuspicion() || newest.find(id).isPresent()).toList());
     defects.values().removeIf(List::isEmpty);
     return defects;
   }
@@ -111,25 +106,6 @@ public final class Upgrade implements Migration {
       Predicate<RelationId> hasCounted,
       Catalog catalog) {
     return new MisreadFields(source, misread, hasCounted).markIn(catalog);
-  }
-
-  @Override
-  public Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state) {
-    long due = Defect.evidenceEpochOf(state.history().newestCatalog());
-    CommittedEpoch latest = state.history().latest();
-    return due == 0 || latest.epoch() < due
-        ? Optional.empty()
-        : Optional.of(
-            new CommitLogRecord.SettleSuspicions(
-                latest.errors().stream()
-                    .filter(each -> each.kind() == RelationState.DOUBTED)
-                    .toList()));
-  }
-
-  private static StateFormat reached(Catalog catalog, CommittedEpoch epoch, Provenance provenance) {
-    return RejectedUpserts.mayBeUncounted(catalog, epoch, provenance)
-        ? StateFormat.RUNNABLE
-        : StateFormat.MIGRATED;
   }
 
   /** Returns what migrates each of a cluster's catalogs. They keep their versions. */
@@ -183,7 +159,7 @@ public final class Upgrade implements Migration {
     return view.startingAt(starts);
   }
 
-  /** Returns the operators, counted from 1, of which only later rows can show a defect. */
+  /** Returns the operators, counted from 1, that {@link RareValues} is to judge. */
   private static List<Integer> watchedIn(
       Relation.View view, Catalog catalog, ViewGraphs graphs, Provenance provenance) {
     PhysicalGraph graph = graphs.physical(view);

@@ -12,30 +12,57 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Widenings;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Finds the state that release 0.4.0 may have kept when it widened an added column, although a
- * backfill had given that column its default for a large value. A widening replaced all views of
- * the source, so only state that is older than each of them can have been through one.
+ * Finds the state that release 0.4.0 may have kept when it widened a column. A widening replaced
+ * all views of the source, so only state that is older than each of them can have been through one.
  */
 final class WidenedColumns {
   private WidenedColumns() {}
 
-  static Stream<Defect> in(Relation.View view, Catalog catalog, ViewGraphs graphs) {
+  /** A backfill had given an added column its default for a value that was too large. */
+  static Stream<Defect> added(Relation.View view, Catalog catalog, ViewGraphs graphs) {
+    return in(view, catalog, graphs, WidenedColumns::doubtsAbout, _ -> true);
+  }
+
+  /** A varchar had cut off spaces that later values kept. */
+  static Stream<Defect> padded(
+      Relation.View view, Catalog catalog, ViewGraphs graphs, Provenance provenance) {
+    String cause =
+        "release 0.4.0 told equal texts apart if they ended in spaces and their varchar was widened";
+    return in(
+        view,
+        catalog,
+        graphs,
+        source ->
+            source.columns().stream()
+                .filter(column -> Widenings.holds(SqlType.TEXT, column.type()))
+                .map(column -> new Defect(cause, 0, column.name(), true))
+                .toList(),
+        owner -> provenance.mayPredate(Release.V0_5, owner));
+  }
+
+  private static Stream<Defect> in(
+      Relation.View view,
+      Catalog catalog,
+      ViewGraphs graphs,
+      Function<Relation.Source, List<Defect>> doubts,
+      Predicate<RelationId> isOld) {
     KeptState state = view.inheritance();
     if (state == null || state.predatesProvisos()) {
       return Stream.empty();
     }
     return catalog.sources().stream()
-        .filter(source -> !Upserts.feed(source))
-        .flatMap(source -> {
-          List<Defect> doubts = doubtsAbout(source);
-          return doubts.isEmpty()
-              ? Stream.empty()
-              : new MisreadFields(source, doubts, owner -> predatesViewsOf(source, owner, catalog))
-                  .in(view, graphs);
-        });
+        .filter(source -> !Upserts.feed(source) && view.reads().contains(source.id()))
+        .flatMap(source ->
+            new MisreadFields(
+                    source,
+                    doubts.apply(source),
+                    owner -> isOld.test(owner) && predatesViewsOf(source, owner, catalog))
+                .in(view, graphs));
   }
 
   private static List<Defect> doubtsAbout(Relation.Source source) {

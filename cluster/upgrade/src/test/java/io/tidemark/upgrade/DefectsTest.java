@@ -7,9 +7,6 @@ import io.tidemark.dataflow.pipeline.ZoneUses;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.source.RejectedOffsets;
-import io.tidemark.sql.ParsedStatement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,7 +95,7 @@ class DefectsTest {
                     .formatted(argument))
         .under(3)
         .run(VIEW + "noted" + days.formatted(argument));
-    assertThat(judgedFor(zone))
+    assertThat(markedForZones())
         .isEqualTo(
             ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone))
                 ? List.of()
@@ -116,25 +113,24 @@ class DefectsTest {
         .under(3)
         .run(VIEW + "days" + days.formatted(argument))
         .run(VIEW + "shifted" + days.formatted("(x * interval '1 hour')"));
-    assertThat(judgedFor(zone))
+    assertThat(markedForZones())
         .isEqualTo(
             ZoneUses.rulesOf(zone).equals(ZoneUses.jdkRulesOf(zone)) ? List.of() : List.of("days"));
   }
 
-  /** A constant zone is judged at once, and those of a column by the view's input. */
-  private List<String> judgedFor(String zone) {
-    return zone.equals(ZoneUses.ANY_ZONE) ? cluster.doubted() : cluster.spoiled();
+  /** Leaves out the marks that the source's format brings. */
+  private List<String> markedForZones() {
+    return cluster
+        .judged()
+        .views()
+        .filter(
+            view -> view.defects().stream().anyMatch(each -> each.cause().contains("other rules")))
+        .map(Relation::name)
+        .toList();
   }
 
   @Test
-  void theInputCannotClearAViewThatHasPutOffChanges() {
-    cluster.under(3).run(VIEW + "v AS SELECT s::timestamptz, count(*) FROM t GROUP BY 1");
-    assertThat(cluster.laterDefectsOf("v")).singleElement().matches(Defect::isSuspicion);
-    assertThat(cluster.burst("v").laterDefectsOf("v")).hasSize(1).noneMatch(Defect::isSuspicion);
-  }
-
-  @Test
-  void aViewOfTheFirstReleaseThatSkipsCostlyRowsIsMarkedWhateverItsInputHasNow() {
+  void aViewOfTheFirstReleaseThatMayHaveCountedCostlyRowsIsMarked() {
     String query = " AS SELECT count(*) FROM t WHERE regexp_replace(s, 'a*b|a', 'x', 'g') <> ''";
     String skip = " WITH (on_error = 'skip')";
     cluster
@@ -142,9 +138,7 @@ class DefectsTest {
         .run(VIEW + "fails" + query)
         .under(2)
         .run(VIEW + "newer" + skip + query);
-    assertThat(cluster.laterDefectsOf("skips")).hasSize(1).noneMatch(Defect::isSuspicion);
-    assertThat(cluster.laterDefectsOf("fails")).singleElement().matches(Defect::isSuspicion);
-    assertThat(cluster.laterDefectsOf("newer")).isEmpty();
+    assertThat(cluster.doubted()).containsExactly("skips", "fails");
   }
 
   @Test
@@ -218,11 +212,7 @@ class DefectsTest {
   }
 
   private void checkRead(String query) {
-    Catalog catalog = cluster.upgraded();
-    Statement.Query bound =
-        (Statement.Query)
-            ParsedStatement.parseAll(query).getFirst().bind(catalog, List.of()).statement();
-    Defect.refuseRead(bound.plan(), catalog.sources().stream().map(Relation::id).toList(), catalog);
+    OldCluster.checkRead(query, cluster.upgraded());
   }
 
   @Test
@@ -235,18 +225,6 @@ class DefectsTest {
         .run(UPSERTS.formatted("newest", "n int"));
     assertThat(cluster.reject("e").reject("outdated").reject("newest").spoiled())
         .containsExactly("outdated");
-  }
-
-  @Test
-  void anUpsertSourceOfTheFirstReleaseIsMarkedIfItsRejectedEventsMayHaveBeenDeleted() {
-    RejectedOffsets incomplete = RejectedOffsets.unlisted(new long[] {9}, 0);
-    cluster
-        .run(UPSERTS.formatted("uncounted", "n int"))
-        .list("uncounted", incomplete)
-        .under(2)
-        .run(UPSERTS.formatted("counted", "n int"))
-        .list("counted", incomplete);
-    assertThat(cluster.spoiled()).containsExactly("uncounted");
   }
 
   @Test

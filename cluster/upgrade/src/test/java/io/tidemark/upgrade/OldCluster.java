@@ -1,6 +1,7 @@
 package io.tidemark.upgrade;
 
 import io.tidemark.dataflow.reuse.StateReuse;
+import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.KeptState;
@@ -20,21 +21,25 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Stamp;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a catalog and an epoch with the traces that earlier releases left in them. */
 final class OldCluster {
   private static final String KAFKA =
-      "connector = 'kafka', brokers = 'localhost:9092', topic = 't', format = 'avro'";
+      "connector = 'kafka', brokers = 'localhost:9092', topic = 't'";
 
   private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
   private final List<ViewError> errors = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private int release = 1;
+  private int partitions = 1;
+  private boolean isRestored;
 
   /** Goes on as release 0.{@code minor}.0. */
   OldCluster under(int minor) {
@@ -42,10 +47,22 @@ final class OldCluster {
     return this;
   }
 
+  /** Has later sources read from so many partitions. */
+  OldCluster withPartitions(int count) {
+    partitions = count;
+    return this;
+  }
+
+  OldCluster restored() {
+    isRestored = true;
+    return this;
+  }
+
   OldCluster run(String sql) {
     Statement.Ddl ddl =
         (Statement.Ddl)
-            ParsedStatement.parseAll(sql.replace("$KAFKA", KAFKA))
+            ParsedStatement.parseAll(
+                    sql.replace("$KAFKA", KAFKA + ", format = 'avro'").replace("$TOPIC", KAFKA))
                 .getFirst()
                 .bind(catalog, List.of())
                 .statement();
@@ -115,7 +132,7 @@ final class OldCluster {
         yield view.inheriting(
             view.plan(),
             Math.min(view.layoutVersion(), release - 1),
-            state == null || release == 3
+            state == null || release >= 3
                 ? state
                 : new KeptState(
                     state.predecessor(), state.kept(), state.spared(), List.of(), List.of(), 0));
@@ -128,9 +145,9 @@ final class OldCluster {
               table.primaryKey(),
               table.notNull());
       case Relation.Source source -> {
-        read(source.id(), release == 3 ? RejectedOffsets.NONE : null);
+        read(source.id(), release >= 3 ? RejectedOffsets.NONE : null);
         Map<String, String> options = new TreeMap<>(source.options());
-        options.compute("key_version", (_, _) -> release == 3 ? "3" : null);
+        options.compute("key_version", (_, _) -> release >= 3 ? "" + release : null);
         yield source.with(options, false);
       }
       default -> relation;
@@ -138,12 +155,14 @@ final class OldCluster {
   }
 
   private void read(RelationId source, @Nullable RejectedOffsets rejected) {
+    long[] offsets = new long[partitions];
+    Arrays.fill(offsets, 9);
     sources.put(
         source,
         new SourceProgress(
             "log",
-            new long[] {0},
-            new long[] {9},
+            new long[partitions],
+            offsets,
             new int[0],
             0,
             0,
@@ -165,12 +184,6 @@ final class OldCluster {
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */
   OldCluster reject(String source) {
     errors.add(new ViewError(idOf(source), SqlState.INVALID_PARAMETER_VALUE, "rejected", "", 1));
-    return this;
-  }
-
-  /** Lists a source's rejections, as the first epoch after 0.2.0 does. */
-  OldCluster list(String source, RejectedOffsets rejected) {
-    read(idOf(source), rejected);
     return this;
   }
 
@@ -201,22 +214,42 @@ final class OldCluster {
     return spoiledIn(upgraded());
   }
 
-  /** Returns those, and the ones whose input has yet to be looked at. */
-  List<String> doubted() {
+  /** Returns the catalog with the marks that are added to a state of any earlier release. */
+  Catalog judged() {
     Catalog upgraded = upgraded();
-    Map<RelationId, List<Defect>> later = Upgrade.laterDefects(List.of(upgraded), backup().epoch());
-    return spoiledIn(Defect.addAll(id -> later.getOrDefault(id, List.of()).stream(), upgraded));
+    Past past = new Past(Release.V0_1, Release.values()[release - 1], isRestored);
+    Map<RelationId, List<Defect>> later =
+        Upgrade.laterDefects(List.of(upgraded), List.of(backup().epoch()), past);
+    return Defect.addAll(id -> later.getOrDefault(id, List.of()).stream(), upgraded);
   }
 
-  List<Defect> laterDefectsOf(String view) {
-    return Upgrade.laterDefects(List.of(upgraded()), backup().epoch())
-        .getOrDefault(idOf(view), List.of());
+  List<String> doubted() {
+    return spoiledIn(judged());
   }
 
-  /** Leaves a view with work that it has put off. */
-  OldCluster burst(String view) {
-    errors.add(ViewError.bursts(idOf(view), 1));
-    return this;
+  List<Defect> laterDefectsOf(String name) {
+    return judged().get(idOf(name)).defects();
+  }
+
+  /** Fails as a gateway would for the marks that a statement meets. */
+  static void checkRead(String sql, Catalog catalog) {
+    if (bind(sql, catalog) instanceof Statement.Query query) {
+      SortedSet<RelationId> lineage = Rels.scanned(query.plan());
+      catalog.sources().forEach(source -> lineage.add(source.id()));
+      lineage.removeIf(id ->
+          catalog.withDependents(id).stream()
+              .map(Relation::id)
+              .noneMatch(Rels.scanned(query.plan())::contains));
+      Defect.refuseRead(query.plan(), lineage, catalog);
+    }
+  }
+
+  static Catalog after(String sql, Catalog catalog) {
+    return Transactions.applyAtOnce(catalog, (Statement.Ddl) bind(sql, catalog), List.of());
+  }
+
+  private static Statement bind(String sql, Catalog catalog) {
+    return ParsedStatement.parseAll(sql).getFirst().bind(catalog, List.of()).statement();
   }
 
   static List<String> spoiledIn(Catalog catalog) {

@@ -1,6 +1,7 @@
 package io.tidemark.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.tidemark.plan.catalog.Catalog;
@@ -19,7 +20,7 @@ class OutdatedPlansTest {
   void aPlainViewKeepsItsFunctionAlthoughAReplacementHasPutItAfterACloserOne() {
     OldCluster cluster =
         new OldCluster()
-            .under(3)
+            .under(4)
             .run("CREATE FUNCTION fee(numeric) RETURNS int RETURN 1")
             .run("CREATE VIEW base AS SELECT 1::bigint AS n")
             .run("CREATE VIEW fees AS SELECT fee(n) FROM base")
@@ -58,7 +59,7 @@ class OutdatedPlansTest {
   private static OldCluster widened(String views) {
     OldCluster cluster =
         new OldCluster()
-            .under(3)
+            .under(4)
             .run("CREATE FUNCTION fee(int) RETURNS int RETURN 1")
             .run("CREATE FUNCTION fee(bigint) RETURNS bigint RETURN 2")
             .run("CREATE FUNCTION fee(numeric) RETURNS numeric RETURN 3")
@@ -101,6 +102,28 @@ class OutdatedPlansTest {
     assertThat(cluster.laterDefectsOf("fees")).contains(Defect.OTHER_MEANING);
   }
 
+  @Test
+  void aPlainViewIsMarkedIfTheOverloadThatFitsHasBeenReplacedSince() {
+    OldCluster cluster =
+        widened(
+                """
+                CREATE VIEW fees AS SELECT fee(n) AS a FROM base;
+                CREATE VIEW fixed AS SELECT fee(1.5) AS b FROM base;
+                CREATE MATERIALIZED VIEW total AS SELECT count(a) FROM fees\
+                """)
+            .run("CREATE OR REPLACE FUNCTION fee(bigint) RETURNS bigint RETURN 4")
+            .under(5);
+    Catalog marked = cluster.judged();
+
+    assertThat(OldCluster.spoiledIn(marked)).containsExactly("fees");
+    for (String query : List.of("TABLE fees", "TABLE total", "INSERT INTO t SELECT a FROM fees")) {
+      assertThatThrownBy(() -> OldCluster.checkRead(query, marked))
+          .hasMessageContaining("ALTER VIEW \"fees\" ACCEPT STATE");
+    }
+    OldCluster.checkRead("TABLE fixed", marked);
+    OldCluster.checkRead("TABLE total", OldCluster.after("ALTER VIEW fees ACCEPT STATE", marked));
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -110,7 +133,7 @@ class OutdatedPlansTest {
   void aViewThatIsBeingBuiltIsJudgedWithTheRestOfItsTransaction(String script) {
     OldCluster cluster =
         new OldCluster()
-            .under(3)
+            .under(4)
             .run("CREATE TABLE t (n int)")
             .run("CREATE FUNCTION fee(x int) RETURNS int RETURN x")
             .stage(script.replace("VIEW AS", "CREATE MATERIALIZED VIEW v AS"));

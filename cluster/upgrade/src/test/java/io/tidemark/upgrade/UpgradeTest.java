@@ -4,19 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
-import io.tidemark.dataflow.compiler.ViewGraphs;
-import io.tidemark.dataflow.graph.Optimization;
+import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The migration is logged in steps, and a coordinator may restart after any of them. */
 class UpgradeTest {
@@ -45,8 +42,7 @@ class UpgradeTest {
     state = restartedAfter(state, new Upgrade().begin(state));
     state = restartedAfter(state, new Upgrade().begin(ClusterState.empty()));
 
-    assertThat(state.format()).isEqualTo(StateFormat.RUNNABLE);
-    assertThat(new Upgrade().finish(state)).isEmpty();
+    assertThat(state.format()).isEqualTo(StateFormat.MIGRATED);
     assertThat(List.of(state.history().catalogOf(old.epoch()), state.history().newestCatalog()))
         .doesNotHaveDuplicates()
         .allSatisfy(catalog -> {
@@ -55,58 +51,62 @@ class UpgradeTest {
         });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void theFirstEpochTellsWhetherTheFirstReleaseRejectedUpserts(boolean wasStored) {
-    RejectedOffsets.Collector one = new RejectedOffsets.Collector();
-    one.add(0, 3);
-    assertThat(
-            spoiledByList(wasStored ? one.result().doubtfulBefore(new long[] {9}) : one.result()))
-        .isEqualTo(wasStored ? List.of("items") : List.of());
-  }
-
   @Test
-  void aListThatMayLackRejectedEventsProvesNothing() {
-    assertThat(spoiledByList(RejectedOffsets.unlisted(new long[] {9}, 0))).containsExactly("items");
-  }
-
-  private List<String> spoiledByList(RejectedOffsets ofFirstEpoch) {
-    RestorePoint listed = cluster.list("items", ofFirstEpoch).backup();
+  void aMigrationThatAnEarlierReleaseLeftUnfinishedIsMarkedAndServed() {
     ClusterState state =
-        stateOf(new RestorePoint(2, listed.epoch(), listed.catalog(), StateFormat.RUNNABLE));
+        stateOf(
+            new RestorePoint(
+                2, cluster.backup().epoch(), cluster.upgraded(), StateFormat.RUNNABLE));
 
-    state = restartedAfter(state, new Upgrade().finish(state).orElseThrow());
+    new Proposer(state, state::apply).begin(Optional.empty(), new Upgrade());
 
-    assertThat(state.format()).isEqualTo(StateFormat.MIGRATED);
-    return OldCluster.spoiledIn(state.history().newestCatalog());
+    assertThat(state.isUpgraded()).isTrue();
+    assertThat(OldCluster.spoiledIn(state.history().newestCatalog())).contains("items");
   }
 
   @Test
-  void sumsThatTheFourthReleaseHasBuiltAreNotSuspected() {
+  void whatHasBeenAcceptedUnderThisReleaseIsNotMarkedByALaterLeader() {
+    ClusterState state = stateOf(new Upgrade().begin(cluster.backup()));
+    Proposer first = new Proposer(state, state::apply);
+    first.begin(Optional.empty(), new Upgrade());
+    first.define(OldCluster.after("ALTER CLUSTER ACCEPT STATE", state.history().newestCatalog()));
+
+    new Proposer(state, state::apply).begin(Optional.empty(), new Upgrade());
+
+    assertThat(OldCluster.spoiledIn(state.history().newestCatalog())).isEmpty();
+  }
+
+  @Test
+  void aViewThatOnlyAnEarlierCatalogHasIsMarkedToo() {
     cluster.under(3).run("CREATE TABLE t (name text, n int)");
     cluster.run("CREATE MATERIALIZED VIEW sums AS SELECT name, sum(n) FROM t GROUP BY name");
     Catalog catalog = cluster.upgraded();
-    Relation.View sums = (Relation.View) catalog.find("sums").orElseThrow();
-    ViewGraphs graphs = new ViewGraphs(catalog, 2);
+    RelationId sums = catalog.find("sums").orElseThrow().id();
 
-    assertThat(SplitSums.suspectedIn(sums.id(), graphs.physical(sums), 1, true)).isNotEmpty();
-    assertThat(SplitSums.suspectedIn(sums.id(), graphs.compile(sums, Optimization.ALL), 1, true))
-        .isEmpty();
+    assertThat(
+            Upgrade.laterDefects(
+                List.of(catalog, catalog.removing(List.of(sums))),
+                List.of(cluster.backup().epoch()),
+                new Past(Release.V0_1, Release.V0_5, false)))
+        .containsKey(sums);
   }
 
   @Test
-  void aViewThatOnlyAnEarlierCatalogHasIsNotSuspected() {
-    cluster.under(3).run("CREATE TABLE t (name text, n int)");
-    cluster.run("CREATE MATERIALIZED VIEW sums AS SELECT name, sum(n) FROM t GROUP BY name");
-    ClusterState state = stateOf(new Upgrade().begin(cluster.backup()));
-    Catalog catalog = state.history().newestCatalog();
-    RelationId sums = catalog.find("sums").orElseThrow().id();
+  void sumsByLongKeysAreMarkedOnlyIfTheThirdReleaseMayHaveRunThem() {
+    String sums = "CREATE MATERIALIZED VIEW %s AS SELECT %s, sum(n) FROM t GROUP BY 1";
+    OldCluster old =
+        new OldCluster()
+            .under(2)
+            .run("CREATE TABLE t (id int, name text, n int)")
+            .run(sums.formatted("by_name", "name"))
+            .run(sums.formatted("by_id", "id"));
+    assertThat(old.doubted()).isEmpty();
 
-    assertThat(Upgrade.laterDefects(List.of(catalog), state.history().latest())).containsKey(sums);
-    assertThat(
-            Upgrade.laterDefects(
-                List.of(catalog, catalog.removing(List.of(sums))), state.history().latest()))
-        .doesNotContainKey(sums);
+    old.under(4)
+        .run("CREATE FUNCTION one() RETURNS int RETURN 1")
+        .run(sums.formatted("newer", "name"));
+
+    assertThat(old.under(5).doubted()).containsExactly("by_name");
   }
 
   @Test

@@ -10,8 +10,8 @@ class WidenedColumnsTest {
 
   private final OldCluster cluster =
       new OldCluster()
-          .under(3)
-          .run("CREATE SOURCE e (id bigint) WITH ($KAFKA)")
+          .under(4)
+          .run("CREATE SOURCE e (id bigint, sku text) WITH ($TOPIC, format = 'json')")
           .run("ALTER SOURCE e ADD COLUMN cents bigint")
           .run("ALTER SOURCE e ADD COLUMN weight float8");
 
@@ -25,6 +25,14 @@ class WidenedColumnsTest {
     createAndReplace("total", "sum(cents)");
     cluster.run(VIEW + "later AS SELECT sum(cents) FROM e");
     assertThat(cluster.doubted()).containsExactly("total");
+  }
+
+  @Test
+  void keptStateOfATextThatCanHaveBeenPaddedIsMarkedAlsoAfterTheFifthRelease() {
+    createAndReplace("skus", "count(DISTINCT sku)");
+    cluster.run(VIEW + "later AS SELECT count(DISTINCT sku) FROM e");
+
+    assertThat(cluster.under(5).doubted()).containsExactly("skus");
   }
 
   @Test

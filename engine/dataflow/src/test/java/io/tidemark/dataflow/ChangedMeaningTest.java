@@ -4,15 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.dataflow.graph.ViewGraph;
-import io.tidemark.plan.catalog.Relation;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.text.JdkZones;
 import io.tidemark.types.text.Zone;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A view that may no longer take a row back as it got it says so, until it is replaced. */
 class ChangedMeaningTest {
@@ -24,48 +20,6 @@ class ChangedMeaningTest {
         .hasMessageStartingWith("CREATE OR REPLACE is needed");
     engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query).publish();
     assertThat(engine.commit().read("v")).containsExactly(rows);
-  }
-
-  @Test
-  void anOperatorOfTheFirstReleaseIsStillWatchedAfterAReplacementHasKeptIt() {
-    engine.create("CREATE MATERIALIZED VIEW v AS SELECT count(repeat('*', n)) FROM t");
-    Relation.View view = (Relation.View) engine.relation("v");
-    engine.adopt(engine.catalog().updating(view.withOldOperators(List.of(1))));
-    engine.insert("t", "1,0,a,1", "2,0,a,100000").commit();
-
-    String query = "SELECT count(repeat('*', n)), 7 AS seven FROM t";
-    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v AS " + query).publish();
-    engine.commit().delete("t", "2,0,a,100000");
-    assertNeedsReplacing(query, "1,7");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      textBlock =
-          """
-          false; t WHERE regexp_replace(s, 'a*b|a', 'x', 'g') <> ''
-          true; t WHERE regexp_replace(s, 'a*b|a', 'x', 'g') <> ''
-          false; t a JOIN t b ON a.id = b.id AND length(repeat('*', a.n + b.n)) > 0
-          true; t a JOIN t b ON a.id = b.id AND length(repeat('*', a.n + b.n)) > 0
-          """)
-  void suchAnOperatorNoticesThatACostlyRowGoesAlthoughItsViewSkipsRows(
-      boolean isUpdate, String from) {
-    engine.create(
-        "CREATE MATERIALIZED VIEW v WITH (on_error = 'skip') AS SELECT count(*) FROM " + from);
-    Relation.View view = (Relation.View) engine.relation("v");
-    engine.adopt(engine.catalog().updating(view.withOldOperators(List.of(1))));
-    String costly = "2,0," + "a".repeat(3000) + ",100000";
-    assertThat(engine.insert("t", "1,0,a,1", costly).commit().read("v")).containsExactly("1");
-
-    engine.delete("t", costly);
-    if (isUpdate) {
-      // The failure of the new row must not make up for that of the old one.
-      engine.insert("t", "2,0," + "a".repeat(3001) + ",100001");
-    }
-
-    assertThatThrownBy(() -> engine.commit().read("v"))
-        .hasMessageContaining("a row that now costs too much has gone");
   }
 
   @Test

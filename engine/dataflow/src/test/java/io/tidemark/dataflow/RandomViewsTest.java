@@ -108,17 +108,6 @@ class RandomViewsTest {
     }
   }
 
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void anUpgradeFindsNoOtherTotalsInRightViews(long seed) {
-    start(seed);
-    for (int epoch = 0; epoch < 3; epoch++) {
-      engine.create("CREATE MATERIALIZED VIEW v%d AS %s".formatted(epoch, queries.query(2)));
-      changeInputs(12, 3);
-      assertThat(OldTotalsTest.marks(engine.catchUp())).isEmpty();
-    }
-  }
-
   private void paceSomeViews(IntSupplier rows) {
     engine.pace(
         engine

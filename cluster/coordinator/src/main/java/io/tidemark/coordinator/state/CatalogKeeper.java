@@ -184,11 +184,6 @@ final class CatalogKeeper {
     }
   }
 
-  /** Gives a catalog that was rewritten a new version, since workers keep the ones they have. */
-  void renew() {
-    draft.define(draft.catalog().next().build());
-  }
-
   void startBuild(CommitLogRecord.StartBuild start) {
     Catalog catalog = draft.catalog();
     if (catalog.find(start.view()).orElse(null) instanceof Relation.View view && view.building()) {

@@ -367,8 +367,7 @@ public final class ClusterState {
   /** Returns whether all that earlier releases have left has been judged, and so may be served. */
   public boolean isUpgraded() {
     return format == StateFormat.MIGRATED
-        && history.newestCatalog().clusterVersion() >= ClusterVersion.OLDEST
-        && Defect.evidenceEpochOf(history.newestCatalog()) == 0;
+        && history.newestCatalog().clusterVersion() >= ClusterVersion.OLDEST;
   }
 
   private void place(CommitLogRecord.Place place) {

@@ -88,7 +88,9 @@ public sealed interface CommitLogRecord {
   record BeginMigration(ReadableEpochs.Image history, StateFormat reached)
       implements CommitLogRecord {}
 
-  /** Adds the defects that only an epoch could find to all catalogs, and lets them be served. */
+  /**
+   * Adds defects to all catalogs of a state that is {@link StateFormat#RUNNABLE}, and ends that.
+   */
   record FinishMigration(SortedMap<RelationId, Defect> defects) implements CommitLogRecord {}
 
   /** Adds the defects that are found as the cluster version is raised to all catalogs. */
@@ -97,7 +99,7 @@ public sealed interface CommitLogRecord {
       SortedMap<RelationId, Definition.Repair> repaired)
       implements CommitLogRecord {}
 
-  /** Confirms or drops those of them that were suspicions, by an epoch's errors. */
+  /** Confirms or drops those of them that were suspicions. Only release 0.5.0 logged this. */
   record SettleSuspicions(List<ViewError> evidence) implements CommitLogRecord {}
 
   /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */

@@ -6,7 +6,6 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.types.RelationId;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -30,8 +29,12 @@ public interface Migration {
   /** Returns the record that follows either, and takes dangling references out of the catalog. */
   CommitLogRecord.Changed repair(ClusterState state);
 
-  /** Returns the record for a state that epochs can run on, and that this release has never led. */
-  CommitLogRecord.MarkDefects judge(ClusterState state);
+  /**
+   * Returns the record for a state that epochs can run on, and that this release has never led.
+   *
+   * @param found the format that the log had when this leader took over
+   */
+  CommitLogRecord.MarkDefects judge(ClusterState state, LogFormat found);
 
   /**
    * Returns a catalog in which the state that a source's misread events have reached is marked.
@@ -44,10 +47,4 @@ public interface Migration {
       List<Defect> misread,
       Predicate<RelationId> hasCounted,
       Catalog catalog);
-
-  /** Returns the record that ends the suspicions among those defects, once it is due. */
-  Optional<CommitLogRecord.SettleSuspicions> settle(ClusterState state);
-
-  /** Returns the last record for a state that is {@link StateFormat#RUNNABLE}, once it is due. */
-  Optional<CommitLogRecord.FinishMigration> finish(ClusterState state);
 }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.StateFormat;
 import io.tidemark.types.ClusterVersion;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -43,6 +44,7 @@ public final class Proposer {
    * left.
    */
   public void begin(Optional<RestorePoint> origin, Migration migration) {
+    LogFormat found = proposed.logFormat();
     boolean isOld =
         origin.map(RestorePoint::stateFormat).orElse(proposed.format()) == StateFormat.UNMIGRATED;
     if (origin.isPresent()) {
@@ -55,7 +57,10 @@ public final class Proposer {
     }
     append(new CommitLogRecord.Adopt(LogFormat.CHANGES));
     if (proposed.history().newestCatalog().clusterVersion() < ClusterVersion.OLDEST) {
-      append(migration.judge(proposed));
+      append(migration.judge(proposed, found));
+    }
+    if (proposed.format() == StateFormat.RUNNABLE) {
+      append(new CommitLogRecord.FinishMigration(new TreeMap<>()));
     }
     boolean isNewCluster = proposed.placement().version() == 0;
     appendResult(keeper ->
@@ -84,10 +89,6 @@ public final class Proposer {
           appendResult(keeper ->
               keeper.suspend(
                   suspend.view(), suspend.reason(), suspend.operator(), suspend.holds()));
-      case CommitLogRecord.SettleSuspicions _ -> {
-        append(record);
-        appendResult(CatalogKeeper::renew);
-      }
       default -> append(record);
     }
   }

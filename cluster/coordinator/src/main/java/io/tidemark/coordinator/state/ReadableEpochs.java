@@ -122,7 +122,7 @@ public final class ReadableEpochs {
             List.of()));
   }
 
-  Image image() {
+  public Image image() {
     return rewritten(UnaryOperator.identity(), UnaryOperator.identity());
   }
 

@@ -42,7 +42,8 @@ final class Definitions {
       case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
       case Statement.AddColumns change ->
           "ALTER " + Statement.ObjectKind.of(change.widened()).keywords();
-      case Statement.FinalizeUpgrade _, Statement.ResetTime _ -> "ALTER CLUSTER";
+      case Statement.AcceptAllState _, Statement.FinalizeUpgrade _, Statement.ResetTime _ ->
+          "ALTER CLUSTER";
       case Statement.Steps steps -> tag(steps.parts().getFirst());
       case Statement.ChangeRights rights -> rights.grants() ? "GRANT" : "REVOKE";
       case Statement.ChangeUser user -> user.verb() + " ROLE";

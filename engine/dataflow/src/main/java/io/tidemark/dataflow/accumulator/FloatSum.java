@@ -1,15 +1,11 @@
 package io.tidemark.dataflow.accumulator;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.tidemark.dataflow.bytes.Varint;
-import io.tidemark.types.BytesVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 
@@ -81,13 +77,6 @@ final class FloatSum extends BoxedAccumulator<FloatSum.State> {
       exponent = digits.signum() == 0 ? 0 : common + zeros;
     }
 
-    private BigDecimal unrounded() {
-      settle();
-      return exponent >= 0
-          ? new BigDecimal(digits.shiftLeft(exponent))
-          : new BigDecimal(digits.multiply(BigInteger.valueOf(5).pow(-exponent)), -exponent);
-    }
-
     private double rounded() {
       settle();
       BigInteger size = digits.abs();
@@ -157,8 +146,6 @@ final class FloatSum extends BoxedAccumulator<FloatSum.State> {
   void appendResult(State state, Vector out) {
     if (state.counts[ANY] == 0) {
       out.addNull();
-    } else if (out instanceof BytesVector text) {
-      text.add(state.unrounded().toString().getBytes(US_ASCII));
     } else {
       ((DoubleVector) out).add(result(state));
     }

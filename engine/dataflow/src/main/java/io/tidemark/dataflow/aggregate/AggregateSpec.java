@@ -54,29 +54,6 @@ public record AggregateSpec(
     return new AggregateSpec(inputTypes, keys, states, outputs, retractable, hashes);
   }
 
-  /** Returns a way to read the same states in which sums of floats are exact numbers, as texts. */
-  public AggregateSpec unrounded() {
-    List<AggregateCall> exact =
-        states.stream()
-            .map(call ->
-                sumsFloats(call)
-                    ? new AggregateCall(
-                        call.function(), call.argument(), false, call.filter(), SqlType.TEXT)
-                    : call)
-            .toList();
-    return new AggregateSpec(inputTypes, keys, exact, outputs, retractable, hashesExtremes);
-  }
-
-  /** Returns whether a state is the sum of all of a group's floats. */
-  public boolean sumsFloats(AggregateCall call) {
-    return call.function() == AggregateCall.Function.SUM
-        && !call.distinct()
-        && switch (inputTypes.get(call.argument()).kind()) {
-          case REAL, DOUBLE -> true;
-          default -> false;
-        };
-  }
-
   static <T> int indexIn(List<T> distinct, T wanted) {
     if (!distinct.contains(wanted)) {
       distinct.add(wanted);

@@ -20,7 +20,6 @@ import io.tidemark.dataflow.scratch.MemoryLimits;
 import io.tidemark.dataflow.waiting.InputQueue;
 import io.tidemark.dataflow.waiting.Passes;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.source.RejectedOffsets;
@@ -51,7 +50,6 @@ public final class LocalDataflow implements Dataflow {
   private final Catalog catalog;
   private final StageSchedule schedule;
   private final TaskIndex index;
-  private final long evidenceEpoch;
 
   private final BitSet due = new BitSet();
 
@@ -64,7 +62,6 @@ public final class LocalDataflow implements Dataflow {
   private final Map<Integer, WiredRoutes.WiredFollower> followers = new HashMap<>();
   private final RejectionSweep rejectionSweep;
   private final Feeding feeding;
-  private final Inquiry inquiry;
 
   /** Other threads read this without waiting, and may see an earlier task. */
   private StageSchedule.@Nullable Task running;
@@ -78,11 +75,9 @@ public final class LocalDataflow implements Dataflow {
     this.index = index;
     this.catalog = catalog;
     this.schedule = schedule;
-    evidenceEpoch = Defect.evidenceEpochOf(catalog);
     wiring = new Wiring(catalog, schedule, index.commonFilters, shardCount, limits);
     activeRoutes = new WiredRoutes(wiring);
     feeding = new Feeding(schedule, wiring, activeRoutes, shardCount);
-    inquiry = new Inquiry(catalog, schedule, wiring.errors, limits.scheduler()::nanos);
     rejectionSweep = new RejectionSweep(catalog, shardCount, wiring.errors);
   }
 
@@ -163,12 +158,6 @@ public final class LocalDataflow implements Dataflow {
   @Override
   public void runStage(
       int stage, int shard, List<byte[]> parcels, ShardWriter state, EpochContext epoch) {
-    if (stage == StageSchedule.FIRST_SHARD_STAGE
-        && evidenceEpoch > 0
-        && epoch.previous() < evidenceEpoch
-        && evidenceEpoch <= epoch.number()) {
-      inquiry.lookAt(state);
-    }
     feeding.enterStage(epoch);
     wiring.enterStage(state, epoch);
     open(parcels);

@@ -12,8 +12,6 @@ import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Defect;
-import io.tidemark.plan.state.Evidence;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -51,8 +49,7 @@ final class ZoneRuleNotes {
       if (noted.isNull(zone)
           ? mayHaveChanged(names.text(zone), table, state)
           : !noted.text(zone).equals(rules.text(zone))
-              && !(noted.text(zone).equals(jdkRulesOf(ANY_ZONE))
-                  && isUnderInquiry(task, catalog))) {
+              && !(noted.text(zone).equals(jdkRulesOf(ANY_ZONE)) && isMarked(task, catalog))) {
         errors.addCondition(
             ViewError.changedMeaning(
                 task.view(), "the rules of %s have changed".formatted(zones.get(zone))));
@@ -61,12 +58,10 @@ final class ZoneRuleNotes {
     state.put(table, names, rules);
   }
 
-  /** Returns whether the zones in a task's input are being compared with the JDK's. */
-  private static boolean isUnderInquiry(StageSchedule.Task task, Catalog catalog) {
+  /** Returns whether the upgrade has marked a task's state, which its user may yet accept. */
+  private static boolean isMarked(StageSchedule.Task task, Catalog catalog) {
     return catalog.get(task.view()).defects().stream()
-        .filter(defect -> defect.operator() == task.index() + 1)
-        .map(Defect::wanted)
-        .anyMatch(wanted -> wanted != null && wanted.kind() == Evidence.Kind.CHANGED_ZONES);
+        .anyMatch(defect -> defect.operator() == task.index() + 1);
   }
 
   /** Returns what a task computes once more when a row is retracted. */

@@ -3,7 +3,6 @@ package io.tidemark.dataflow.runner;
 import static io.tidemark.dataflow.layout.RowReader.FailedRow.shortened;
 
 import io.tidemark.dataflow.schedule.StageSchedule;
-import io.tidemark.plan.catalog.CostlyRetractions;
 import io.tidemark.plan.state.EventNotes;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.Batch;
@@ -115,13 +114,6 @@ public final class ErrorLog {
     }
   }
 
-  /** Notes a doubt once. It only counts if {@link CostlyRetractions} watches the operator. */
-  void addDoubt(ViewError doubt) {
-    errors.put(
-        new Cause(doubt.view(), doubt.state(), doubt.message(), operator(), false),
-        doubt.at(doubt.view(), operator(), false));
-  }
-
   /** Takes a row that the view cannot be right without, unless it skips such rows. */
   public void add(RelationId view, SqlException error, Supplier<String> row, long weight) {
     if (skips(view)) {
@@ -150,9 +142,6 @@ public final class ErrorLog {
 
   private void count(
       RelationId view, SqlException error, Supplier<String> row, long weight, boolean confined) {
-    if (CostlyRetractions.include(error, weight)) {
-      addDoubt(ViewError.costlyRetraction(view));
-    }
     // What follows a colon quotes the value, which would make a cause of each bad row.
     String whole = EventNotes.textOf(error.getMessage()).split(": ", 2)[0];
     // So do values in quotes, and a view may go on for ever with rows that are confined.

@@ -7,22 +7,27 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Says that an earlier release, or a rename that came late, may have left wrong state for a view or
- * an upsert source. The state is kept and stays up to date, but reads that depend on it fail until
- * it has been built again or an administrator has accepted it.
+ * Says that an earlier release, or a rename that came late, may have left wrong state for a view, a
+ * sink or an upsert source. The state is kept and stays up to date, but reads that depend on it
+ * fail until it has been built again or an administrator has accepted it.
  *
  * @param cause for the user
  * @param operator the position in a view's graph, counted from 1, of the operator that no later
- *     version may keep. It is 0 for a source.
+ *     version may keep. It is 0 where none is at fault.
  * @param column the source's column whose values are in doubt, or null if whole rows are
  * @param coversNulls whether it is also in doubt where that column is NULL
- * @param wanted null, unless this is only a suspicion that waits for this
+ * @param wanted null, unless release 0.5.0 only suspected this and has yet to settle that
  */
 public record Defect(
     String cause,
@@ -44,15 +49,30 @@ public record Defect(
 
   /** Fails if a query's result depends on state that has a defect. */
   public static void refuseRead(Rel plan, Collection<RelationId> lineage, Catalog catalog) {
+    Set<RelationId> checked = new HashSet<>();
     for (RelationId id : lineage) {
       Relation holder = catalog.get(id);
       for (Defect defect : holder.defects()) {
         if (defect.column == null
             || ColumnUses.of(plan, catalog, defect.coversNulls)
                 .contains(new ColumnUses.Use(id, defect.column))) {
-          throw new SqlException(
-              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, defect.describe(holder));
+          throw refusalOf(holder);
         }
+      }
+      refuseTextsOf(holder, catalog, checked);
+    }
+  }
+
+  /** A view's plan holds the texts of the plain views and functions that it names. */
+  private static void refuseTextsOf(Relation reader, Catalog catalog, Set<RelationId> checked) {
+    for (RelationId id : reader.dependencies()) {
+      if (catalog.find(id).orElse(null) instanceof Relation.Derived text
+          && !(text instanceof Relation.View)
+          && checked.add(id)) {
+        if (!text.defects().isEmpty()) {
+          throw refusalOf(text);
+        }
+        refuseTextsOf(text, catalog, checked);
       }
     }
   }
@@ -64,20 +84,6 @@ public record Defect(
             Stream.concat(relation.defects().stream(), defects.apply(relation.id()))
                 .distinct()
                 .toList()));
-  }
-
-  public boolean isSuspicion() {
-    return wanted != null;
-  }
-
-  /** Returns the epoch that settles a catalog's suspicions, or 0 if it has none. */
-  public static long evidenceEpochOf(Catalog catalog) {
-    return catalog
-        .views()
-        .flatMap(view -> view.defects().stream())
-        .mapToLong(defect -> defect.wanted == null ? 0 : defect.wanted.epoch())
-        .max()
-        .orElse(0);
   }
 
   /** Returns the same version of a catalog, in which each suspicion is confirmed or gone. */
@@ -99,14 +105,53 @@ public record Defect(
                 .toList());
   }
 
-  /** Returns the cause, and the ways on. */
-  public String describe(Relation holder) {
-    String ways =
-        holder instanceof Relation.Source
-            ? "create the source again, or send those keys' whole records again and then run ALTER SOURCE ... ACCEPT STATE"
-            : holder instanceof Relation.View view && view.isIndex()
-                ? "queries do without this index until it is dropped and created again"
-                : "run its CREATE OR REPLACE to compute it again, or ALTER MATERIALIZED VIEW ... ACCEPT STATE if its rows are right";
-    return "\"%s\" may be wrong, since %s; %s".formatted(holder.name(), cause, ways);
+  /** Returns the error for a read of a relation that has defects. It names them all. */
+  public static SqlException refusalOf(Relation holder) {
+    return new SqlException(
+        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+        "\"%s\" may be wrong, since %s. %s"
+            .formatted(
+                holder.name(), String.join("; and since ", causesIn(holder)), remedyFor(holder)));
+  }
+
+  /** Returns each cause of a relation's defects once, with the columns that it is confined to. */
+  public static List<String> causesIn(Relation holder) {
+    Map<String, Set<String>> columns = new LinkedHashMap<>();
+    for (Defect defect : holder.defects()) {
+      Set<String> named = columns.computeIfAbsent(defect.cause, _ -> new LinkedHashSet<>());
+      if (defect.column != null && !defect.cause.contains('"' + defect.column + '"')) {
+        named.add(defect.column);
+      }
+    }
+    return columns.entrySet().stream()
+        .map(each ->
+            each.getValue().isEmpty()
+                ? each.getKey()
+                : "%s (in %s)".formatted(each.getKey(), String.join(", ", each.getValue())))
+        .toList();
+  }
+
+  /** Returns the ways on. */
+  public static String remedyFor(Relation holder) {
+    Statement.ObjectKind kind = Statement.ObjectKind.of(holder);
+    String repair =
+        switch (kind) {
+          case SOURCE, TABLE ->
+              "create the source again, or first send the affected keys' whole records again";
+          case INDEX -> "drop it and create it again";
+          case SINK -> "drop it and create it again on an empty topic";
+          case MATERIALIZED_VIEW, VIEW, FUNCTION -> "run its CREATE OR REPLACE again";
+        };
+    String subject =
+        kind == Statement.ObjectKind.FUNCTION
+            ? "CLUSTER"
+            : "%s \"%s\"".formatted(kind.keywords(), holder.name().replace("\"", "\"\""));
+    return "If that cannot have happened, run ALTER %s ACCEPT STATE. Otherwise %s"
+        .formatted(subject, repair);
+  }
+
+  /** Returns the next version of a catalog, without any defects. */
+  public static Catalog acceptAll(Catalog catalog) {
+    return catalog.rewriting(relation -> relation.withDefects(List.of())).next().build();
   }
 }

@@ -81,7 +81,7 @@ public sealed interface Relation {
     return List.of();
   }
 
-  /** Returns a source or a materialized view with other defects. */
+  /** Returns the relation with other defects. A table has none. */
   default Relation withDefects(List<Defect> others) {
     return this;
   }
@@ -269,7 +269,7 @@ public sealed interface Relation {
    * @param defaults for an index, those of the columns that were added after it was created
    * @param graph what runs, and never changes. It is null until the statement is submitted.
    * @param oldOperators those that are wrong if 0.3.0 or earlier gave them certain rows, counted
-   *     from 1
+   *     from 1. Only the upgrade reads this.
    */
   @RecordBuilder
   record View(
@@ -461,8 +461,19 @@ public sealed interface Relation {
       @JsonProperty("name") RelationHeader header,
       List<Column> columns,
       Definition definition,
-      boolean building)
+      boolean building,
+      List<Defect> defects)
       implements Derived, RelationPlainViewBuilder.With {
+    public PlainView(
+        RelationId id, RelationHeader header, List<Column> columns, Definition definition, boolean building) {
+      this(id, header, columns, definition, building, List.of());
+    }
+
+    @Override
+    public PlainView withDefects(List<Defect> others) {
+      return with().defects(others).build();
+    }
+
     @Override
     public PlainView renumbered(UnaryOperator<RelationId> ids) {
       return withId(ids.apply(id)).withDefinition(definition.renumbered(ids));
@@ -493,8 +504,18 @@ public sealed interface Relation {
       List<Column> columns,
       SqlType result,
       Definition definition,
-      boolean building)
+      boolean building,
+      List<Defect> defects)
       implements Derived, RelationSqlFunctionBuilder.With {
+
+    public SqlFunction(RelationId id, RelationHeader header, List<Column> columns, SqlType result, Definition definition, boolean building) {
+      this(id, header, columns, result, definition, building, List.of());
+    }
+
+    @Override
+    public SqlFunction withDefects(List<Defect> others) {
+      return with().defects(others).build();
+    }
 
     public static QualifiedName signature(QualifiedName bare, List<Column> parameters) {
       return bare.sibling(

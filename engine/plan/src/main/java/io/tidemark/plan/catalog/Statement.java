@@ -65,6 +65,7 @@ public sealed interface Statement {
             Replace _,
             ChangeUser _,
             ChangeBackup _,
+            AcceptAllState _,
             FinalizeUpgrade _,
             ResetTime _,
             Steps _ ->
@@ -310,6 +311,9 @@ public sealed interface Statement {
 
   /** ALTER with ACCEPT STATE, which declares a relation right in spite of its {@link Defect}s. */
   record AcceptState(ObjectKind kind, QualifiedName name) implements Ddl {}
+
+  /** ALTER CLUSTER ACCEPT STATE, which does that for all relations. */
+  record AcceptAllState() implements Ddl {}
 
   /** ALTER MATERIALIZED VIEW with SET or RESET. What is null stays as it is. */
   @JsonTypeName("SetPriority")

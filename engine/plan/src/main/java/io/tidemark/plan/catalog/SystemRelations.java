@@ -168,6 +168,16 @@ public final class SystemRelations {
           RelationHeader.inTidemark("dependencies"),
           List.of(new Column("relation", SqlType.TEXT), new Column("input", SqlType.TEXT)));
 
+  public static final Relation.Virtual MARKS =
+      new Relation.Virtual(
+          new RelationId(47),
+          "tidemark.marks",
+          List.of(
+              new Column("name", SqlType.TEXT),
+              new Column("kind", SqlType.TEXT),
+              new Column("cause", SqlType.TEXT),
+              new Column("remedy", SqlType.TEXT)));
+
   public static final Relation.Virtual USERS =
       new Relation.Virtual(
           new RelationId(42),
@@ -272,6 +282,7 @@ public final class SystemRelations {
           BUILDS,
           RELATIONS,
           DEPENDENCIES,
+          MARKS,
           USERS,
           VIEW_OFFSETS,
           SOURCE_GAPS,

@@ -2,6 +2,7 @@ package io.tidemark.plan.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.state.RelationState;
 import io.tidemark.plan.state.ViewError;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -39,7 +40,8 @@ public final class ViewErrors {
         // Release 0.1.0 did not count the confined rows that may now be retracted.
         .filter(error -> error.confined() ? error.rows() > 0 : error.rows() != 0)
         .filter(error -> catalog.find(error.view()).isPresent())
-        .filter(error -> !CostlyRetractions.isGroundless(error, catalog))
+        // The upgrade has made marks of these.
+        .filter(error -> error.kind() != RelationState.DOUBTED)
         .toList();
   }
 

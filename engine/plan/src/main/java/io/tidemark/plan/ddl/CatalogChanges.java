@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.CostlyRetractions;
+import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Applies DDL to a catalog, with PostgreSQL's rules and errors. */
 public final class CatalogChanges {
@@ -44,8 +45,8 @@ public final class CatalogChanges {
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.WidenColumns change -> Alterations.widenColumns(catalog, change);
       case Statement.AcceptState(ObjectKind kind, QualifiedName name) ->
-          catalog.updating(
-              CostlyRetractions.accepting(require(catalog, name, kind).withDefects(List.of())));
+          catalog.updating(require(catalog, name, kind).withDefects(List.of()));
+      case Statement.AcceptAllState _ -> Defect.acceptAll(catalog);
       case Statement.AlterView change -> alterView(catalog, change);
       case Statement.FinalizeUpgrade _ ->
           catalog.next().clusterVersion(ClusterVersion.NEWEST).build();
@@ -164,6 +165,19 @@ public final class CatalogChanges {
     return kept;
   }
 
+  /** What is wrong with a sink's topic stays so, whichever of its operators is built again. */
+  private static List<Relation> keepingSinksDefects(List<Relation> old, List<Relation> versions) {
+    return IntStream.range(0, versions.size())
+        .mapToObj(i ->
+            old.get(i).isSink()
+                ? versions
+                    .get(i)
+                    .withDefects(
+                        old.get(i).defects().stream().filter(each -> each.operator() == 0).toList())
+                : versions.get(i))
+        .toList();
+  }
+
   private static Catalog replace(
       Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
     refuseIfBeingReplaced(catalog, replace.replaced());
@@ -171,7 +185,8 @@ public final class CatalogChanges {
     // Only a new build revives a view that has stopped.
     if (replace.repeats()
         && catalog.find(old).isPresent()
-        && catalog.withDependents(old).stream().allMatch(each -> each.defects().isEmpty())
+        && catalog.withDependents(old).stream()
+            .allMatch(each -> each.isSink() || each.defects().isEmpty())
         && ViewError.withSuspensions(errors, catalog.suspended()).stream()
             .noneMatch(
                 error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
@@ -195,9 +210,7 @@ public final class CatalogChanges {
     refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions().subList(0, 1));
     Catalog added =
         catalog.adding(
-            succeeding(affected, replace.versions()).stream()
-                .map(each -> CostlyRetractions.inheriting(each, catalog))
-                .toList(),
+            keepingSinksDefects(affected, succeeding(affected, replace.versions())),
             replace.replaced(),
             replace.discards());
     return Alterations.requireCurrentTypes(catalog, added).withInheritedSuspensions();

@@ -73,7 +73,9 @@ public final class Transactions {
     // The nodes were checked just now, and a larger transaction may take effect much later.
     if (transaction.parts().stream()
             .anyMatch(part ->
-                part instanceof Statement.FinalizeUpgrade || part instanceof Statement.ResetTime)
+                part instanceof Statement.FinalizeUpgrade
+                    || part instanceof Statement.AcceptAllState
+                    || part instanceof Statement.ResetTime)
         && (transaction.writes() || transaction.steps().size() > 1)) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,

@@ -1,24 +1,15 @@
 package io.tidemark.plan.state;
 
-import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlState;
 import java.util.List;
-import java.util.OptionalLong;
 
 /**
- * What the workers are to look for, to settle the suspicion of a {@link
- * io.tidemark.plan.catalog.Defect}. Each shard reports a number, and the commit adds those up as it
- * does the counts of errors.
- *
- * @param epoch in which they look. Nothing is served until it has committed.
- * @param edge the position among the operator's edges of the one in doubt, or {@link #CONDITION}
+ * What release 0.5.0 had the workers look for, to settle the suspicion of a {@link Defect}. Its log
+ * has the numbers that they reported, and must give the same result when it is replayed.
  */
 public record Evidence(Kind kind, long epoch, int edge) {
-  /** Stands for a join's own condition. */
-  public static final int CONDITION = -1;
 
   /** A prime. A suspicion is confirmed unless the shards' numbers add up to a multiple of it. */
-  public static final long MODULUS = Integer.MAX_VALUE;
+  private static final long MODULUS = Integer.MAX_VALUE;
 
   private static final String UNKNOWN = " cannot be told";
 
@@ -32,19 +23,6 @@ public record Evidence(Kind kind, long epoch, int edge) {
     CHANGED_ZONES,
     /** Some input now costs too much, or cannot be read again. */
     COSTLY_ROWS
-  }
-
-  /** Returns a shard's report, which fails no read. Without a number, it voids the others'. */
-  public ViewError report(RelationId view, int operator, OptionalLong found) {
-    return new ViewError(
-        view,
-        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-        found.isPresent() ? name() : name() + UNKNOWN,
-        "",
-        found.orElse(1),
-        operator,
-        /* confined= */ true,
-        RelationState.DOUBTED);
   }
 
   /** Takes the doubts about one operator. */

@@ -37,7 +37,7 @@ public enum RelationState {
   SOURCE_STOPPED,
   /** Rows fail in a view's formulas. That ends when they are retracted. */
   FAILING_ROWS,
-  /** It may still count a row that has gone, until it is built again or its state is accepted. */
+  /** Releases 0.4.0 and 0.5.0 kept their doubts about older state so. The next epoch drops them. */
   DOUBTED,
   /** Its stored rows cannot be kept right, so it has to be built again. */
   BROKEN,

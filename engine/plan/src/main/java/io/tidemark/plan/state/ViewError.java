@@ -213,16 +213,6 @@ public record ViewError(
         1);
   }
 
-  /** Says that one of the {@link io.tidemark.plan.catalog.CostlyRetractions} has happened. */
-  public static ViewError costlyRetraction(RelationId view) {
-    return of(
-        view,
-        RelationState.DOUBTED,
-        "CREATE OR REPLACE is needed, or ACCEPT STATE if no such row came under release 0.1.0, since"
-            + " a row that now costs too much has gone and may still be counted",
-        1);
-  }
-
   /** Counts the writes that have changed some of a table's rows, and will change more. */
   public static ViewError largeWrites(RelationId table, long writes) {
     return of(table, RelationState.LOCKED, "a large write is being applied", writes);

@@ -41,7 +41,9 @@ definition
   | 'alter' 'materialized' 'view' qualifiedName 'resume'                      # resumeView
   | 'alter' 'materialized' 'view' ('if' exists='exists')? qualifiedName
       ('set' '(' option (',' option)* ')' | 'reset' '(' label ')')            # alterView
-  | 'alter' (kind='source' | kind='materialized' 'view') qualifiedName 'accept' 'state' # acceptState
+  | 'alter' (kind='source' | kind='materialized' 'view' | kind='view' | kind='index' | kind='sink')
+      qualifiedName 'accept' 'state'                                          # acceptState
+  | 'alter' 'cluster' 'accept' 'state'                                        # acceptAllState
   | 'create' 'sink' ifNotExists? sink=qualifiedName 'from' input=qualifiedName withOptions? # createSink
   | 'alter' 'sink' qualifiedName
       (verb='pause' | verb='resume' | verb='set' '(' option (',' option)* ')') # alterSink

@@ -4,6 +4,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
@@ -40,6 +41,7 @@ public final class Inputs {
   private Zone zoneOfLiterals;
   private final Set<CallShape> calls = new HashSet<>();
   private BiPredicate<Relation.SqlFunction, CallShape> revealed = (_, _) -> false;
+  private Relation.@Nullable Derived marked;
   private int viewDepth;
   private int callDepth;
   private boolean zoneIsOpen;
@@ -123,6 +125,9 @@ public final class Inputs {
   }
 
   private <T> T inside(Relation.Derived view, Zone literals, Supplier<T> binder) {
+    if (!view.defects().isEmpty()) {
+      marked = view;
+    }
     Zone outerLiterals = zoneOfLiterals;
     zoneOfLiterals = literals;
     Definition outer = earlier;
@@ -133,6 +138,13 @@ public final class Inputs {
     earlier = outer;
     zoneOfLiterals = outerLiterals;
     return bound;
+  }
+
+  /** Fails if the statement has used a plain view or a function that has a {@link Defect}. */
+  public void refuseMarkedTexts() {
+    if (marked != null) {
+      throw Defect.refusalOf(marked);
+    }
   }
 
   /** A call, by all that decides which function it means. */

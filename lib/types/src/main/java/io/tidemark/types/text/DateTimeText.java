@@ -184,9 +184,7 @@ final class DateTimeText {
       if (name == null || !name.contains("/")) {
         return name == null ? assumed.offsetOf(local) : 0;
       }
-      Zone zone = Zone.named(name);
-      ShiftedTimes.note(zone, local);
-      return zone.offsetOf(local);
+      return Zone.named(name).offsetOf(local);
     }
     int hours = number(parts, "zoneHour");
     int minutes = number(parts, "zoneMinute");

@@ -42,9 +42,7 @@ public final class Zone {
 
   /** Reads the argument of AT TIME ZONE, which may also be an abbreviation such as {@code PST}. */
   public static Zone ofArgument(String text) {
-    Zone zone = ZoneNames.ofArgument(text);
-    ShiftedTimes.note(zone);
-    return zone;
+    return ZoneNames.ofArgument(text);
   }
 
   /** Returns what SHOW gives, and what {@link #named} reads back. */

@@ -13,6 +13,7 @@ import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.grammar.SqlParser.AcceptAllStateContext;
 import io.tidemark.sql.grammar.SqlParser.AcceptStateContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.AlterBackupContext;
@@ -146,6 +147,7 @@ final class DefinitionBinder {
       case AcceptStateContext accept ->
           new Statement.AcceptState(
               kindOf(accept.kind), existingName(accept.qualifiedName(), binding.catalog()));
+      case AcceptAllStateContext _ -> new Statement.AcceptAllState();
       case FinalizeUpgradeContext _ -> new Statement.FinalizeUpgrade();
       case ResetTimeContext _ -> new Statement.ResetTime(new TreeMap<>());
       case DefineUserContext user -> UserBinder.bind(user);

@@ -40,6 +40,10 @@ public final class StatementBinder {
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
     Binding binding = new Binding(catalog, parameters, subject, zone);
     Statement bound = bind(rule, script, binding);
+    // A view that is made of a marked text is refused when it is read.
+    if (!(rule instanceof DefinitionContext)) {
+      binding.inputs().refuseMarkedTexts();
+    }
     Effects.requireKept(binding.typing().effects(), bound);
     return new BoundStatement(bound, parameters.types(), binding.named());
   }

@@ -33,9 +33,21 @@ public final class StoredTexts {
         ViewBinder::planOf);
   }
 
+  /** Returns whether a doubtful call would mean another function if it chose among all. */
+  public static boolean mayMeanOtherCalls(Relation.Derived text, Catalog catalog) {
+    Predicate<Inputs.CallShape> isDoubtful = doubtfulCalls(text, catalog);
+    return bound(
+            text,
+            catalog,
+            (_, call) -> isDoubtful.test(call),
+            (statement, binding) -> ViewBinder.bind(statement, text.definition().sql(), binding))
+        .filter(fresh -> !fresh.dependencies().equals(text.dependencies()))
+        .isPresent();
+  }
+
   /** Returns a plain view's or a function's definition anew, if its calls mean other functions. */
   public static Optional<Definition.Repair> withOtherCalls(Relation.Derived old, Catalog catalog) {
-    // No mark would warn of a wrong guess, so all other calls keep their functions.
+    // A repair must be certain, so all other calls keep their functions.
     Predicate<Inputs.CallShape> isDoubtful = doubtfulCalls(old, catalog);
     return bound(
             old,
