@@ -107,7 +107,7 @@ final class LaterDefects {
   private Optional<SourceBugs> bugsOf(Relation.Source source) {
     return provenance
         .progressOf(source)
-        .filter(_ -> "kafka".equalsIgnoreCase(source.options().get("connector")))
+        .filter(_ -> SourceBugs.readsKafka(source))
         .filter(read -> !Arrays.equals(read.offsets(), read.origins()))
         .map(read -> new SourceBugs(source, read, provenance, past));
   }

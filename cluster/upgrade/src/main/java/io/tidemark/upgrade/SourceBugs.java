@@ -30,6 +30,10 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
   private static final List<String> RECORD_PARTS =
       List.of("partition_column", "offset_column", "timestamp_column", "headers_column");
 
+  static boolean readsKafka(Relation.Source source) {
+    return "kafka".equalsIgnoreCase(source.options().get("connector"));
+  }
+
   /** Returns what may be wrong in an upsert source's own rows. */
   List<Defect> inRows() {
     return Stream.of(inEventsOf(source.id()), ofUpserts(), ofDebezium())

@@ -39,6 +39,7 @@ final class WidenedColumns {
         graphs,
         source ->
             source.columns().stream()
+                .filter(_ -> SourceBugs.readsKafka(source))
                 .filter(column -> Widenings.holds(SqlType.TEXT, column.type()))
                 .map(column -> new Defect(cause, 0, column.name(), true))
                 .toList(),

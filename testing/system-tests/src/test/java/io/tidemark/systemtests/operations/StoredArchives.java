@@ -42,6 +42,10 @@ final class StoredArchives {
     }
   }
 
+  static String releaseOf(Path archive) {
+    return archive.getFileName().toString().replace(".tar.gz", "");
+  }
+
   /** Starts a new cluster of this build, or of the one in {@code -Dstore.build}. */
   static LocalCluster startToStore(Path dir, String... arguments) {
     return LocalCluster.start(dir.resolve("cluster"), OPTIONS, storingBuild(), Map.of(), arguments);

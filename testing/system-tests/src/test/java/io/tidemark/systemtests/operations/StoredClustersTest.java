@@ -51,11 +51,13 @@ class StoredClustersTest {
   @ParameterizedTest
   @MethodSource("archives")
   void clusterAndBackupOpenWholeAndGoOn(Path archive) throws Exception {
+    String release = StoredArchives.releaseOf(archive);
     try (LocalCluster cluster = StoredArchives.start(archive, dir)) {
-      check(cluster);
+      check(cluster, release.equals("0.3.0"));
     }
     try (LocalCluster cluster = StoredArchives.restore(dir)) {
-      check(cluster);
+      // A backup does not say which of the first three releases took it.
+      check(cluster, release.compareTo("0.4.0") < 0);
     }
   }
 
@@ -90,8 +92,9 @@ class StoredClustersTest {
         dir, StoredArchives.HOME.resolve(System.getProperty("store") + ".tar.gz"), "rows.txt");
   }
 
-  private void check(LocalCluster cluster) throws Exception {
+  private void check(LocalCluster cluster, boolean areSumsMarked) throws Exception {
     try (Connection sql = cluster.connect(1)) {
+      StoredScript.accept(sql, areSumsMarked ? List.of("sums") : List.of());
       assertThat(contents(sql)).isEqualTo(Files.readString(dir.resolve("rows.txt")));
       run(sql, "DELETE FROM t WHERE price > 80 OR id % 5 = 0");
       run(sql, "UPDATE t SET name = 'name 3', price = price + 1 WHERE id < 30");

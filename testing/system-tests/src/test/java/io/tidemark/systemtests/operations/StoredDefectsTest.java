@@ -33,7 +33,11 @@ class StoredDefectsTest {
       new StoredScript(cluster, kafka, dir).run(resource("spoiled.checks"));
       cluster.down();
       try (LocalCluster restored = StoredArchives.restore(dir)) {
-        new StoredScript(restored, kafka, dir).run(resource("spoiled.checks"));
+        // That release's backups do not say whether a source had stopped.
+        new StoredScript(restored, kafka, dir)
+            .run(
+                "fails 55000 TABLE amounts\nsql ALTER MATERIALIZED VIEW amounts ACCEPT STATE\n"
+                    + resource("spoiled.checks"));
       }
     }
   }

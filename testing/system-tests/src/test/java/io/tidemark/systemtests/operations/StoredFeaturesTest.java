@@ -31,16 +31,21 @@ class StoredFeaturesTest {
   @ParameterizedTest
   @MethodSource("archives")
   void clusterAndBackupsOpenWholeAndGoOn(Path archive) throws Exception {
+    // The sums are from 0.3.0.
+    String accept =
+        StoredArchives.releaseOf(archive).equals("0.4.0")
+            ? "accept sums stock_out\n"
+            : "accept sums\n";
     try (LocalCluster cluster = StoredArchives.start(archive, dir);
         KafkaBroker kafka = StoredArchives.startKafka(dir)) {
       new StoredScript(cluster, kafka, dir)
-          .run(resource("features-sink.checks") + resource("features.checks"));
+          .run(accept + resource("features-sink.checks") + resource("features.checks"));
       cluster.down();
       try (LocalCluster restored = StoredArchives.restore(dir)) {
-        new StoredScript(restored, kafka, dir).run(resource("features.checks"));
+        new StoredScript(restored, kafka, dir).run(accept + resource("features.checks"));
       }
       try (LocalCluster restored = StoredArchives.restorePoint(dir)) {
-        new StoredScript(restored, kafka, dir).run(resource("features.checks"));
+        new StoredScript(restored, kafka, dir).run(accept + resource("features.checks"));
       }
     }
   }

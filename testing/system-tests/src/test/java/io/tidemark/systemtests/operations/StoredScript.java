@@ -63,6 +63,7 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
               .isInstanceOfSatisfying(
                   SQLException.class,
                   e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(words[0]));
+      case "accept" -> accept(sql, List.of(rest.split(" ", -1)));
       case "repeat" -> {
         for (int left = Integer.parseInt(words[0]); left > 0; left--) {
           Sql.run(sql, words[1]);
@@ -75,6 +76,21 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
       case "expire" -> requireNonNull(kafka).expire(words[0], Long.parseLong(words[1]));
       default -> throw new IllegalArgumentException("unknown step: " + verb);
     }
+  }
+
+  static List<String> marked(Connection sql) throws SQLException {
+    return Rows.of(sql, "SELECT DISTINCT name FROM tidemark.marks");
+  }
+
+  /** Checks that the upgrade has marked just these relations, and accepts their state. */
+  static void accept(Connection sql, List<String> expected) throws SQLException {
+    assertThat(marked(sql)).containsExactlyInAnyOrderElementsOf(expected);
+    for (String name :
+        Rows.of(sql, "SELECT DISTINCT name FROM tidemark.marks WHERE kind <> 'sink'")) {
+      assertThatThrownBy(() -> Sql.run(sql, "TABLE " + name)).hasMessageContaining("ACCEPT STATE");
+    }
+    Sql.run(sql, "ALTER CLUSTER ACCEPT STATE");
+    assertThat(marked(sql)).isEmpty();
   }
 
   /** Repeats a query until it gives the rows. Its relations may be behind, or not yet published. */

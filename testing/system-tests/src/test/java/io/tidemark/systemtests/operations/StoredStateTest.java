@@ -17,6 +17,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -90,20 +91,22 @@ class StoredStateTest {
     try (LocalCluster cluster = StoredArchives.start(archive, dir);
         KafkaBroker kafka = StoredArchives.startKafka(dir)) {
       try (Connection sql = cluster.connect(1)) {
-        checkPin(sql);
+        StoredScript.accept(sql, marked(archive, "folder"));
+        checkPin(sql, archive);
         send(sql, kafka, STORED_EVENTS + 1, ALL_EVENTS);
         checkAndGoOn(cluster, sql, kafka);
       }
       cluster.killAll();
       cluster.restart();
       try (Connection sql = cluster.connect(2)) {
-        checkPin(sql);
+        checkPin(sql, archive);
         checkViews(sql);
       }
       cluster.down();
 
       try (LocalCluster restored = StoredArchives.restore(dir);
           Connection sql = restored.connect(1)) {
+        StoredScript.accept(sql, marked(archive, "backup"));
         checkAndGoOn(restored, sql, kafka);
         evolveWithoutHistory(sql, kafka);
       }
@@ -119,17 +122,47 @@ class StoredStateTest {
                 archive, dir, "joins the coordinators", "Leader: ", "commits its first epoch");
         KafkaBroker kafka = StoredArchives.startKafka(dir);
         Connection sql = cluster.connect(1)) {
-      checkPin(sql);
+      // A leader that takes over in the midst no longer knows which release had run last.
+      List<String> marked = StoredScript.marked(sql);
+      assertThat(marked)
+          .containsAll(marked(archive, "folder"))
+          .isSubsetOf(marked(archive, "backup"));
+      StoredScript.accept(sql, marked);
+      checkPin(sql, archive);
       send(sql, kafka, STORED_EVENTS + 1, ALL_EVENTS);
       checkAndGoOn(cluster, sql, kafka);
       evolveWithoutHistory(sql, kafka);
     }
   }
 
-  private void checkPin(Connection sql) throws Exception {
+  private static List<String> marked(Path archive, String form) throws IOException {
+    return resource("every-state.marks")
+        .lines()
+        .map(line -> line.split(": ", 2))
+        .filter(parts -> parts.length == 2 && !parts[0].startsWith("#"))
+        .filter(parts -> (StoredArchives.releaseOf(archive) + " " + form).matches(parts[0]))
+        .flatMap(parts -> Arrays.stream(parts[1].split(" ", -1)))
+        .distinct()
+        .toList();
+  }
+
+  /** A pin keeps its marks, since the state may have been repaired before it was accepted. */
+  private void checkPin(Connection sql, Path archive) throws Exception {
     List<String> pinned = Files.readAllLines(dir.resolve("pinned.txt"));
     run(sql, "SET read_epoch = " + pinned.getFirst());
-    assertThat(contents(sql, true)).isEqualTo(pinned.subList(1, pinned.size()));
+    assertThat(StoredScript.marked(sql)).containsAll(marked(archive, "folder"));
+    List<String> refused =
+        Rows.of(
+            sql,
+            "SELECT name FROM tidemark.relations WHERE state = 'failing' AND name NOT LIKE 'failing%'");
+    for (String line : pinned.subList(1, pinned.size())) {
+      String query = line.substring(0, line.lastIndexOf(": "));
+      if (refused.stream().anyMatch(name -> query.matches(".* " + name + "( .*)?"))) {
+        assertThatThrownBy(() -> run(sql, query), query).hasMessageContaining("may be wrong");
+      } else {
+        assertThat(digestOf(sql, query)).isEqualTo(line);
+      }
+    }
     run(sql, "RESET read_epoch");
   }
 
@@ -364,11 +397,15 @@ class StoredStateTest {
         .forEach(view -> queries.add("TABLE " + view));
     List<String> lines = new ArrayList<>();
     for (String query : queries) {
-      List<String> rows = Rows.of(sql, query);
-      assertThat(rows).as(query).isNotEmpty();
-      lines.add("%s: %d rows, %08x".formatted(query, rows.size(), rows.hashCode()));
+      lines.add(digestOf(sql, query));
     }
     return lines;
+  }
+
+  private static String digestOf(Connection sql, String query) throws SQLException {
+    List<String> rows = Rows.of(sql, query);
+    assertThat(rows).as(query).isNotEmpty();
+    return "%s: %d rows, %08x".formatted(query, rows.size(), rows.hashCode());
   }
 
   private Map<String, String> views() throws IOException {

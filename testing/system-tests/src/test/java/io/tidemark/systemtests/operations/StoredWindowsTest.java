@@ -97,6 +97,7 @@ class StoredWindowsTest {
   }
 
   private void checkAndGoOn(LocalCluster cluster, KafkaBroker kafka) throws Exception {
+    new StoredScript(cluster, kafka, dir).run("query TABLE tidemark.marks");
     checkViews(cluster, STORED_ORDERS);
     new StoredScript(cluster, kafka, dir)
         .run(

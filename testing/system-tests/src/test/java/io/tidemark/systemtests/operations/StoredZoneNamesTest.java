@@ -29,7 +29,7 @@ class StoredZoneNamesTest {
   }
 
   @Test
-  void onlyTheViewsWhoseInputMayHaveAChangedZoneAreMarked() throws Exception {
+  void theViewsWhoseInputMayNameAZoneAreMarked() throws Exception {
     try (LocalCluster cluster = StoredArchives.start(INPUTS, dir)) {
       new StoredScript(cluster, null, dir).run(resource("zone-inputs.checks"));
     }
