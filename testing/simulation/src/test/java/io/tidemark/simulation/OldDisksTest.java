@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
@@ -46,6 +47,32 @@ class OldDisksTest {
     pair.start(0);
     assertThat(pair.count(0)).contains(2);
     assertThat(pair.pay(1, 1)).isTrue();
+  }
+
+  /**
+   * A stopped cluster starts again, or it went on and all that it then had is back from copies. So
+   * is the first node of a cluster that has grown since, if it starts alone with its first options.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+  void copiesOfAllDisksAreServedAsTheClusterThatStoppedThere(int nodes, boolean wentOn) {
+    Payments cluster = new Payments(Shape.small(nodes));
+    int[] all = IntStream.range(0, nodes).toArray();
+    assertThat(cluster.pay(0, 1)).isTrue();
+    cluster.kill(all);
+    List<SimulatedDisk.Image> copies =
+        Arrays.stream(all).mapToObj(node -> cluster.disk(node).copy()).toList();
+    if (wentOn) {
+      cluster.start(all);
+      assertThat(cluster.count(0)).contains(1);
+      assertThat(cluster.pay(0, 1)).isTrue();
+      cluster.kill(all);
+      Arrays.stream(all).forEach(node -> cluster.disk(node).restore(copies.get(node)));
+    }
+
+    cluster.start(all);
+
+    assertThat(cluster.count(0)).contains(1);
   }
 
   @Test

@@ -123,6 +123,23 @@ class StrayFoldersTest {
     assertThat(emptied.count(stray)).contains(0);
   }
 
+  /**
+   * The log holds no rows, and such folders no number that the log knows. So all workers' folders
+   * are another cluster's, or this cluster's clients have written those very rows.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200})
+  void replicasThatAllAgreeAndFitTheLogAreServedWhoeverWroteThem(int firstIdUnderTheLog) {
+    Payments cluster = stoppedWithIdsFrom(firstIdUnderTheLog, Shape.small(7));
+    Payments writer = stoppedWithIdsFrom(200, Shape.small(7));
+    IntStream.range(3, 7).forEach(node -> cluster.disk(node).restore(writer.disk(node).copy()));
+
+    cluster.start(6, 5, 4, 3, 2, 1, 0);
+
+    assertThat(cluster.count(3)).contains(ROWS);
+    assertThat(cluster.query("SELECT min(id) FROM payments")).containsExactly("200");
+  }
+
   private static void pinAndDelete(Payments cluster) {
     Session session = cluster.session(0);
     cluster.outcome(

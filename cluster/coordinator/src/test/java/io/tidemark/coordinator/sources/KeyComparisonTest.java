@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.sources;
 
+import java.util.HashMap;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.Connectors;
@@ -50,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 class KeyComparisonTest implements Connectors, SourceReader, Network {
   private static final int SHARDS = 40;
+  private static final int DELETE = -1;
   private static final Relation.Source SOURCE =
       new Relation.Source(
           new RelationId(1),
@@ -103,6 +106,27 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
   void aRecordInAnotherPartitionDoesNotStandForARow() {
     topic.set(7, new Row(7, 0, 0));
     assertThat(vanished(1000)).containsExactly("7");
+  }
+
+  /** The same holds for a delete with other key bytes, or of a key that retention had taken. */
+  @Test
+  void aDeleteInAnotherPartitionThanItsRowLeavesWhatAnOverwrittenValueDoes() {
+    List<Row> overwritten = compactedAfter(new Row(1, 1, 0));
+    List<Row> deletedElsewhere = compactedAfter(new Row(0, 1, DELETE));
+    assertThat(deletedElsewhere).containsExactlyInAnyOrderElementsOf(overwritten);
+    topic.retainAll(deletedElsewhere);
+    assertThat(vanished(1000)).isEmpty();
+
+    topic.retainAll(compactedAfter(new Row(0, 0, DELETE)));
+    assertThat(vanished(1000)).containsExactly("0");
+  }
+
+  /** Returns each partition's last record of each key, once the deletes have expired. */
+  private List<Row> compactedAfter(Row record) {
+    Map<List<Integer>, Row> last = new HashMap<>();
+    Stream.concat(topic.stream(), Stream.of(record))
+        .forEach(row -> last.put(List.of(row.partition, row.key), row));
+    return last.values().stream().filter(row -> row.version != DELETE).toList();
   }
 
   @Test

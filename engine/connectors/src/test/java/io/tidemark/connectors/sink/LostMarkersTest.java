@@ -136,14 +136,7 @@ class LostMarkersTest extends SliceWriterFixture {
   @Test
   void whatRelease040HasSentIsWatchedFromTheFirstOpeningOn() throws Exception {
     KafkaSink sink = newSink("old");
-    opened(sink, "tidemark-any-0");
-    try (SinkBrokers brokers = new SinkBrokers(sink);
-        var old = inTransaction(kafka, "tidemark-old-0")) {
-      old.send(new ProducerRecord<>("old", new byte[1])).get();
-      String value = brokers.describeTarget().topicId() + " position";
-      old.send(ProgressTopic.record(sink, "tidemark-old-0", value)).get();
-      old.commitTransaction();
-    }
+    sendAsRelease040(sink, "tidemark-old-0");
     abortOneRecord(sink, "tidemark-old-1");
     assertThat(positionOf(sink, "tidemark-old-0")).contains("position");
     assertThat(positionOf(sink, "tidemark-old-0")).contains("position");
@@ -152,6 +145,43 @@ class LostMarkersTest extends SliceWriterFixture {
 
     assertThatThrownBy(() -> positionOf(sink, "tidemark-old-0"))
         .hasMessageContaining("have lost records");
+  }
+
+  /**
+   * A position of that release has no offsets. So the records that hang after its marker was lost
+   * are those of its last commit, or of a later part of that epoch which was aborted.
+   */
+  @Test
+  void aSuccessorWaitsAndSaysSoBehindASinkOfRelease040ThatIsGone() throws Exception {
+    KafkaSink committed = newSink("gone-committed");
+    KafkaSink aborted = newSink("gone-aborted");
+    sendAsRelease040(committed, "tidemark-gone-0");
+    sendAsRelease040(aborted, "tidemark-gone-1");
+    abortOneRecord(aborted, "tidemark-gone-1");
+    crashAndLoseLastMarker(committed, committed.topic, aborted.topic);
+
+    List<SliceWriter> successors =
+        Stream.of(committed, aborted)
+            .map(sink -> send(sink, "tidemark-after-" + sink.topic + "-0", 2, "sent"))
+            .toList();
+
+    TestTopic.await(() -> {
+      successors.forEach(writer -> settled(writer::verify));
+      return successors.stream().allMatch(writer -> writer.holdup().isPresent());
+    });
+    assertThat(successors.getFirst().holdup().orElseThrow()).contains("offset 0 in partition 0");
+    assertThat(successors.getLast().holdup().orElseThrow()).contains("offset 2 in partition 0");
+  }
+
+  private static void sendAsRelease040(KafkaSink sink, String slice) throws Exception {
+    opened(sink, "tidemark-any-0");
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        var old = inTransaction(kafka, slice)) {
+      old.send(new ProducerRecord<>(sink.topic, new byte[1])).get();
+      String value = brokers.describeTarget().topicId() + " position";
+      old.send(ProgressTopic.record(sink, slice, value)).get();
+      old.commitTransaction();
+    }
   }
 
   /** The cases share one crash, and wait side by side. */
