@@ -67,7 +67,10 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
           Statement.AlterView _ -> {
         // They touch only their targets, and what differs between the catalogs.
       }
-      case Statement.FinalizeUpgrade _, Statement.ResetTime _, Statement.Steps _ -> {
+      case Statement.AcceptAllState _,
+          Statement.FinalizeUpgrade _,
+          Statement.ResetTime _,
+          Statement.Steps _ -> {
         // No transaction with writes has one as a step.
       }
     }

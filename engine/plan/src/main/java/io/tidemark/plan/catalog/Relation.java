@@ -465,7 +465,11 @@ public sealed interface Relation {
       List<Defect> defects)
       implements Derived, RelationPlainViewBuilder.With {
     public PlainView(
-        RelationId id, RelationHeader header, List<Column> columns, Definition definition, boolean building) {
+        RelationId id,
+        RelationHeader header,
+        List<Column> columns,
+        Definition definition,
+        boolean building) {
       this(id, header, columns, definition, building, List.of());
     }
 
@@ -508,7 +512,13 @@ public sealed interface Relation {
       List<Defect> defects)
       implements Derived, RelationSqlFunctionBuilder.With {
 
-    public SqlFunction(RelationId id, RelationHeader header, List<Column> columns, SqlType result, Definition definition, boolean building) {
+    public SqlFunction(
+        RelationId id,
+        RelationHeader header,
+        List<Column> columns,
+        SqlType result,
+        Definition definition,
+        boolean building) {
       this(id, header, columns, result, definition, building, List.of());
     }
 

@@ -88,6 +88,7 @@ public sealed interface Statement {
             PauseSource _,
             AlterSink _,
             AcceptState _,
+            AcceptAllState _,
             AlterView _,
             ChangeBackup _,
             FinalizeUpgrade _,

@@ -171,7 +171,7 @@ public final class SystemRelations {
   public static final Relation.Virtual MARKS =
       new Relation.Virtual(
           new RelationId(47),
-          "tidemark.marks",
+          RelationHeader.inTidemark("marks"),
           List.of(
               new Column("name", SqlType.TEXT),
               new Column("kind", SqlType.TEXT),
