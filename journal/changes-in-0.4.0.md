@@ -60,7 +60,7 @@ These need no action. [The upgrade guide](../releases/upgrading-from-0.3.0.md) h
 - A worker's folder of 0.1.0 no longer mixes its rows into another cluster with its id, and a coordinator's no longer takes one over (L21). A cluster that 0.1.0 created [compares its replicas](../releases/older-sources.md#clusters-that-010-created) as it leaves 0.1.0 or 0.2.0, so start all its workers.
 - `cluster restart` and `cluster up` refuse beside nodes of an earlier release, before they stop or start one.
 - A failure during a node's warm-up is logged, and no longer ends the node.
-- State that 0.1.0 or 0.2.0 may have spoiled is no longer served (Q41, V15, V17). Nor is a view of 0.1.0 once it fails to take back [a costly row](../releases/old-state.md#rows-that-now-cost-too-much).
+- State that 0.1.0 or 0.2.0 may have spoiled is no longer served (Q41, V15, V17). Nor is a view of 0.1.0 once it fails to take back [a costly row](../releases/old-state.md#what-is-marked).
 - A query string or pipeline no longer loses an update (F1), or commits its first half (Q14).
 - `COPY` refuses files that it used to load as fewer rows (F8).
 - A disk that another program has filled goes on committing, and `DROP` frees space on it (B35, most of H26). For that, a data folder has a new file, [`headroom`](../docs/troubleshooting.md#a-disk-is-filling-up), which can be somewhat larger than the users' tables.

@@ -28,6 +28,7 @@ def check(rig):
     kafka.send("sales", None, framed(1, SALE, {"cents": 7}))
     sql.read("SELECT wait_for_offset('sales', 0, 0)")
     sql = cluster.switch_to().up(*options).session()
+    sql.query("ALTER CLUSTER ACCEPT STATE")
     sql.read("ALTER SOURCE sales SET (aliases = 'cents = amount')")
     time.sleep(8)
     try:

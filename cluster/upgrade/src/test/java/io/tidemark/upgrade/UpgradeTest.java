@@ -6,6 +6,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.StateFormat;
@@ -74,6 +75,28 @@ class UpgradeTest {
     new Proposer(state, state::apply).begin(Optional.empty(), new Upgrade());
 
     assertThat(OldCluster.spoiledIn(state.history().newestCatalog())).isEmpty();
+  }
+
+  @Test
+  void aSinkKeepsItsMarkThroughAReplacementOfItsInput() {
+    Catalog catalog =
+        cluster
+            .under(4)
+            .run("CREATE SINK out FROM v WITH ($TOPIC, format = 'json', envelope = 'debezium')")
+            .backup()
+            .catalog();
+    Relation sink = catalog.find("out").orElseThrow();
+    Catalog marked = catalog.updating(sink.withDefects(List.of(new Defect("it lost", 0, null))));
+
+    Catalog replaced =
+        OldCluster.after(
+            "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT sum(x::numeric) + 1 AS sum FROM items",
+            marked);
+
+    assertThat(replaced.find("out").orElseThrow().id()).isNotEqualTo(sink.id());
+    assertThat(OldCluster.spoiledIn(replaced)).containsExactly("out");
+    assertThat(OldCluster.spoiledIn(OldCluster.after("ALTER SINK out ACCEPT STATE", replaced)))
+        .isEmpty();
   }
 
   @Test

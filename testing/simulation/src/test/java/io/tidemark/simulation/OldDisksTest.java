@@ -56,7 +56,7 @@ class OldDisksTest {
   @ParameterizedTest
   @CsvSource({"1, false", "1, true", "3, false", "3, true"})
   void copiesOfAllDisksAreServedAsTheClusterThatStoppedThere(int nodes, boolean wentOn) {
-    Payments cluster = new Payments(Shape.small(nodes));
+    Payments cluster = new Payments(Shape.small(nodes).withCoordinators(nodes));
     int[] all = IntStream.range(0, nodes).toArray();
     assertThat(cluster.pay(0, 1)).isTrue();
     cluster.kill(all);

@@ -3,6 +3,7 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedDisk;
+import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.Disk;
 import io.tidemark.simulation.SimulatedCluster.Shape;
@@ -130,13 +131,14 @@ class StrayFoldersTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 200})
   void replicasThatAllAgreeAndFitTheLogAreServedWhoeverWroteThem(int firstIdUnderTheLog) {
-    Payments cluster = stoppedWithIdsFrom(firstIdUnderTheLog, Shape.small(7));
-    Payments writer = stoppedWithIdsFrom(200, Shape.small(7));
-    IntStream.range(3, 7).forEach(node -> cluster.disk(node).restore(writer.disk(node).copy()));
+    Shape apart = new Shape(6, 6, WorkerGroups.GROUPED_FROM, 2);
+    Payments cluster = stoppedWithIdsFrom(firstIdUnderTheLog, apart);
+    Payments writer = stoppedWithIdsFrom(200, apart);
+    IntStream.range(3, 6).forEach(node -> cluster.disk(node).restore(writer.disk(node).copy()));
 
-    cluster.start(6, 5, 4, 3, 2, 1, 0);
+    cluster.start(5, 4, 3, 2, 1, 0);
 
-    assertThat(cluster.count(3)).contains(ROWS);
+    assertThat(cluster.count(0)).contains(ROWS);
     assertThat(cluster.query("SELECT min(id) FROM payments")).containsExactly("200");
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationStates;
 import io.tidemark.plan.catalog.Sink;
@@ -332,7 +333,11 @@ public final class SinkSupervisor {
       word = "paused";
     } else if (error == null && input != RelationState.LIVE) {
       word = "waiting";
-      error = "its input is " + input.label();
+      Relation view = catalog.get(progress.version());
+      error =
+          view.defects().isEmpty()
+              ? "its input is " + input.label()
+              : Defect.refusalOf(view).getMessage();
     }
     return new SinkReport(sink.name(), word, sentEpoch(progress), backlogBytes(progress), error);
   }

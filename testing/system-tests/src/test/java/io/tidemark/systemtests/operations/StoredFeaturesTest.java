@@ -38,6 +38,17 @@ class StoredFeaturesTest {
             : "accept sums\n";
     try (LocalCluster cluster = StoredArchives.start(archive, dir);
         KafkaBroker kafka = StoredArchives.startKafka(dir)) {
+      if (accept.contains("stock_out")) {
+        new StoredScript(cluster, kafka, dir)
+            .run(
+                """
+                sql ALTER SINK stock_out SET (brokers = '$BROKERS')
+                sql ALTER SINK stock_out RESUME
+                await SELECT state, error LIKE '%run ALTER SINK "stock_out" ACCEPT STATE%' FROM tidemark.sinks
+                = waiting | t
+                sql ALTER SINK stock_out PAUSE
+                """);
+      }
       new StoredScript(cluster, kafka, dir)
           .run(accept + resource("features-sink.checks") + resource("features.checks"));
       cluster.down();
