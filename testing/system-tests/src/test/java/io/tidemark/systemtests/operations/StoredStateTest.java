@@ -180,6 +180,8 @@ class StoredStateTest {
               SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("42501"));
     }
 
+    // Two of the later records change their keys' partition.
+    run(sql, "ALTER SOURCE items SET (key_order = 'record_time')");
     for (String source : List.of("events", "items")) {
       run(sql, "ALTER SOURCE %s SET (brokers = '%s')".formatted(source, kafka.address()));
       run(sql, "ALTER SOURCE %s RESUME".formatted(source));
