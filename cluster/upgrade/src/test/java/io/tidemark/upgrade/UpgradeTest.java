@@ -82,7 +82,8 @@ class UpgradeTest {
     Catalog catalog =
         cluster
             .under(4)
-            .run("CREATE SINK out FROM v WITH ($TOPIC, format = 'json', envelope = 'upsert', key = 'sum')")
+            .run(
+                "CREATE SINK out FROM v WITH ($TOPIC, format = 'json', envelope = 'upsert', key = 'sum')")
             .backup()
             .catalog();
     Relation sink = catalog.find("out").orElseThrow();
