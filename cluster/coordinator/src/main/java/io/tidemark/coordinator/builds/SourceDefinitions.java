@@ -37,7 +37,7 @@ final class SourceDefinitions {
               + "|start_at|on_error|on_truncate|on_default_value|on_null_array|rejected_offsets"
               + "|unknown_schema|message|decimal_handling_mode"
               // These only let a source go on where it would otherwise stop.
-              + "|key_order|missing_offsets"
+              + "|key_order|missing_offsets|on_flattened"
               // This says which types the columns had.
               + "|former_lengths");
 
@@ -137,18 +137,21 @@ final class SourceDefinitions {
   private @Nullable String cause(Column before, Column after) {
     String name = before.name();
     for (ReadingOption option : ReadingOption.values()) {
-      boolean tookOnlyTexts =
-          !option.differFor(before, option.valueIn(old.source().options()), ReadingOption.UNSET)
-              && ReadingChanges.isHarmless(option, before, old.source(), old.progress().notes());
+      Map<String, String> oldOptions = old.source().options();
+      Map<String, String> freshOptions = fresh.source().options();
+      boolean readsAlike =
+          option.confirmsUnset(option.valueIn(freshOptions), oldOptions)
+              || option.confirmsUnset(option.valueIn(oldOptions), freshOptions)
+              || (!option.differFor(before, option.valueIn(oldOptions), ReadingOption.UNSET)
+                  && ReadingChanges.isHarmless(
+                      option, before, old.source(), old.progress().notes()));
       if (hasChanged(option, before, old)
           || hasChanged(option, after, fresh)
-          || (!tookOnlyTexts
+          || (!readsAlike
               && Stream.of(before, after)
                   .allMatch(column ->
                       option.differFor(
-                          column,
-                          option.valueIn(old.source().options()),
-                          option.valueIn(fresh.source().options()))))) {
+                          column, option.valueIn(oldOptions), option.valueIn(freshOptions))))) {
         return option.option();
       }
     }

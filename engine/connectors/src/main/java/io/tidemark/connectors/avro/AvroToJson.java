@@ -89,7 +89,7 @@ public final class AvroToJson extends JsonTexts {
   public @Nullable String doubtedDefault() {
     return fieldWithDefault == null || keepsNulls
         ? null
-        : DecodingRules.whyDefaultIsAmbiguous(fieldWithDefault);
+        : rules.whyDefaultIsAmbiguous(fieldWithDefault);
   }
 
   public SchemaDoubts doubtsAbout(Schema value) {
@@ -121,7 +121,7 @@ public final class AvroToJson extends JsonTexts {
     beginValue(end - start);
     ByteBuffer in = ByteBuffer.wrap(bytes, start, end - start).order(ByteOrder.LITTLE_ENDIAN);
     try {
-      write(schema, in, 0, whole == null ? Kind.UNKNOWN : RecordFields.kindOf(whole), role);
+      write(schema, in, 0, whole == null ? Kind.UNKNOWN : DecodingRules.kindOf(whole), role);
       check(!in.hasRemaining(), "bytes follow its end");
       json.flush();
     } catch (BufferUnderflowException
@@ -295,10 +295,6 @@ public final class AvroToJson extends JsonTexts {
         json.writeRawValue(document.strip().equals("null") ? JSON_NULL : document);
         return;
       }
-    } else if (column == Kind.BYTEA
-        && rules.rejectsAmbiguous()
-        && rules.binaryText().isAmbiguous(new String(bytes, start, length, UTF_8))) {
-      ambiguity = BinaryText.WHY_AMBIGUOUS;
     }
     json.writeUTF8String(bytes, start, length);
   }

@@ -81,11 +81,6 @@ final class RecordFields {
     matcher = new FieldMatcher(columns, rules);
   }
 
-  /** An array's elements are spelled as a column of their type would be. */
-  static Kind kindOf(SqlType column) {
-    return requireNonNullElse(column.element(), column).kind();
-  }
-
   List<Field> of(Schema record, Role role) {
     if (known.size() > SchemaLookups.MAX_SCHEMAS) {
       known.clear();
@@ -182,7 +177,7 @@ final class RecordFields {
     ByteBuffer ambiguous = null;
     if (column != null) {
       boolean isArray = branches.stream().anyMatch(each -> each.getType() == Schema.Type.ARRAY);
-      kind = kindOf(rules.spellingFor(column, feeds(role, column), isArray));
+      kind = DecodingRules.kindOf(rules.spellingFor(column, feeds(role, column), isArray));
       if (role == Role.KEY || rules.keyColumns().contains(column.name())) {
         kind =
             branches.stream().anyMatch(each -> each.getType() == Schema.Type.FLOAT)
@@ -239,7 +234,28 @@ final class RecordFields {
                   connectsType(element),
                   requireNonNullElse(element.getProp("connect.name"), "")));
     }
-    return new SchemaDoubts(row.stream().anyMatch(field -> field.ambiguous() != null), arrays);
+    return new SchemaDoubts(
+        row.stream().anyMatch(field -> field.ambiguous() != null),
+        row.stream().anyMatch(this::hasDoubtedStrings),
+        row.stream().anyMatch(field -> field.name().getValue().startsWith("__")),
+        arrays);
+  }
+
+  private boolean hasDoubtedStrings(Field field) {
+    Column column = columnOf(field.name().getValue(), Role.ROW);
+    return column != null
+        && rules.doubtsStringsFor(column)
+        && hasPlainStrings(field.schema(), column.type());
+  }
+
+  private static boolean hasPlainStrings(Schema schema, SqlType column) {
+    SqlType element = column.element();
+    return switch (schema.getType()) {
+      case STRING, ENUM -> !(LogicalType.of(schema) instanceof LogicalType.JsonText);
+      case UNION -> schema.getTypes().stream().anyMatch(each -> hasPlainStrings(each, column));
+      case ARRAY -> element != null && hasPlainStrings(schema.getElementType(), element);
+      default -> false;
+    };
   }
 
   private List<Field> fieldsOfRow(Schema schema) {

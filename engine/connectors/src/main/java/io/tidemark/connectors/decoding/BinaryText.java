@@ -28,14 +28,9 @@ public enum BinaryText {
   /** What Debezium sends for a large value that an update has left as it was. */
   public static final String PLACEHOLDER = "__debezium_unavailable_value";
 
-  public static final String WHY_AMBIGUOUS =
-      "a string for a bytea may be base64, hexadecimal or the bytes themselves: give the source"
-          + " binary_handling_mode = 'base64', 'hex' or 'text', or 'bytes' for Debezium's default";
-
   private static final Pattern HEX_DIGITS = Pattern.compile("[0-9a-f]+|[0-9A-F]+");
   private static final Pattern BASE64_DIGITS =
       Pattern.compile("([A-Za-z0-9+/]+|[A-Za-z0-9_-]+)={0,2}");
-  private static final Pattern PREFIXED_HEX = Pattern.compile("0x\\p{XDigit}+");
 
   /** As many libraries write bytes, alone or in the object of a Node.js buffer. */
   private static final Pattern NUMBERS =
@@ -79,19 +74,15 @@ public enum BinaryText {
     }
   }
 
-  /** Returns whether a string is ambiguous, given that its schema could have said "bytes". */
-  public boolean isAmbiguous(String text) {
-    return this == UNKNOWN
-        && (isHex(text) || isPrefixedHex(text) || isBase64(text))
-        && !text.equals(PLACEHOLDER);
+  /** Returns whether some mode reads a string as other bytes than its own. */
+  public static boolean mayBeEncoded(String text) {
+    return !text.isEmpty()
+        && !text.equals(PLACEHOLDER)
+        && (HEX.tryToDecode(text) != null || BASE64.tryToDecode(text) != null);
   }
 
   public static boolean isHex(String text) {
     return text.length() % 2 == 0 && HEX_DIGITS.matcher(text).matches();
-  }
-
-  private static boolean isPrefixedHex(String text) {
-    return PREFIXED_HEX.matcher(text).matches();
   }
 
   private static boolean isBase64(String text) {
@@ -100,33 +91,39 @@ public enum BinaryText {
     return (rest == 0 || mayLackPadding) && BASE64_DIGITS.matcher(text).matches();
   }
 
-  /** Throws if a value with no schema is ambiguous, and more likely encoded than not. */
-  public void checkIsNotEncoded(String text) {
+  /** Throws if a value is a list of numbers, which no mode reads as such. */
+  public void checkIsNoList(String text) {
     if (this == UNKNOWN && NUMBERS.matcher(text).matches()) {
       throw new SqlException(
           SqlState.INVALID_TEXT_REPRESENTATION,
           "a bytea does not read a list of numbers: declare the column as jsonb, or keep the"
               + " list's text with binary_handling_mode = 'text'");
-    } else if (isAmbiguous(text)
-        && (text.endsWith("=")
-            || isPrefixedHex(text)
-            || text.length() >= (isHex(text) ? TELLING_HEX_CHARS : TELLING_BASE64_CHARS))) {
-      throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, WHY_AMBIGUOUS);
     }
   }
 
   /** Returns a string's bytes, or null if it is to be read as PostgreSQL would. */
   public byte @Nullable [] decode(String text) {
+    byte[] bytes = tryToDecode(text);
+    if (bytes == null && this != UNKNOWN && this != TEXT) {
+      throw new SqlException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "the string is not encoded as the option binary_handling_mode says");
+    }
+    return bytes;
+  }
+
+  private byte @Nullable [] tryToDecode(String text) {
     try {
       return switch (this) {
         case UNKNOWN, TEXT -> null;
         case HEX -> HexFormat.of().parseHex(text, text.startsWith("0x") ? 2 : 0, text.length());
-        case BYTES, BASE64 -> Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
+        case BYTES, BASE64 ->
+            Base64.getDecoder()
+                .decode(
+                    text.replace('-', '+').replace('_', '/').replace("\r", "").replace("\n", ""));
       };
     } catch (IllegalArgumentException _) {
-      throw new SqlException(
-          SqlState.INVALID_TEXT_REPRESENTATION,
-          "the string is not encoded as the option binary_handling_mode says");
+      return null;
     }
   }
 }

@@ -21,9 +21,7 @@ public enum OnDoubt {
     return "may have lost a value: " + doubt;
   }
 
-  static OnDoubt of(String option, SourceOptions options, OnDoubt byDefault) {
-    return options.optionalText(option).isEmpty()
-        ? byDefault
-        : valueOf(options.choice(option, "stop", "reject", "accept").toUpperCase(Locale.ROOT));
+  static OnDoubt of(String option, SourceOptions options) {
+    return valueOf(options.choice(option, "stop", "reject", "accept").toUpperCase(Locale.ROOT));
   }
 }

@@ -26,6 +26,10 @@ public final class ChangeEvents {
   private boolean typed;
   private boolean updates;
   private boolean isDocument;
+
+  /** The kind of database that the event names, or JSON's null. */
+  private JsonValue connector = JsonValue.NULL;
+
   private @Nullable String ambiguity;
   private @Nullable String doubtedDefault;
   private @Nullable ArrayFields wrappersArrays;
@@ -54,13 +58,12 @@ public final class ChangeEvents {
 
   /** Returns why the source must stop before an event, or else null. */
   public @Nullable String reasonToStop(byte[] bytes, int from, int end, Context context) {
-    boolean stopsAtDefault = rules.onDefault() == OnDoubt.STOP;
-    boolean stopsAtNull = rules.onNullArray() == OnDoubt.STOP;
-    boolean mayStop =
-        mayStopAtNull(context.arrays)
-            || ((stopsAtDefault || stopsAtNull) && ConnectJson.mayWrap(bytes, from, end))
-            || (stopsAtTruncate && mayTruncate(bytes, from, end));
-    if (!mayStop) {
+    ArrayFields inAvro = context.arrays;
+    boolean mayDoubt =
+        inAvro != null
+            ? mayStopAtNull(inAvro)
+            : rules.onDefault() != OnDoubt.ACCEPT || rules.onNullArray() == OnDoubt.STOP;
+    if (!mayDoubt && !(stopsAtTruncate && mayTruncate(bytes, from, end))) {
       return null;
     }
     try {
@@ -75,8 +78,8 @@ public final class ChangeEvents {
     }
   }
 
-  /** Returns whether a null may stop the source, in a row with these arrays or with no schema. */
-  public boolean mayStopAtNull(@Nullable ArrayFields inSchema) {
+  /** Returns whether a null may stop the source, in a row with these arrays. */
+  public boolean mayStopAtNull(ArrayFields inSchema) {
     return rules.onNullArray() == OnDoubt.STOP && arrays.mayOccur(inSchema);
   }
 
@@ -95,10 +98,29 @@ public final class ChangeEvents {
     if (rules.onDefault() == answer && doubtedDefault != null) {
       return doubtedDefault;
     }
-    return rules.onNullArray() == answer && (updates || context.changesKey) && !isDocument
-        ? arrays.doubtAbout(
-            before, after, context.arrays != null ? context.arrays : wrappersArrays, !updates)
+    // To reject these would be to reject all.
+    if (answer == OnDoubt.STOP
+        && rules.onDefault() != OnDoubt.ACCEPT
+        && !typed
+        && !connector.isNull()) {
+      return rules.whyDefaultsAreHidden();
+    }
+    return rules.onNullArray() == answer && mayBeOfPostgres()
+        ? arrays.doubtAbout(changeIn(context))
         : null;
+  }
+
+  private boolean mayBeOfPostgres() {
+    return !isDocument && (connector.isNull() || connector.text().equals(FlattenedEvents.POSTGRES));
+  }
+
+  private UnsentArrays.Change changeIn(Context context) {
+    return new UnsentArrays.Change(
+        before,
+        after,
+        context.arrays != null ? context.arrays : wrappersArrays,
+        updates || context.changesKey,
+        true);
   }
 
   /** Moves to an event, and returns whether it deletes its row. */
@@ -137,6 +159,10 @@ public final class ChangeEvents {
               : "the event is not a JSON object");
     }
     position = positionOf(members);
+    connector = JsonValue.NULL;
+    members
+        .field("source")
+        .forEachField((name, value) -> connector = name.equals("connector") ? value : connector);
     before = members.field("before");
     after = members.field("after");
     String op = members.field("op").text();
@@ -187,10 +213,8 @@ public final class ChangeEvents {
   }
 
   /** Returns the types for which a null in the new row may stand for a value. */
-  public UnsentValues unsentValues(boolean changesKey) {
-    return (updates || changesKey) && !isDocument
-        ? arrays.inUpdate(before, after)
-        : UnsentValues.NONE;
+  public UnsentValues unsentValues(Context context) {
+    return mayBeOfPostgres() ? arrays.leftOutBy(changeIn(context)) : UnsentValues.NONE;
   }
 
   public boolean isUpdate() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
@@ -109,10 +110,10 @@ final class ConnectJson {
 
   /** Returns why a default in the last result may stand for a NULL, or else null. */
   @Nullable String doubtedDefault() {
-    return fieldWithDefault == null ? null : DecodingRules.whyDefaultIsAmbiguous(fieldWithDefault);
+    return fieldWithDefault == null ? null : rules.whyDefaultIsAmbiguous(fieldWithDefault);
   }
 
-  /** Returns the arrays of the new row, by the schema of the last wrapper. */
+  /** Returns the arrays of the new row, by the last wrapper's schema if it had one. */
   @Nullable ArrayFields arrays() {
     return arrays;
   }
@@ -135,7 +136,7 @@ final class ConnectJson {
     Known schema = learn(wrapper.field("schema"));
     JsonValue payload = wrapper.field("payload");
     JsonValue plain = rewritten(payload, schema.plan);
-    arrays = schema.arrays;
+    arrays = schema.schema.isNull() ? null : schema.arrays;
     if (fieldWithDefault != null && schema.witnesses.anyIsNullIn(payload)) {
       fieldWithDefault = null;
     }
@@ -284,7 +285,6 @@ final class ConnectJson {
           case "bytes" -> named(Schema.Type.BYTES, name);
           case "string" ->
               switch (requireNonNullElse(column.element(), column).kind()) {
-                case BYTEA -> Schema.create(Schema.Type.STRING);
                 case JSON, JSONB ->
                     name.equals(AvroToJson.JSON_TYPE) ? named(Schema.Type.STRING, name) : null;
                 default -> null;
@@ -383,26 +383,35 @@ final class ConnectJson {
   private @Nullable Plan impliedPlan(String name, JsonValue field, Untyped row)
       throws UnreadableEvent {
     int column = names.find(name).column();
-    return column < 0 ? null : impliedPlan(columns.get(column).type(), field, row);
+    return column < 0
+        ? null
+        : impliedPlan(columns.get(column), columns.get(column).type(), field, row);
   }
 
-  private @Nullable Plan impliedPlan(SqlType type, JsonValue value, Untyped row)
+  private @Nullable Plan impliedPlan(Column column, SqlType type, JsonValue value, Untyped row)
       throws UnreadableEvent {
     SqlType elementType = type.element();
     if (elementType != null) {
       Plan[] element = {AS_IT_IS};
       value.forEachElement((_, item) ->
-          element[0] = requireNonNullElse(impliedPlan(elementType, item, row), element[0]));
+          element[0] = requireNonNullElse(impliedPlan(column, elementType, item, row), element[0]));
       return element[0].equals(AS_IT_IS) ? null : new Each(element[0]);
     }
     Schema schema =
         switch (type.kind()) {
           case DATE -> DAYS;
           case INTERVAL -> MICROS;
-          case BYTEA -> isBase64(value) ? BYTES : null;
+          case BYTEA -> isBase64(column, value) ? BYTES : null;
           case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> {
-            if (value.startsWith('"')) {
-              DecimalTexts.checkIsNoBase64(value.text(), row.decimalsAreText);
+            if (value.startsWith('"')
+                && DecimalTexts.isAmbiguous(value.text(), row.decimalsAreText)) {
+              Ambiguities listener = rules.ambiguities();
+              if (listener != null) {
+                listener.noteDecimal(column.name());
+              }
+              throw new UnreadableEvent(
+                  Wrappers.quoted(value.text())
+                      + " may be a decimal in base64, unless decimal_handling_mode = 'string'");
             }
             yield value.startsWith('{') ? SCALED : null;
           }
@@ -412,13 +421,15 @@ final class ConnectJson {
   }
 
   /** Debezium sends bytes in base64 unless it is told otherwise. Hexadecimal is base64 too. */
-  private boolean isBase64(JsonValue value) throws UnreadableEvent {
+  private boolean isBase64(Column column, JsonValue value) {
     // A sink writes PostgreSQL's form, which is never base64.
     if (rules.binaryText() != BinaryText.UNKNOWN
         || (rules.rejectsAmbiguous() && value.text().startsWith("\\x"))) {
       return false;
-    } else if (rules.rejectsAmbiguous() && BinaryText.isHex(value.text())) {
-      throw new UnreadableEvent(BinaryText.WHY_AMBIGUOUS);
+    }
+    Ambiguities listener = rules.ambiguities();
+    if (listener != null && rules.doubtsStringsFor(column) && BinaryText.isHex(value.text())) {
+      listener.noteBytes(column.name());
     }
     return true;
   }

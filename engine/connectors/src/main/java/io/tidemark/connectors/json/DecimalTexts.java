@@ -21,19 +21,18 @@ final class DecimalTexts {
     return text.length() % 4 == 0 && BASE64.matcher(text).matches();
   }
 
-  /** Some strings, such as "1200", are both a number and base64. Only the user knows which. */
-  static void checkIsNoBase64(String text, BooleanSupplier decimalsAreText) throws UnreadableEvent {
+  /**
+   * Returns whether a string is both a number and base64, as "1200" is, and nothing says which.
+   * Throws if it is only base64.
+   */
+  static boolean isAmbiguous(String text, BooleanSupplier decimalsAreText) throws UnreadableEvent {
     if (!mayBeBase64(text) || text.equalsIgnoreCase("Infinity")) {
-      return;
+      return false;
     } else if (!DIGITS.matcher(text).matches()) {
       throw new UnreadableEvent(
           "a decimal in base64 has its scale only in the schema: set Kafka Connect's"
               + " schemas.enable to true, or Debezium's decimal.handling.mode to string");
-    } else if (!decimalsAreText.getAsBoolean()) {
-      throw new UnreadableEvent(
-          Wrappers.quoted(text)
-              + " may be a decimal in base64: if Debezium's decimal.handling.mode is string,"
-              + " give the source decimal_handling_mode = 'string'");
     }
+    return !decimalsAreText.getAsBoolean();
   }
 }

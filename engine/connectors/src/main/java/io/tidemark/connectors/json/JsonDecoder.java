@@ -1,6 +1,7 @@
 package io.tidemark.connectors.json;
 
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
+import io.tidemark.connectors.decoding.JsonStrings;
 import io.tidemark.connectors.json.JsonValue.Envelope;
 import io.tidemark.plan.source.OtherFields;
 import io.tidemark.plan.source.WantedColumns;
@@ -115,6 +116,10 @@ public final class JsonDecoder {
     Map<Integer, PathTree> documents = PathTree.byColumn(columns, wanted);
     // A document that is not built would be taken for a missing one.
     documents.keySet().removeAll(defaults.keySet());
+    if (values.rules().jsonStrings() == JsonStrings.PARSE) {
+      // A shape follows no path into a string.
+      documents.clear();
+    }
     columnParsers =
         IntStream.range(0, types.length)
             .mapToObj(i -> i < columns.size() ? values.of(columns.get(i).name(), false) : values)
@@ -155,6 +160,11 @@ public final class JsonDecoder {
   /** Returns the members of the object that was scanned last, if it only wraps the row. */
   @Nullable Envelope wrapperIn(byte[] bytes, int from, int end) {
     return wrapped.wrapperIn(bytes, from, end, foundColumn());
+  }
+
+  /** Returns false if an event's first bytes show that it is not in Kafka Connect's wrapper. */
+  public static boolean mayBeWrapped(byte[] bytes, int from, int end) {
+    return ConnectJson.mayWrap(bytes, from, end);
   }
 
   /** Returns how many events in a row, from the first, have neither a header nor a wrapper. */

@@ -61,7 +61,7 @@ final class JsonValue {
 
     private void add(String name, JsonValue value) {
       count++;
-      if (NAMES.contains(name) || FlattenedUpdates.ADDED_FIELDS.contains(name)) {
+      if (NAMES.contains(name) || FlattenedEvents.ADDED_FIELDS.contains(name)) {
         fields.put(name, value);
       }
     }

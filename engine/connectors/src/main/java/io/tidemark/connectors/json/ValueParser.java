@@ -3,7 +3,10 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.decoding.Ambiguities;
+import io.tidemark.connectors.decoding.BinaryText;
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.JsonStrings;
 import io.tidemark.connectors.decoding.TimestampCounts;
 import io.tidemark.connectors.decoding.TimestampUnits;
 import io.tidemark.plan.source.ReadingOption;
@@ -41,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param knowsAnyEnvelope whether an event may be rejected for the columns in an unknown field
  * @param droppedLargeValue set once {@link #noteDefaultFor} has met one, by any decoder of a reader
  * @param readNumberAsDate set likewise; see {@link io.tidemark.plan.source.DecodingNotes}
+ * @param column the name of the column at hand
  * @param counts how the column at hand reads such a count, or null if the source does not say
  * @param isLenient whether the column at hand takes each value as it stands, as older releases did
  */
@@ -52,6 +56,7 @@ public record ValueParser(
     boolean knowsAnyEnvelope,
     AtomicBoolean droppedLargeValue,
     AtomicBoolean readNumberAsDate,
+    String column,
     @Nullable TimestampCounts counts,
     boolean isLenient) {
   public static final ValueParser DEFAULT = new ValueParser(null);
@@ -88,8 +93,15 @@ public record ValueParser(
         knowsAnyEnvelope,
         new AtomicBoolean(),
         new AtomicBoolean(),
+        "",
         null,
         false);
+  }
+
+  /** Returns a parser that reports the strings with two readings, and leaves no other trace. */
+  public ValueParser reportingTo(Ambiguities listener) {
+    return new ValueParser(
+        rules.withAmbiguities(listener), defaults, added, decimalsAreText, knowsAnyEnvelope);
   }
 
   /**
@@ -106,6 +118,7 @@ public record ValueParser(
         knowsAnyEnvelope,
         droppedLargeValue,
         readNumberAsDate,
+        column,
         rules.timestampUnits().countsOf(column),
         (wasCounted && !rules.rejectsAmbiguous()) || rules.isOldKey(column));
   }
@@ -215,10 +228,39 @@ public record ValueParser(
     byte[] bytes = rules.binaryText().decode(written);
     if (bytes != null) {
       ((BytesVector) into).add(bytes);
-    } else if (!isLenient && rules.rejectsAmbiguous()) {
-      rules.binaryText().checkIsNotEncoded(written);
+      return true;
     }
-    return bytes != null;
+    Ambiguities listener = rules.ambiguities();
+    if (listener != null
+        && !isLenient
+        && rules.binaryText() == BinaryText.UNKNOWN
+        && BinaryText.mayBeEncoded(written)) {
+      listener.noteBytes(column);
+    } else if (!isLenient && rules.rejectsAmbiguous()) {
+      rules.binaryText().checkIsNoList(written);
+    }
+    return false;
+  }
+
+  /** Tells a listener if a value is a string whose text is JSON. */
+  private void reportDocument(Ambiguities listener, byte[] text, int from, int length) {
+    if (isLenient
+        || rules.jsonStrings() != JsonStrings.UNKNOWN
+        || length == 0
+        || text[from] != '"') {
+      return;
+    }
+    try {
+      JsonParser.check(text, from, from + length);
+      byte[] inner = Json.of(text, from, from + length).text();
+      JsonParser.check(inner, 0, inner.length);
+      JsonValue document = new JsonValue(inner, 0, inner.length);
+      listener.noteDocument(
+          column,
+          !document.startsWith('{') && !document.startsWith('[') && !document.startsWith('"'));
+    } catch (SqlException _) {
+      // It can only be a string.
+    }
   }
 
   private void parseNested(SqlType type, byte[] text, int from, int length, Vector into) {
@@ -226,7 +268,11 @@ public record ValueParser(
     if (Arrays.equals(JSON_NULL, 0, JSON_NULL.length, text, from, from + length)) {
       TextFormat.parse(type, "null", into);
       return;
-    } else if (element == null && !rules.debezium()) {
+    } else if (element == null && rules.jsonStrings() != JsonStrings.PARSE) {
+      Ambiguities listener = rules.ambiguities();
+      if (listener != null) {
+        reportDocument(listener, text, from, length);
+      }
       TextFormat.parse(type, text, from, length, into);
       return;
     }

@@ -7,8 +7,8 @@ import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
-import io.tidemark.connectors.records.RecordDecoder;
 import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.source.EventOffset;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +41,7 @@ final class KafkaReader implements SourceReader {
   private final TopicLink link;
   private final AtomicBoolean closed = new AtomicBoolean();
   private final FetchBudget budget;
-  private final Supplier<RecordDecoder> decoders;
+  private final Decoders decoders;
   private final ErrorPolicy errors;
   private volatile long[] committedOffsets = {};
 
@@ -51,7 +50,7 @@ final class KafkaReader implements SourceReader {
 
   KafkaReader(
       TopicLink link,
-      Supplier<RecordDecoder> decoders,
+      Decoders decoders,
       ErrorPolicy errors,
       SourceFormat.Widths widths,
       FetchBudget budget,

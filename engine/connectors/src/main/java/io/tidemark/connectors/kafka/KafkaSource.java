@@ -10,7 +10,7 @@ import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.kafka.client.LinkThreads;
 import io.tidemark.connectors.kafka.client.TopicAddress;
 import io.tidemark.connectors.kafka.client.TopicLink;
-import io.tidemark.connectors.records.RecordDecoder;
+import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.UnfilledNotes;
@@ -26,7 +26,6 @@ import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
@@ -102,7 +101,7 @@ public record KafkaSource(
   @Override
   public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
     UnfilledNotes unfilled = format.unfilledNotes(wanted);
-    Supplier<RecordDecoder> decoders = format.decoders(wanted, unfilled, surroundings.clock());
+    Decoders decoders = format.decoders(wanted, unfilled, surroundings.clock());
     SourceReader reader =
         new KafkaReader(
             new TopicLink(address(), LinkThreads.Job.FETCH, surroundings),

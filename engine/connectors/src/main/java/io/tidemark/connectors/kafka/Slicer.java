@@ -6,17 +6,18 @@ import io.tidemark.connectors.kafka.batch.OpenBatch;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.kafka.batch.RecordRun;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.connectors.records.RecordDecoder;
 import io.tidemark.connectors.records.RowPositions;
 import io.tidemark.connectors.records.TrialDecoder;
+import io.tidemark.connectors.records.ValueProbe;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.RejectedOffsets.Verdict;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -81,6 +82,7 @@ public final class Slicer {
   private final FetchBudget budget;
   private final RecordDecoder decoder;
   private final TrialDecoder trial;
+  private final @Nullable ValueProbe probe;
   private final ErrorPolicy errors;
   private final byte[] window = new byte[WINDOW_BYTES];
   private final RecordCursor record = new RecordCursor();
@@ -100,11 +102,12 @@ public final class Slicer {
   /** The part of those that the record at the window's start has. */
   private long grantedToFirst;
 
-  public Slicer(FetchBudget budget, Supplier<RecordDecoder> decoders, ErrorPolicy errors) {
+  public Slicer(FetchBudget budget, Decoders decoders, ErrorPolicy errors) {
     this.budget = budget;
     this.errors = errors;
     decoder = decoders.get();
     trial = new TrialDecoder(decoders);
+    probe = decoders.probe();
   }
 
   public RecordDecoder decoder() {
@@ -282,6 +285,11 @@ public final class Slicer {
       alike++;
     }
     run.size = alike;
+    if (probe != null
+        && !probe.clears(partition, window, record.at, run, verdict == Verdict.ACCEPTED)) {
+      alike = 0;
+      run.size = 0;
+    }
     if (stopsAtErrors()) {
       alike = trial.countReadable(partition, window, run);
       run.size = alike;
@@ -304,7 +312,25 @@ public final class Slicer {
     return verdict == Verdict.REJECTED
         || (decoder.isReadyFor(record)
             && hasRoom()
-            && (verdict == Verdict.ACCEPTED || mayPass(order)));
+            && (verdict == Verdict.ACCEPTED || mayPass(order))
+            && hasOneReading(order, verdict == Verdict.ACCEPTED));
+  }
+
+  /** Even a counted record can have a string with two readings, for a column that came later. */
+  private boolean hasOneReading(Order order, boolean wasCounted) throws UnreadableLog {
+    int partition = order.partition().index;
+    if (probe == null
+        || !probe.suspects(record, decoder, wasCounted)
+        || (!wasCounted && errors.names(partition, record.offset))) {
+      return true;
+    } else if (!probe.isReadyFor(record)) {
+      return false;
+    }
+    String reason = probe.reasonToStop(partition, record, wasCounted);
+    if (reason != null) {
+      stopIfNext(order, reason);
+    }
+    return reason == null;
   }
 
   /** Weighs the record at hand. One that its decoder makes large needs a slice and a grant. */

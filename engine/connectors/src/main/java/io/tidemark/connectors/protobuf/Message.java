@@ -3,6 +3,7 @@ package io.tidemark.connectors.protobuf;
 import io.tidemark.connectors.registry.Framed;
 import io.tidemark.connectors.registry.UnreadableRecord;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,11 @@ public final class Message {
 
   public String typeName() {
     return type.name;
+  }
+
+  /** Returns whether its type has a field named as those are that Debezium adds to a row. */
+  public boolean hasAddedFields() {
+    return Arrays.stream(type.fields).anyMatch(field -> field.name().startsWith("__"));
   }
 
   /** Returns whether {@link MessageRows#addedAll} takes messages of its type. */

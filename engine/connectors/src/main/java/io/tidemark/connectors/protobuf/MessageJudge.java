@@ -2,6 +2,7 @@ package io.tidemark.connectors.protobuf;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.ValueParser;
 import io.tidemark.connectors.protobuf.MessageType.Field;
@@ -34,9 +35,13 @@ public final class MessageJudge {
    *
    * @param problem why none is a row, or null
    * @param holders by field, why one that has it is only an envelope
+   * @param hasDoubtedStrings whether a column's field may be a string with two readings
    */
   record Verdict(
-      @Nullable String reasonToStop, @Nullable String problem, Map<Integer, String> holders) {
+      @Nullable String reasonToStop,
+      @Nullable String problem,
+      Map<Integer, String> holders,
+      boolean hasDoubtedStrings) {
     boolean passesAll() {
       return reasonToStop == null && problem == null && holders.isEmpty();
     }
@@ -52,6 +57,7 @@ public final class MessageJudge {
   }
 
   private final ColumnFields columnFields;
+  private final DecodingRules rules;
   private final JsonDecoder json;
   private final LateRenames renames;
   private final Map<MessageType, Verdict> verdicts = new WeakHashMap<>();
@@ -64,6 +70,7 @@ public final class MessageJudge {
       ColumnAliases aliases,
       LateRenames renames) {
     this.renames = renames;
+    rules = parser.rules();
     columnFields = new ColumnFields(columns, parser.rules(), aliases);
     json = new JsonDecoder(columns, new BitSet(), primaryKey, parser);
   }
@@ -73,9 +80,13 @@ public final class MessageJudge {
     return on(value.type).reasonToStop;
   }
 
-  /** Returns whether every message of a value's type is a row. */
+  /** Returns whether every message of a value's type is a row, and needs no second look. */
   public boolean passesAllLike(Message value) {
-    return on(value.type).passesAll();
+    return on(value.type).passesAll() && !hasDoubtedStrings(value);
+  }
+
+  public boolean hasDoubtedStrings(Message value) {
+    return on(value.type).hasDoubtedStrings;
   }
 
   /** Returns why a value, which has been written as the last of some texts, is no row, or null. */
@@ -101,8 +112,12 @@ public final class MessageJudge {
     BitSet others = new BitSet();
     others.set(0, type.fields.length);
     ObjectNode specimen = NODES.objectNode();
+    boolean hasDoubtedStrings = false;
     for (int column = 0; column < indexes.length; column++) {
       if (indexes[column] >= 0) {
+        hasDoubtedStrings |=
+            isString(type.fields[indexes[column]])
+                && rules.doubtsStringsFor(columnFields.columns.get(column));
         others.clear(indexes[column]);
         specimen.putNull(columnFields.columns.get(column).name());
       }
@@ -121,7 +136,15 @@ public final class MessageJudge {
     return new Verdict(
         renames.reasonToStop(Arrays.stream(type.fields).map(Field::history).toList()),
         whyNoRow(specimen),
-        holders);
+        holders,
+        hasDoubtedStrings);
+  }
+
+  private static boolean isString(Field field) {
+    MessageType message = field.message();
+    return message != null && message.wellKnown == WellKnown.WRAPPER
+        ? isString(message.fields[0])
+        : field.type() == FieldType.STRING;
   }
 
   private @Nullable String whyNoRow(JsonNode specimen) {

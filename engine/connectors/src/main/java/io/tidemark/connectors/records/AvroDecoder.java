@@ -57,12 +57,22 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
       // Avro writes a truncate's operation as its doubled length and a letter.
       boolean mayStop =
           (onDefault == OnDoubt.STOP && doubts.hasDefaults())
-              || json.mayStopAtNull(doubts.arrays())
+              || json.mayStopAtChange(record, doubts.arrays(), doubts.hasAddedFields())
               || (stopsAtTruncate && record.valueHas(2, 't'));
       return mayStop ? readReasonToStop(record) : null;
     } catch (UnreadableRecord | IllegalArgumentException _) {
       // It is rejected when it is added, as is one whose schema has clashing aliases.
       return null;
+    }
+  }
+
+  @Override
+  public boolean hasDoubtedStrings(RecordCursor record) {
+    Framed value = valueOf(record);
+    try {
+      return value != null && text.doubtsAbout(schemas.of(value).root()).hasDoubtedStrings();
+    } catch (UnreadableRecord | IllegalArgumentException _) {
+      return false;
     }
   }
 

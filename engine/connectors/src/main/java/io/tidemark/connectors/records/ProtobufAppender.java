@@ -79,6 +79,15 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   }
 
   @Override
+  public boolean hasDoubtedStrings(RecordCursor record) {
+    try {
+      return !isLikeLast(record) && judge.hasDoubtedStrings(messageOf(record));
+    } catch (UnreadableRecord _) {
+      return false;
+    }
+  }
+
+  @Override
   public Optional<String> obstacle() {
     return schemas.obstacle();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.records;
 
+import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.protobuf.Message;
 import io.tidemark.connectors.protobuf.MessageJudge;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites Protobuf records as JSON. */
 final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
+  /** A repeated field is never null. */
+  private static final ArrayFields NO_ARRAYS = new ArrayFields();
+
   private final ProtobufToJson text;
   private final MessageJudge judge;
   private final @Nullable String messageName;
@@ -28,6 +32,7 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
       RecordDecoder json) {
     super(schemas, text, framedKeys, keyType, json);
     this.text = text;
+    rewritten.arrays = NO_ARRAYS;
     this.judge = judge;
     this.messageName = messageName;
   }
@@ -39,13 +44,36 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
 
   @Override
   public @Nullable String reasonToStop(RecordCursor record) {
+    Message message = messageOf(record);
+    String reason = message == null ? null : judge.reasonToStop(message);
+    if (message == null
+        || reason != null
+        || !json.mayStopAtChange(record, NO_ARRAYS, message.hasAddedFields())) {
+      return reason;
+    }
+    try {
+      rewritten.valueStart = text.size();
+      rewritten.valueLength = rewriteValue(record);
+      return json.reasonToStop(standIn(record));
+    } catch (UnreadableRecord _) {
+      return null;
+    } finally {
+      text.clear();
+    }
+  }
+
+  @Override
+  public boolean hasDoubtedStrings(RecordCursor record) {
+    Message message = messageOf(record);
+    return message != null && judge.hasDoubtedStrings(message);
+  }
+
+  /** Returns null if the record has no value, or is rejected when it is added. */
+  private @Nullable Message messageOf(RecordCursor record) {
     Framed value = valueOf(record);
     try {
-      return value == null
-          ? null
-          : judge.reasonToStop(Message.of(schemas.of(value), record.bytes, value, messageName));
+      return value == null ? null : Message.of(schemas.of(value), record.bytes, value, messageName);
     } catch (UnreadableRecord _) {
-      // It is rejected when it is added.
       return null;
     }
   }

@@ -152,8 +152,13 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public boolean mayStopAtNull(ArrayFields arrays) {
-    return fields.mayStopAtNull(arrays);
+  public boolean mayStopAtChange(RecordCursor record, ArrayFields arrays, boolean hasAddedFields) {
+    return fields.mayStopAtChange(record, arrays, hasAddedFields);
+  }
+
+  @Override
+  public boolean hasDoubtedStrings(RecordCursor record) {
+    return fields.hasDoubtedStrings(record);
   }
 
   @Override

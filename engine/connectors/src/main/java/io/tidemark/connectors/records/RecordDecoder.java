@@ -32,8 +32,18 @@ public interface RecordDecoder {
     return null;
   }
 
-  /** Returns whether a null may stop the source, in a row whose schema has these arrays. */
-  default boolean mayStopAtNull(ArrayFields arrays) {
+  /**
+   * Returns whether a record of a binary format may have a {@link #reasonToStop} once it is JSON.
+   *
+   * @param arrays those of its schema
+   * @param hasAddedFields whether that has fields named as those are that Debezium adds to a row
+   */
+  default boolean mayStopAtChange(RecordCursor record, ArrayFields arrays, boolean hasAddedFields) {
+    return false;
+  }
+
+  /** Returns whether a record's schema has strings that a {@link ValueProbe} must look at. */
+  default boolean hasDoubtedStrings(RecordCursor record) {
     return false;
   }
 

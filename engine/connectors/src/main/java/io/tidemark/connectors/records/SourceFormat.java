@@ -45,11 +45,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How a source's records become rows. */
@@ -145,7 +147,7 @@ public final class SourceFormat {
             .skip(columns.size() - source.addedValues().size())
             .map(Column::name)
             .collect(Collectors.toSet());
-    int keyVersion = Integer.parseInt(options.choice("key_version", "1", "2", "3", "4", "5"));
+    int keyVersion = Integer.parseInt(options.choice("key_version", "1", "2", "3", "4", "5", "6"));
     knowsAllRenames = keyVersion >= 5;
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
@@ -223,21 +225,53 @@ public final class SourceFormat {
   }
 
   public UnfilledNotes unfilledNotes(WantedColumns wanted) {
-    return new UnfilledNotes(
-        IntStream.concat(
-                filledFor(wanted).stream(),
-                wanted.paths().stream().mapToInt(WantedColumns.Path::column))
-            .filter(column -> column < columns.size())
-            .mapToObj(column -> columns.get(column).name())
-            .collect(Collectors.toSet()));
+    return new UnfilledNotes(namesOf(wanted));
   }
 
-  /** Returns what makes the decoders of one reader. They share the schemas that it has fetched. */
-  public Supplier<RecordDecoder> decoders(
-      WantedColumns wanted, UnfilledNotes unfilled, Clock clock) {
+  private Set<String> namesOf(WantedColumns wanted) {
+    return IntStream.concat(
+            filledFor(wanted).stream(),
+            wanted.paths().stream().mapToInt(WantedColumns.Path::column))
+        .filter(column -> column < columns.size())
+        .mapToObj(column -> columns.get(column).name())
+        .collect(Collectors.toSet());
+  }
+
+  public Decoders decoders(WantedColumns wanted, UnfilledNotes unfilled, Clock clock) {
+    BiFunction<WantedColumns, ValueParser, RecordDecoder> maker = maker(unfilled, clock);
+    Set<String> used = namesOf(wanted);
+    ValueProbe.Risks risks =
+        ValueProbe.Risks.of(
+            Stream.concat(fields.stream().map(columns::get), Stream.ofNullable(keyColumn)).toList(),
+            parser,
+            registry == null,
+            !primaryKey.isEmpty(),
+            used);
+    BitSet all = new BitSet();
+    all.set(0, columns.size());
+    return new Decoders() {
+      @Override
+      public RecordDecoder get() {
+        return maker.apply(wanted, parser);
+      }
+
+      @Override
+      public @Nullable ValueProbe probe() {
+        return risks.exist()
+            ? new ValueProbe(
+                parser.rules().source(),
+                risks,
+                listener -> maker.apply(new WantedColumns(all), parser.reportingTo(listener)))
+            : null;
+      }
+    };
+  }
+
+  private BiFunction<WantedColumns, ValueParser, RecordDecoder> maker(
+      UnfilledNotes unfilled, Clock clock) {
     List<Column> read = fields.stream().map(columns::get).toList();
     if (registry == null) {
-      return () -> withParts(ofJson(read, wanted));
+      return (wanted, values) -> withParts(ofJson(read, wanted, values), values);
     }
     DecodingRules rules = parser.rules();
     Column key = primaryKey.size() == 1 ? read.get(primaryKey.getFirst()) : keyColumn;
@@ -246,13 +280,13 @@ public final class SourceFormat {
     boolean framedKeys = framedPrimaryKey || framedKeyColumn;
     if (isProtobuf) {
       var lookups = new SchemaLookups<>(registry, clock, new ProtobufLanguage(), renames, unfilled);
-      return () -> {
-        MessageJudge judge = new MessageJudge(read, primaryKey, parser, aliases, renames);
+      return (wanted, values) -> {
+        MessageJudge judge = new MessageJudge(read, primaryKey, values, aliases, renames);
         return withParts(
             primaryKey.isEmpty() && !framedKeys
                 ? new ProtobufAppender(
                     new Schemas<>(lookups),
-                    new MessageRows(read, wanted.paths(), parser, aliases, judge),
+                    new MessageRows(read, wanted.paths(), values, aliases, judge),
                     judge,
                     messageName)
                 : new ProtobufDecoder(
@@ -262,7 +296,8 @@ public final class SourceFormat {
                     messageName,
                     framedKeys,
                     keyType,
-                    ofJson(read, wanted)));
+                    ofJson(read, wanted, values)),
+            values);
       };
     }
     var lookups =
@@ -272,7 +307,7 @@ public final class SourceFormat {
             new AvroLanguage(aliases, renames, debezium, knowsAllRenames),
             renames,
             unfilled);
-    return () ->
+    return (wanted, values) ->
         withParts(
             new AvroDecoder(
                 new Schemas<>(lookups),
@@ -282,28 +317,30 @@ public final class SourceFormat {
                 stopsAtTruncate,
                 rules.onDefault(),
                 keyType,
-                ofJson(read, wanted)));
+                ofJson(read, wanted, values)),
+            values);
   }
 
   /** Returns a decoder of records that are JSON, or have been rewritten as that. */
-  private RecordDecoder ofJson(List<Column> read, WantedColumns wanted) {
-    RecordDecoder decoder = primaryKey.isEmpty() ? appending(read, wanted) : upserting(read);
+  private RecordDecoder ofJson(List<Column> read, WantedColumns wanted, ValueParser values) {
+    RecordDecoder decoder =
+        primaryKey.isEmpty() ? appending(read, wanted, values) : upserting(read, values);
     if (framedKeyColumn) {
       decoder =
           new RecordColumns(
-              columns, parts, KeyDecoder.Style.SPELLED, parser, !primaryKey.isEmpty(), decoder);
+              columns, parts, KeyDecoder.Style.SPELLED, values, !primaryKey.isEmpty(), decoder);
     }
     return decoder;
   }
 
-  private RecordDecoder withParts(RecordDecoder decoder) {
+  private RecordDecoder withParts(RecordDecoder decoder, ValueParser values) {
     KeyDecoder.Style style = firstKeyVersion ? KeyDecoder.Style.VERBATIM : KeyDecoder.Style.ANY;
     return parts.isEmpty() || framedKeyColumn
         ? decoder
-        : new RecordColumns(columns, parts, style, parser, !primaryKey.isEmpty(), decoder);
+        : new RecordColumns(columns, parts, style, values, !primaryKey.isEmpty(), decoder);
   }
 
-  private RecordDecoder appending(List<Column> read, WantedColumns wanted) {
+  private RecordDecoder appending(List<Column> read, WantedColumns wanted, ValueParser values) {
     BitSet wantedFields = new BitSet();
     IntStream.range(0, fields.size())
         .forEach(i -> wantedFields.set(i, wanted.columns().get(fields.get(i))));
@@ -313,10 +350,10 @@ public final class SourceFormat {
                 new WantedColumns.Path(fields.indexOf(path.column()), path.names(), path.type()))
             .toList();
     return new RecordDecoder.Appending(
-        new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), parser));
+        new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), values));
   }
 
-  private RecordDecoder upserting(List<Column> read) {
+  private RecordDecoder upserting(List<Column> read, ValueParser values) {
     KeyDecoder.Style style;
     if (debezium && registry == null) {
       style = KeyDecoder.Style.DEBEZIUM;
@@ -326,8 +363,8 @@ public final class SourceFormat {
       style = firstKeyVersion ? KeyDecoder.Style.SPELLED_OR_BINARY : KeyDecoder.Style.ANY;
     }
     ChangeEvents changes =
-        debezium ? new ChangeEvents(read, parser, registry != null, stopsAtTruncate) : null;
-    return new UpsertDecoder(read, primaryKey, style, parser, changes);
+        debezium ? new ChangeEvents(read, values, registry != null, stopsAtTruncate) : null;
+    return new UpsertDecoder(read, primaryKey, style, values, changes);
   }
 
   /** Returns a monitor that also watches whatever else the format needs. */

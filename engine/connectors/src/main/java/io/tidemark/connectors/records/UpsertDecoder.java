@@ -4,8 +4,8 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.ChangeEvents;
+import io.tidemark.connectors.json.FlattenedEvents;
 import io.tidemark.connectors.json.FlattenedPosition;
-import io.tidemark.connectors.json.FlattenedUpdates;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.UnreadableEvent;
@@ -39,17 +39,18 @@ final class UpsertDecoder implements RecordDecoder {
       StandardCharsets.US_ASCII.encode("__debezium.oldkey");
 
   private static final ByteBuffer OPERATION_HEADER =
-      StandardCharsets.US_ASCII.encode(FlattenedUpdates.OPERATION_FIELD);
+      StandardCharsets.US_ASCII.encode(FlattenedEvents.OPERATION_FIELD);
 
   private static final ByteBuffer CONNECTOR_HEADER =
-      StandardCharsets.US_ASCII.encode(FlattenedUpdates.CONNECTOR_HEADER);
+      StandardCharsets.US_ASCII.encode(FlattenedEvents.CONNECTOR_HEADER);
 
   private final List<Column> columns;
   private final int[] keyColumns;
   private final int addedColumns;
+  private final boolean rejectsNulls;
   private final KeyDecoder keys;
   private final JsonDecoder values;
-  private final FlattenedUpdates flattened;
+  private final FlattenedEvents flattened;
 
   /** Null if each value is the row itself. */
   private final @Nullable ChangeEvents changes;
@@ -66,11 +67,12 @@ final class UpsertDecoder implements RecordDecoder {
     this.changes = changes;
     keyColumns = primaryKey.stream().mapToInt(Integer::intValue).toArray();
     addedColumns = parser.added().size();
+    rejectsNulls = parser.rules().onNullArray() == OnDoubt.REJECT;
     BitSet all = new BitSet();
     all.set(0, columns.size());
     keys = new KeyDecoder(primaryKey.stream().map(columns::get).toList(), true, keyStyle, parser);
     values = new JsonDecoder(columns, all, primaryKey, parser);
-    flattened = new FlattenedUpdates(columns, parser.rules());
+    flattened = new FlattenedEvents(columns, parser.rules());
   }
 
   @Override
@@ -82,15 +84,36 @@ final class UpsertDecoder implements RecordDecoder {
     if (changes != null) {
       return changes.reasonToStop(record.bytes, record.valueStart, end, contextOf(record));
     }
-    String doubt = doubtAboutRow(OnDoubt.STOP, record);
-    return doubt != null
-        ? OnDoubt.reasonToStop(doubt)
-        : values.reasonToStop(record.bytes, record.valueStart, end);
+    String reason =
+        mayBeFlattened(record)
+            ? flattened.reasonToStop(
+                record.bytes,
+                record.valueStart,
+                end,
+                contextOf(record),
+                headersOf(record),
+                () -> flattenedPositionOf(record) != null)
+            : null;
+    return reason != null ? reason : values.reasonToStop(record.bytes, record.valueStart, end);
   }
 
-  private @Nullable String doubtAboutRow(OnDoubt answer, RecordCursor record) {
+  private static boolean mayBeFlattened(RecordCursor record) {
+    return hasChangeHeader(record) || record.valueHas('_', '_');
+  }
+
+  private static boolean hasChangeHeader(RecordCursor record) {
+    RecordCursor inLog = record.inLog();
+    return inLog.header(CONNECTOR_HEADER) != null
+        || inLog.header(OPERATION_HEADER) != null
+        || changesKey(record);
+  }
+
+  private @Nullable String whyNullIsRejected(RecordCursor record) {
+    if (!rejectsNulls || record.wasCounted || !mayBeFlattened(record)) {
+      return null;
+    }
     return flattened.doubtThatCallsFor(
-        answer,
+        OnDoubt.REJECT,
         record.bytes,
         record.valueStart,
         record.valueStart + record.valueLength,
@@ -99,16 +122,18 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   @Override
-  public boolean mayStopAtNull(ArrayFields arrays) {
-    return changes == null ? flattened.mayStopAtNull(arrays) : changes.mayStopAtNull(arrays);
+  public boolean mayStopAtChange(RecordCursor record, ArrayFields arrays, boolean hasAddedFields) {
+    return changes == null
+        ? (hasAddedFields || hasChangeHeader(record)) && flattened.mayStop(arrays)
+        : changes.mayStopAtNull(arrays);
   }
 
   private static ChangeEvents.Context contextOf(RecordCursor record) {
     return new ChangeEvents.Context(record.arrays, changesKey(record));
   }
 
-  private static FlattenedUpdates.ChangeHeaders headersOf(RecordCursor record) {
-    return new FlattenedUpdates.ChangeHeaders(
+  static FlattenedEvents.ChangeHeaders headersOf(RecordCursor record) {
+    return new FlattenedEvents.ChangeHeaders(
         record.inLog().header(OPERATION_HEADER), record.inLog().header(CONNECTOR_HEADER));
   }
 
@@ -247,9 +272,9 @@ final class UpsertDecoder implements RecordDecoder {
                 record.bytes,
                 record.valueStart,
                 record.valueStart + record.valueLength,
-                changesKey(record),
+                contextOf(record),
                 headersOf(record)))
-        : fields.ofChange(() -> changes.unsentValues(changesKey(record)));
+        : fields.ofChange(() -> changes.unsentValues(contextOf(record)));
   }
 
   private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {
@@ -287,7 +312,7 @@ final class UpsertDecoder implements RecordDecoder {
   private boolean addValue(RecordCursor record, int row) throws UnreadableEvent {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength >= 0 && changes == null) {
-      check(record.wasCounted ? null : doubtAboutRow(OnDoubt.REJECT, record));
+      check(whyNullIsRejected(record));
       String problem = values.add(record.bytes, record.valueStart, end);
       if (!JsonDecoder.NULL_EVENT.equals(problem)) {
         check(problem);

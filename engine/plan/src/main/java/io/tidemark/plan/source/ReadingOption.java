@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  */
 public enum ReadingOption {
   TIMESTAMP_UNIT,
-  BINARY_HANDLING_MODE;
+  BINARY_HANDLING_MODE,
+  JSON_STRINGS;
 
   /** Stands among the former values for an option that was not set. */
   public static final String UNSET = "unknown";
@@ -28,7 +29,7 @@ public enum ReadingOption {
 
   /** Returns the option that lists this one's former values. */
   public String formerOption() {
-    return "former_" + option() + "s";
+    return "former_" + option() + (this == JSON_STRINGS ? "" : "s");
   }
 
   public String valueIn(Map<String, String> options) {
@@ -60,6 +61,30 @@ public enum ReadingOption {
         && !wordFor(column, one).equalsIgnoreCase(wordFor(column, other));
   }
 
+  /**
+   * Returns whether a value reads all that a source without the option has read, as that has. It
+   * only lets the source go on at a string with two readings.
+   */
+  public boolean confirmsUnset(String value, Map<String, String> options) {
+    boolean debezium = "debezium".equals(options.get("envelope"));
+    return valueIn(options).equalsIgnoreCase(UNSET)
+        && switch (this) {
+          case TIMESTAMP_UNIT -> false;
+          case BINARY_HANDLING_MODE -> !debezium && value.equalsIgnoreCase("text");
+          case JSON_STRINGS -> debezium || value.equalsIgnoreCase("keep");
+        };
+  }
+
+  /** Returns whether a source stops at the values that this option would settle. */
+  public boolean stopsIn(Map<String, String> options) {
+    return this != TIMESTAMP_UNIT && valueIn(options).equalsIgnoreCase(UNSET);
+  }
+
+  /** Returns whether a source has always stopped at a key that this option would read otherwise. */
+  public boolean hasGuardedKeys(Map<String, String> options) {
+    return stopsIn(options) && Integer.parseInt(options.getOrDefault("key_version", "1")) >= 6;
+  }
+
   /** Returns whether it has a say in how a type's values are read. */
   public boolean appliesTo(SqlType type) {
     Kind kind = kindOf(type);
@@ -67,13 +92,18 @@ public enum ReadingOption {
       case TIMESTAMP_UNIT ->
           kind == Kind.TIME || kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
       case BINARY_HANDLING_MODE -> kind == Kind.BYTEA;
+      case JSON_STRINGS -> kind == Kind.JSON || kind == Kind.JSONB;
     };
   }
 
   /** Returns the present values of all these options, or none if none has a former value. */
   public static List<String> valuesIfChanged(Map<String, String> options) {
     return Stream.of(values()).anyMatch(each -> options.containsKey(each.formerOption()))
-        ? Stream.of(values()).map(each -> each.valueIn(options)).toList()
+        ? Stream.of(values())
+            // Release 0.5.0 stored this list without the third, and it must stay equal.
+            .filter(each -> each != JSON_STRINGS || options.containsKey(each.formerOption()))
+            .map(each -> each.valueIn(options))
+            .toList()
         : List.of();
   }
 

@@ -66,7 +66,7 @@ class DebeziumRestartTest {
 
   @Test
   void noRepeatedChangeShowsAndNoNewOneIsDropped() throws Exception {
-    createTableAndSource("stock", "debezium", Map.of());
+    createTableAndSource("stock", "debezium", "", Map.of());
     change("insert into stock select n, 0, %s from generate_series(1, 3) n".formatted(LARGE));
     send(capture("stock", "stock", true, 3));
     change("update stock set n = 1 where id = 1");
@@ -118,7 +118,7 @@ class DebeziumRestartTest {
             "transforms.flat.delete.tombstone.handling.mode",
             deletes);
     String crashed = table + "_crashed";
-    createTableAndSource(table, "upsert", Map.of());
+    createTableAndSource(table, "upsert", "", Map.of());
     change("insert into %s values (1, 0)".formatted(table));
     send(capture(table, table, true, 1, flattening));
     change("update %s set n = 1".formatted(table));
@@ -142,6 +142,7 @@ class DebeziumRestartTest {
     createTableAndSource(
         "products",
         "debezium",
+        ", on_default_value = 'accept'",
         Map.of("cleanup.policy", "compact", "segment.ms", "100", "min.cleanable.dirty.ratio", "0"));
     change("insert into products values (1, 0, %s)".formatted(LARGE));
     send(capture("products", "products", true, 1));
@@ -161,14 +162,14 @@ class DebeziumRestartTest {
   }
 
   private static void createTableAndSource(
-      String name, String envelope, Map<String, String> topicSettings) throws Exception {
+      String name, String envelope, String options, Map<String, String> topicSettings) throws Exception {
     change("create table " + name + COLUMNS);
     kafka.createTopic("shop.public." + name, 1, topicSettings);
     try (Connection gateway = cluster.connect(0)) {
       run(
           gateway,
-          "create source %s %s with (connector = 'kafka', brokers = '%s', topic = 'shop.public.%1$s', format = 'json', envelope = '%4$s')"
-              .formatted(name, COLUMNS, kafka.address(), envelope));
+          "create source %s %s with (connector = 'kafka', brokers = '%s', topic = 'shop.public.%1$s', format = 'json', envelope = '%4$s'%5$s)"
+              .formatted(name, COLUMNS, kafka.address(), envelope, options));
     }
   }
 

@@ -67,7 +67,7 @@ class KeyOrderTest {
   }
 
   @Test
-  void aFastClockInABacklogKeepsNoDeletedKey() throws Exception {
+  void timesOrderABacklogOnlyOnceTheyAreSaidToBeRight() throws Exception {
     create("backlog");
     send("backlog", 0, -1000, 1, 10);
     send("backlog", 1, -5000, 1, null);

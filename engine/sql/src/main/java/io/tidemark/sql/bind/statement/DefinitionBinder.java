@@ -66,7 +66,7 @@ final class DefinitionBinder {
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
               + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after"
-              + "|key_order|missing_offsets");
+              + "|key_order|missing_offsets|json_strings|former_json_strings|on_flattened");
 
   private DefinitionBinder() {}
 
@@ -163,7 +163,7 @@ final class DefinitionBinder {
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     if ("kafka".equals(options.get("connector"))) {
       // A stored source that lacks this option reads keys and envelopes as version 1 did.
-      options.putIfAbsent("key_version", "5");
+      options.putIfAbsent("key_version", "6");
     }
     return new Relation.Source(
             UNASSIGNED,
@@ -212,8 +212,16 @@ final class DefinitionBinder {
     for (ReadingOption reading : ReadingOption.values()) {
       String before = reading.valueIn(source.options());
       String after = reading.valueIn(options);
-      if (source.primaryKey().stream()
-          .anyMatch(key -> reading.differFor(source.columns().get(key), before, after))) {
+      // With no view and no stored rows, nothing can disagree with a first value.
+      if (reading.confirmsUnset(after, source.options())
+          || (reading.stopsIn(source.options())
+              && source.primaryKey().isEmpty()
+              && catalog.inputs().readersOf(source.id()).isEmpty())) {
+        continue;
+      }
+      if (!reading.hasGuardedKeys(source.options())
+          && source.primaryKey().stream()
+              .anyMatch(key -> reading.differFor(source.columns().get(key), before, after))) {
         // New records would no longer find the stored rows.
         throw SqlException.unsupported(
             "changing the option %s of a source whose primary key is read by it"

@@ -1,0 +1,72 @@
+package io.tidemark.connectors.decoding;
+
+import io.tidemark.plan.source.ReadingOption;
+import io.tidemark.plan.source.WayOn;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hears of the strings with two readings that one decoder meets, and words the first as a reason to
+ * stop. See journal/values-with-two-readings.md.
+ */
+public final class Ambiguities {
+  private final String source;
+  private Predicate<String> columns = _ -> true;
+  private boolean countsScalars;
+  private @Nullable String first;
+
+  public Ambiguities(String source) {
+    this.source = source;
+  }
+
+  /**
+   * Forgets what it has heard, and listens for some columns.
+   *
+   * @param withScalars whether a string such as "12" or "true" may be a whole document
+   */
+  public void begin(Predicate<String> heard, boolean withScalars) {
+    columns = heard;
+    countsScalars = withScalars;
+    first = null;
+  }
+
+  /** Returns what completes "the event at offset 7 …", or null if it has heard nothing. */
+  public @Nullable String reasonToStop() {
+    return first;
+  }
+
+  /** Takes a string for a column of JSON whose text is JSON. */
+  public void noteDocument(String column, boolean isScalar) {
+    if (countsScalars || !isScalar) {
+      note(
+          column,
+          "a document or just a string. Put 'keep' in this statement if such strings are strings. If they are documents, as Debezium's are",
+          ReadingOption.JSON_STRINGS.option(),
+          "parse");
+    }
+  }
+
+  public void noteBytes(String column) {
+    note(
+        column,
+        "base64, hexadecimal or the bytes themselves. Put 'hex' or 'text' in this statement for those two, or 'bytes' if it is from Debezium in its default mode. For any other base64",
+        ReadingOption.BINARY_HANDLING_MODE.option(),
+        "base64");
+  }
+
+  public void noteDecimal(String column) {
+    note(
+        column,
+        "a number or a decimal in base64, which cannot be read without a schema. If Debezium's decimal.handling.mode is string",
+        "decimal_handling_mode",
+        "string");
+  }
+
+  private void note(String column, String readings, String option, String value) {
+    if (first == null && columns.test(column)) {
+      first =
+          "has a string for column \"%s\" that may be %s, %s"
+              .formatted(column, readings, WayOn.bySetting(source, option, value));
+    }
+  }
+}
