@@ -37,6 +37,6 @@ record once more, with a parser that reports to `Ambiguities`. The real decoder 
 
 ## Cost
 
-COST
+Not yet measured against release 0.5.0.
 
 **Tests.** `two-readings-*.case`, and `StringSignsTest`, which compares the quick tests with the parser.

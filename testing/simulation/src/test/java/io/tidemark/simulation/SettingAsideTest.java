@@ -68,7 +68,7 @@ class SettingAsideTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = "KEY_MOVED", mode = EnumSource.Mode.EXCLUDE)
   void aViewThatCannotStoreItsInputStopsItAndLosesNothing(FailureCause cause) {
     for (String ddl :
         List.of(

@@ -63,9 +63,9 @@ public final class ViewFailures {
         || id.value() < Catalog.FIRST_USER_ID) {
       return Optional.empty();
     }
-    if (report.cause() == FailureCause.KEY_MOVED) {
+    if (report.cause() == FailureCause.KEY_MOVED && relation instanceof Relation.Source source) {
       // The epoch may have been planned before an ALTER that allows this.
-      return KeyOrder.isByRecordTime((Relation.Source) relation)
+      return KeyOrder.isByRecordTime(source)
           ? Optional.empty()
           : Optional.of(
               new CommitLogRecord.StopSource(
