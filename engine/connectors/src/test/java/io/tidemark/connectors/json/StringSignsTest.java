@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 class StringSignsTest {
   private static final List<String> PIECES =
       List.of(
-          "{", "}", "[", "]", "\"", " ", "\n", "\t", "-", "0", "12", ".5", "e", "E-3", "e+1", "true",
-          "false", "null", "a", ",", "\"a\":1");
+          "{", "}", "[", "]", "\"", " ", "\n", "\t", "-", "0", "12", ".5", "e", "E-3", "e+1",
+          "true", "false", "null", "a", ",", "\"a\":1");
 
   private final Random random = new Random(1);
 

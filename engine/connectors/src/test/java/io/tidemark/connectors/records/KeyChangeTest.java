@@ -62,7 +62,11 @@ class KeyChangeTest {
     record.end = record.bytes.length;
     assertThat(record.next()).isTrue();
     Relation.Source plain =
-        Sources.source(COLUMNS, "format=json key_version=4 on_default_value=accept envelope=" + envelope + (envelope.equals("upsert") ? " on_flattened=accept" : ""));
+        Sources.source(
+            COLUMNS,
+            "format=json key_version=4 on_default_value=accept envelope="
+                + envelope
+                + (envelope.equals("upsert") ? " on_flattened=accept" : ""));
     Relation.Source source =
         new Relation.Source(
             plain.id(),

@@ -162,7 +162,8 @@ class DebeziumRestartTest {
   }
 
   private static void createTableAndSource(
-      String name, String envelope, String options, Map<String, String> topicSettings) throws Exception {
+      String name, String envelope, String options, Map<String, String> topicSettings)
+      throws Exception {
     change("create table " + name + COLUMNS);
     kafka.createTopic("shop.public." + name, 1, topicSettings);
     try (Connection gateway = cluster.connect(0)) {
