@@ -111,13 +111,10 @@ final class SchemaReviews {
     UnfilledReads unmarked = new Ledger(catalog, id).add(wrong).subtract(before.marked()).total();
     Catalog next = catalog.updating(source.withSchemaReview(review));
     for (String column : unmarked.columns().map(UnfilledColumn::column).distinct().toList()) {
-      String cause =
-          "source %s read events before a rename or an alias changed which field of theirs fills column \"%s\""
-              .formatted(source.name(), column);
       next =
           migration.mark(
               source,
-              List.of(new Defect(cause, 0, column, true)),
+              List.of(Defect.ofChangedField(source.name(), column)),
               owner -> unmarked.include(owner, column),
               next);
     }

@@ -9,6 +9,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.source.EventOffset;
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.Command;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -260,9 +262,12 @@ public final class Resumptions {
   /** Returns the last records read that have expired, and that others may have replaced unseen. */
   private Stream<SourceGaps.Gap> unprovenRecords(
       Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
-    return Stream.ofNullable(
-            watch.leaderProofs(source.id(), progress.offsets(), progress.marks(), progress))
-        .flatMap(proofs -> proofs.entrySet().stream())
+    SortedMap<Integer, LeaderProof> proofs =
+        watch.leaderProofs(source.id(), progress.offsets(), progress.marks(), progress);
+    if (proofs == null) {
+      return Stream.empty();
+    }
+    return proofs.entrySet().stream()
         .filter(each -> each.getValue().isOutdated())
         .map(each ->
             new SourceGaps.Gap(

@@ -2,6 +2,11 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.CommittedEpoch;
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.Arrays;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
@@ -78,7 +83,8 @@ final class CatalogKeeper {
 
   private Outcome define(CommitLogRecord.Submitted request, Statement.Ddl ddl) {
     Catalog before = draft.catalog();
-    Catalog after = CatalogChanges.apply(before, ddl, state.history().latest().errors());
+    Catalog applied = CatalogChanges.apply(before, ddl, state.history().latest().errors());
+    Catalog after = withoutMootMarks(before, applied);
     CatalogGuard.check(before, after);
     room.check(before, after, state.history().heldCatalogs());
     Build build =
@@ -100,6 +106,27 @@ final class CatalogKeeper {
       return new Outcome.Pending();
     }
     return complete(build);
+  }
+
+  /** A change of its aliases marks an upsert source, but one that has never read has no rows. */
+  private Catalog withoutMootMarks(Catalog before, Catalog after) {
+    Predicate<Relation> isMoot =
+        relation ->
+            relation instanceof Relation.Source
+                && !relation.defects().isEmpty()
+                && hasNeverRead(relation.id(), before);
+    return after.sources().stream().noneMatch(isMoot)
+        ? after
+        : after.rewriting(each -> isMoot.test(each) ? each.withDefects(List.of()) : each);
+  }
+
+  /** While it has a view, an epoch that is still open may have read it. */
+  private boolean hasNeverRead(RelationId source, Catalog newest) {
+    CommittedEpoch latest = state.history().latest();
+    SourceProgress read = latest.sources().get(source);
+    return (read == null || Arrays.equals(read.offsets(), read.origins()))
+        && Stream.of(newest, state.history().catalogOf(latest))
+            .allMatch(catalog -> catalog.inputs().readersOf(source).isEmpty());
   }
 
   private void publish(Build build, Catalog after) {

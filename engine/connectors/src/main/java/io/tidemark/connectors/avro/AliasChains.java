@@ -167,7 +167,8 @@ final class AliasChains {
         free(aliases, field, own),
         isComplete,
         free(later, field, own),
-        List.of());
+        List.of(),
+        Set.of());
   }
 
   /** Leaves out the names that only other versions give a field, and its own gives to another. */

@@ -312,8 +312,15 @@ public final class Slicer {
     return verdict == Verdict.REJECTED
         || (decoder.isReadyFor(record)
             && hasRoom()
-            && (verdict == Verdict.ACCEPTED || mayPass(order))
+            && (verdict == Verdict.ACCEPTED ? mayPassAgain(order) : mayPass(order))
             && hasOneReading(order, verdict == Verdict.ACCEPTED));
+  }
+
+  /** Returns whether the record at hand, which the source has accepted, lets a replay go on. */
+  private boolean mayPassAgain(Order order) throws UnreadableLog {
+    String reason =
+        decoder.stopsReplays() && positions.isReplay() ? decoder.reasonToStop(record) : null;
+    return goesOnUnless(order, reason);
   }
 
   /** Even a counted record can have a string with two readings, for a column that came later. */
@@ -327,10 +334,7 @@ public final class Slicer {
       return false;
     }
     String reason = probe.reasonToStop(partition, record, wasCounted);
-    if (reason != null) {
-      stopIfNext(order, reason);
-    }
-    return reason == null;
+    return goesOnUnless(order, reason);
   }
 
   /** Weighs the record at hand. One that its decoder makes large needs a slice and a grant. */
@@ -366,15 +370,19 @@ public final class Slicer {
       TrialDecoder.Rejection rejection = trial.rejectionOf(partition, record);
       reason = rejection == null ? null : cannotBeRead(partition, rejection.reason());
     }
-    if (reason != null) {
-      stopIfNext(order, reason);
-    }
-    return reason == null;
+    return goesOnUnless(order, reason);
   }
 
   /** A replay meets only bad events that the source has passed, though it may not list them all. */
   private boolean stopsAtErrors() {
     return errors.stops() && !positions.isReplay();
+  }
+
+  private boolean goesOnUnless(Order order, @Nullable String reason) throws UnreadableLog {
+    if (reason != null) {
+      stopIfNext(order, reason);
+    }
+    return reason == null;
   }
 
   /** Stops the source once the partition's position has come right up to the record at hand. */

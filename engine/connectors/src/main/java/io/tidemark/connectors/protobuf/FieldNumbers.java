@@ -3,9 +3,7 @@ package io.tidemark.connectors.protobuf;
 import com.squareup.wire.schema.internal.parser.FieldElement;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -87,6 +85,11 @@ record FieldNumbers(
     return byNumber.values();
   }
 
+  /** Returns the types of its fields, and of its maps' values. */
+  Stream<String> types() {
+    return fields().stream().map(field -> field.type.replaceAll("^map<.*, *|>$", ""));
+  }
+
   /** Returns what one of these fields is in the version before or after, or null. */
   @Nullable Numbered counterpartOf(Numbered field, FieldNumbers next) {
     Numbered sameName = next.byName.get(field.name);
@@ -107,45 +110,13 @@ record FieldNumbers(
    * converter has numbered the last column of a table.
    */
   private boolean mayGiveWay(Numbered field, Numbered sameNumber, FieldNumbers next) {
-    return mayBeAnotherTypeThan(next)
-        || (countsFromOne()
-            && next.countsFromOne()
-            && (!field.meaning().equals(sameNumber.meaning()) || isConvertedRow())
-            // Had a converter dropped the column, the later ones would have moved.
-            && byNumber.tailMap(field.number).values().stream()
-                .filter(each -> each.equals(field) || !each.isDebeziums())
-                .noneMatch(each -> next.byName.containsKey(each.name)));
-  }
-
-  /** Returns whether the fields change together with the message's name or package. */
-  boolean mayBeAnotherTypeThan(FieldNumbers other) {
-    return !message.equals(other.message) && !hasFieldsOf(other);
-  }
-
-  boolean hasFieldsOf(FieldNumbers other) {
-    return byName.equals(other.byName);
-  }
-
-  boolean isMostLike(FieldNumbers other, List<FieldNumbers> rivals) {
-    return rivals.stream().noneMatch(rival -> byLikeness().compare(rival, other) > 0);
-  }
-
-  /** Orders other messages by how likely they are to be versions of this one. */
-  private Comparator<FieldNumbers> byLikeness() {
-    return Comparator.comparing(this::hasNameOf)
-        .thenComparing(this::hasFieldsOf)
-        .thenComparingLong(
-            other -> fields().stream().filter(other.byNumber::containsValue).count());
-  }
-
-  /** Returns whether two messages differ at most in their package. */
-  boolean hasNameOf(FieldNumbers other) {
-    return simple(message).equals(simple(other.message));
-  }
-
-  /** Returns whether a message of another name may be a version of this one. */
-  boolean resembles(FieldNumbers other) {
-    return fields().stream().anyMatch(other.byNumber::containsValue) && keepsTypesIn(other);
+    return countsFromOne()
+        && next.countsFromOne()
+        && (!field.meaning().equals(sameNumber.meaning()) || isConvertedRow())
+        // Had a converter dropped the column, the later ones would have moved.
+        && byNumber.tailMap(field.number).values().stream()
+            .filter(each -> each.equals(field) || !each.isDebeziums())
+            .noneMatch(each -> next.byName.containsKey(each.name));
   }
 
   private boolean keepsTypesIn(FieldNumbers other) {

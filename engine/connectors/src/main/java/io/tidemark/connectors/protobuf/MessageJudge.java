@@ -60,6 +60,7 @@ public final class MessageJudge {
   private final DecodingRules rules;
   private final JsonDecoder json;
   private final LateRenames renames;
+  private final boolean isOfEvents;
   private final Map<MessageType, Verdict> verdicts = new WeakHashMap<>();
 
   /** Takes the columns that fields fill. */
@@ -71,8 +72,14 @@ public final class MessageJudge {
       LateRenames renames) {
     this.renames = renames;
     rules = parser.rules();
+    isOfEvents = primaryKey.isEmpty();
     columnFields = new ColumnFields(columns, parser.rules(), aliases);
     json = new JsonDecoder(columns, new BitSet(), primaryKey, parser);
+  }
+
+  /** Returns whether the source only appends. */
+  public boolean isOfEvents() {
+    return isOfEvents;
   }
 
   /** Returns why the source must stop before a value, or else null. */

@@ -68,6 +68,12 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     }
   }
 
+  /** A later schema can put a field in doubt. */
+  @Override
+  public boolean stopsReplays() {
+    return true;
+  }
+
   @Override
   public @Nullable String reasonToStop(RecordCursor record) {
     try {

@@ -42,6 +42,12 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
     text.addKey(Message.of(schemas.of(key), record.bytes, key, null), record.bytes);
   }
 
+  /** A later schema can put a field in doubt. Upserts are read again only for their keys. */
+  @Override
+  public boolean stopsReplays() {
+    return judge.isOfEvents();
+  }
+
   @Override
   public @Nullable String reasonToStop(RecordCursor record) {
     Message message = messageOf(record);

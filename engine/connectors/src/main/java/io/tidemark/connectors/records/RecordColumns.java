@@ -147,6 +147,11 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
+  public boolean stopsReplays() {
+    return fields.stopsReplays();
+  }
+
+  @Override
   public @Nullable String reasonToStop(RecordCursor record) {
     return fields.reasonToStop(record);
   }

@@ -32,6 +32,11 @@ public interface RecordDecoder {
     return null;
   }
 
+  /** Returns whether its reasons to stop also hold for a replay of events that were accepted. */
+  default boolean stopsReplays() {
+    return false;
+  }
+
   /**
    * Returns whether a record of a binary format may have a {@link #reasonToStop} once it is JSON.
    *

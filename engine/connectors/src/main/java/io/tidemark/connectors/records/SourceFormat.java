@@ -79,7 +79,7 @@ public final class SourceFormat {
   private final LateRenames renames;
   private final boolean isReviewed;
 
-  /** Whether it has always needed its subject's versions, and has listed the renames in them. */
+  /** Whether it has listed the renames in its subject's versions. */
   private final boolean knowsAllRenames;
 
   /** The column that {@code key_column} names. */
@@ -165,10 +165,7 @@ public final class SourceFormat {
     DecodingRules rules = DecodingRules.of(options, source, keyColumns, debezium, keyVersion);
     // A source of an earlier release goes on reading the events that it has always read.
     parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
-    registry =
-        format.equals("json")
-            ? null
-            : new SchemaRegistry(options, rules.rejectsAmbiguous(), knowsAllRenames);
+    registry = format.equals("json") ? null : new SchemaRegistry(options, rules.rejectsAmbiguous());
     aliases = registry == null ? ColumnAliases.NONE : ColumnAliases.of(source, options);
     // Release 0.4.0 followed Protobuf's renames without listing them, but not into added columns.
     renames =

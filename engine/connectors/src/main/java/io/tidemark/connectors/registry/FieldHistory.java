@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param isComplete whether all earlier versions are known, so that no record has had an alias
  * @param later those of later versions
  * @param doubtful those of other versions' fields that may or may not be this one
+ * @param strangers those of other messages' fields. Nothing links them to it, or rules that out.
  */
 public record FieldHistory(
     String name,
@@ -20,10 +21,23 @@ public record FieldHistory(
     List<String> aliases,
     boolean isComplete,
     List<String> later,
-    List<String> doubtful) {
+    List<String> doubtful,
+    Set<String> strangers) {
   /** Makes that of a field which was never renamed. */
   public FieldHistory(String name) {
-    this(name, List.of(), List.of(), true, List.of(), List.of());
+    this(name, List.of(), List.of(), true, List.of(), List.of(), Set.of());
+  }
+
+  /** Returns it with more doubtful names, and with its strangers. */
+  public FieldHistory doubting(List<String> more, Set<String> unlinked) {
+    return new FieldHistory(
+        name,
+        earlier,
+        aliases,
+        isComplete,
+        later,
+        Stream.concat(doubtful.stream(), more.stream()).distinct().toList(),
+        unlinked);
   }
 
   /** Returns the names, besides its own, whose columns it fills. */
@@ -43,7 +57,8 @@ public record FieldHistory(
         aliases.stream().filter(isKept).toList(),
         isComplete,
         List.of(),
-        doubtful);
+        doubtful,
+        strangers);
   }
 
   Stream<String> allNames() {

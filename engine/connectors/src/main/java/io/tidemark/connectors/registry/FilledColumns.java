@@ -17,8 +17,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which columns a reader would fill otherwise today, of those that events had no field of
- * that name for. It reads their schemas as a reader does. Calls block, and come one at a time.
+ * Tells which columns a reader would fill otherwise today or stop for, of those that events had no
+ * field of that name for. It reads their schemas as a reader does. Calls block, and come one at a
+ * time.
  */
 final class FilledColumns<S> {
   /** A replica of the registry may lag behind the one that a reader has asked. */
@@ -128,15 +129,20 @@ final class FilledColumns<S> {
           rowsBySchema.computeIfAbsent(type.schema(), _ -> rowsOf(texts, true)).get(type.row());
       if (fields == null) {
         return _ -> false;
-      } else if (then == null) {
-        return Predicate.not(renames.unfilledBy(fields).collect(Collectors.toSet())::contains);
+      }
+      Predicate<String> isDoubted = renames.doubtsIn(fields)::containsKey;
+      if (then == null) {
+        Set<String> unfilled = renames.unfilledBy(fields).collect(Collectors.toSet());
+        return isDoubted.or(column -> !unfilled.contains(column));
       }
       Map<String, Filler> fillers = renames.fillersIn(fields);
-      return column -> {
+      return isDoubted.or(column -> {
         Filler now = fillers.get(column);
-        // A rename stays true although the version that showed it is deleted.
-        return now == null ? then.isDeclared() : !now.field().equals(then.field());
-      };
+        // A rename stays true although the version that showed it is deleted, unless it is denied.
+        return now == null
+            ? then.isDeclared() || renames.isSettled(column)
+            : !now.field().equals(then.field());
+      });
     }
 
     Map<String, List<FieldHistory>> rowsOf(List<String> texts, boolean withParts) {

@@ -5,6 +5,8 @@ import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.types.Column;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,15 +51,20 @@ public final class LateRenames {
   List<String> openColumns(Stream<List<String>> types, boolean ofKey) {
     List<List<String>> all = types.toList();
     return Stream.concat(
-            Stream.of(all.stream().flatMap(List::stream).toList()),
-            all.stream()
-                .filter(names -> names.stream().anyMatch(name -> matcher.find(name) == null)))
-        .flatMap(names -> columnsWithout(names, ofKey))
+            columnsWithout(all.stream().flatMap(List::stream).toList(), ofKey),
+            lackedBesideSpareFields(all.stream(), ofKey))
         .distinct()
         .toList();
   }
 
-  /** Returns the value's columns that none of a row's fields fills, or may fill. */
+  /** Returns the columns that a type lacks which has a field without a column. */
+  Stream<String> lackedBesideSpareFields(Stream<List<String>> types, boolean ofKey) {
+    return types
+        .filter(names -> names.stream().anyMatch(name -> matcher.find(name) == null))
+        .flatMap(names -> columnsWithout(names, ofKey));
+  }
+
+  /** Returns the value's columns that none of a row's fields fills. */
   Stream<String> unfilledBy(List<FieldHistory> fields) {
     return unfilledWith(known, fields);
   }
@@ -92,18 +99,47 @@ public final class LateRenames {
 
   private Stream<String> unfilledWith(ColumnAliases aliases, List<FieldHistory> fields) {
     Set<String> filled =
-        fields.stream()
-            .flatMap(field ->
-                Stream.concat(
-                    Stream.concat(field.allNames(), aliases.columnsOf(field.name()))
-                        .flatMap(this::columnOf),
-                    field.doubtful().stream()
-                        .flatMap(this::columnOf)
-                        .filter(column -> !aliases.settle(column))))
-            .collect(Collectors.toSet());
+        fields.stream().flatMap(field -> columnsOf(field, aliases)).collect(Collectors.toSet());
     return columns.stream()
         .map(Column::name)
         .filter(column -> !keyColumns.contains(column) && !filled.contains(column));
+  }
+
+  private Stream<String> columnsOf(FieldHistory field, ColumnAliases aliases) {
+    return Stream.concat(field.allNames(), aliases.columnsOf(field.name())).flatMap(this::columnOf);
+  }
+
+  /** Returns the option's value with one more entry. */
+  String optionWith(String column, String field) {
+    return known.optionWith(List.of(new Alias(column, field)));
+  }
+
+  /** Returns whether the option says which fields fill a column. */
+  boolean isSettled(String column) {
+    return known.settle(column);
+  }
+
+  /**
+   * Returns the columns that a row lacks, but that one of its fields may be for, each with the
+   * likeliest. A field without a column may be for any that another message has.
+   */
+  Map<String, String> doubtsIn(List<FieldHistory> fields) {
+    Map<String, String> open = new LinkedHashMap<>();
+    for (FieldHistory field : fields) {
+      field.doubtful().stream()
+          .flatMap(this::columnOf)
+          .forEach(column -> open.putIfAbsent(column, field.name()));
+    }
+    for (FieldHistory field : fields) {
+      if (columnsOf(field, known).findAny().isEmpty()) {
+        field.strangers().stream()
+            .flatMap(this::columnOf)
+            .forEach(column -> open.putIfAbsent(column, field.name()));
+      }
+    }
+    fields.stream().flatMap(field -> columnsOf(field, known)).forEach(open::remove);
+    open.keySet().removeIf(known::settle);
+    return open;
   }
 
   private Stream<String> columnsWithout(List<String> names, boolean ofKey) {
@@ -120,32 +156,25 @@ public final class LateRenames {
   }
 
   private Optional<String> doubtAbout(List<FieldHistory> fields) {
-    Set<String> filled =
-        fields.stream()
-            .flatMap(FieldHistory::allNames)
-            .flatMap(this::columnOf)
-            .collect(Collectors.toSet());
-    List<Alias> open =
-        fields.stream()
-            .flatMap(field ->
-                field.doubtful().stream()
-                    .flatMap(this::columnOf)
-                    .map(column -> new Alias(column, field.name())))
-            .filter(alias -> !filled.contains(alias.column()) && !known.settle(alias.column()))
+    Map<String, String> open = doubtsIn(fields);
+    if (open.isEmpty()) {
+      return Optional.empty();
+    }
+    Set<String> used = new HashSet<>();
+    List<Alias> same =
+        open.entrySet().stream()
+            .filter(each -> used.add(each.getValue()))
+            .map(each -> new Alias(each.getKey(), each.getValue()))
             .toList();
-    return open.stream()
-        .findFirst()
-        .map(alias ->
-            ("has a field \"%s\" whose number another schema gives to \"%s\", which is either the same field or a different one; "
-                    + "run ALTER SOURCE ... SET (aliases = '%s') for the first or SET (aliases = '%s') for the second, and RESUME")
-                .formatted(
-                    alias.field(),
-                    alias.column(),
-                    known.optionWith(open),
-                    known.optionWith(
-                        open.stream()
-                            .map(each -> new Alias(each.column(), each.column()))
-                            .toList())));
+    return Optional.of(
+        ("lacks \"%s\", which another schema or message has, and has a field \"%s\", which is either the same field or a different one; "
+                + "run ALTER SOURCE ... SET (aliases = '%s') for the first or SET (aliases = '%s') for the second, and RESUME or create the view again")
+            .formatted(
+                String.join("\", \"", open.keySet()),
+                same.getFirst().field(),
+                known.optionWith(same),
+                known.optionWith(
+                    open.keySet().stream().map(each -> new Alias(each, each)).toList())));
   }
 
   /** Looks for a former name of a column's field, under which the stored rows were not read. */

@@ -244,14 +244,29 @@ public final class SchemaLookups<S> {
         fail(done.exceptionNow());
       }
       if (lease != null && !lease.openColumns.isEmpty() && lease.heard.trouble() != null) {
-        trouble =
-            ("it waits to hear whether a field of schema %s was renamed to column \"%s\", and %s; "
-                    + "aliases = '%2$s = FIELD' says that one was, and aliases = '%2$s = %2$s' that none was")
-                .formatted(id, lease.openColumns.getFirst(), lease.heard.trouble());
+        trouble = waitFor(lease.openColumns.getFirst(), lease.heard.trouble());
+      } else if (lease != null && lease.heard.isMissing() && !id.ofKey()) {
+        // Producers may name their subjects in another way, or a proxy may hide this one.
+        String cause = "the registry has no subject " + lease.texts.subject();
+        renames
+            .lackedBesideSpareFields(lease.heard.subject().namesBeside(lease.schema), false)
+            .findFirst()
+            .ifPresent(column -> trouble = waitFor(column, cause));
       }
       recentUntilNanos =
           (lease == null || isAwaited ? clock.nanos() : lease.heard.nanos()) + RETRY_NANOS;
       askAtNanos = clock.nanos() + (problem == null ? RETRY_NANOS : DENIAL_LIFE_NANOS);
+    }
+
+    private String waitFor(String column, String cause) {
+      return ("it waits to hear whether a field of schema %s was renamed to column \"%s\", and %s; "
+              + "ALTER SOURCE ... SET (aliases = '%s') says that one was, and aliases = '%s' that none was")
+          .formatted(
+              id,
+              column,
+              cause,
+              renames.optionWith(column, "FIELD"),
+              renames.optionWith(column, column));
     }
 
     private void fail(Throwable failure) {

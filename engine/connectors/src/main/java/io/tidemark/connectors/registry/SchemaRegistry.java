@@ -32,19 +32,12 @@ public final class SchemaRegistry {
 
   private final String topic;
   private final boolean checksContexts;
-  private final boolean needsSubjects;
   private final String url;
   private final boolean rejectsUnknown;
   private final WebService service;
 
   /** With {@code rejectsAmbiguous}, an id that may mean several schemas is not guessed at. */
   public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous) {
-    this(options, rejectsAmbiguous, true);
-  }
-
-  /** Unless it {@code needsSubjects}, one that is forbidden counts as missing. */
-  public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous, boolean needsSubjects) {
-    this.needsSubjects = needsSubjects;
     service =
         new WebService(
             options,
@@ -128,7 +121,7 @@ public final class SchemaRegistry {
     HttpResponse<String> answer = get(path).join();
     return isRefusal(answer)
             && answer.statusCode() != HTTP_UNAUTHORIZED
-            && !(needsSubjects && answer.statusCode() == HTTP_FORBIDDEN)
+            && answer.statusCode() != HTTP_FORBIDDEN
         ? MissingNode.getInstance()
         : body(succeeded(answer));
   }

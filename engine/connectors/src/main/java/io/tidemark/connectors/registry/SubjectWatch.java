@@ -14,8 +14,10 @@ final class SubjectWatch<S> {
    *
    * @param edition how often the subject had changed
    * @param trouble why there was no answer, so that the subject is as it was last heard, or null
+   * @param isMissing whether the registry has said that it has no version
    */
-  record Heard<S>(Subject<S> subject, int edition, long nanos, @Nullable String trouble) {}
+  record Heard<S>(
+      Subject<S> subject, int edition, long nanos, @Nullable String trouble, boolean isMissing) {}
 
   private final SchemaRegistry registry;
   private final Clock clock;
@@ -63,7 +65,9 @@ final class SubjectWatch<S> {
     } catch (CompletionException | IllegalStateException | JacksonException e) {
       trouble = registry.trouble(e);
     }
-    last = new Heard<>(subject, edition, clock.nanos(), trouble);
+    last =
+        new Heard<>(
+            subject, edition, clock.nanos(), trouble, known != null && known.texts().isEmpty());
     return last;
   }
 }

@@ -3,14 +3,23 @@ package io.tidemark.connectors.protobuf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.squareup.wire.schema.internal.parser.MessageElement;
+import io.tidemark.connectors.SourceOptions;
+import io.tidemark.connectors.Sources;
+import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.FieldHistory;
+import io.tidemark.connectors.registry.LateRenames;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.types.Column;
+import io.tidemark.types.SqlType;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A message gets another name in the second version, and its "amount" in the third. */
+/** No name from another message fills a column, and each that could be a rename raises a doubt. */
 class MessageVersionsTest {
   private static final String FIELDS = "int64 id = 1; int64 amount = 2;";
 
@@ -49,52 +58,67 @@ class MessageVersionsTest {
           """)
   void theNameThatAPossibleHeirGivesIsDoubtful(String before, String sale, String others) {
     FieldHistory amount = afterRenames(before, sale, others);
-    assertThat(amount.doubtful()).containsOnly("cents");
-    assertThat(amount.later()).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          message Order { @ }                                      | message Visit { int64 id = 1; int64 page = 2; }
-          message Order { @ } message Refund { @ string why = 3; } | message Return { @ string why = 3; }
-          package old; message Sale { @ int64 n = 3; }             | message Return { @ int64 n = 3; }
-          """)
-  void anOnlyTwinOrANamesakeRulesOthersOut(String before, String others) {
-    String second = "message Sale { @ } " + others.replace("@", FIELDS);
-    FieldHistory amount = amountIn(before, second, second.replace("amount", "refunded"));
-    assertThat(amount.doubtful()).isEmpty();
+    assertThat(amount.doubtful()).contains("cents");
     assertThat(amount.later()).isEmpty();
   }
 
   @Test
-  void anOnlyTwinIsFollowedWithoutAQuestion() {
-    FieldHistory amount =
-        afterRenames("message Order { @ }", "@", "message Visit { int64 id = 1; int64 page = 2; }");
-    assertThat(amount.later()).containsExactly("cents");
-    assertThat(amount.doubtful()).isEmpty();
+  void evenAnOnlyTwinIsNotFollowed() {
+    FieldHistory amount = afterRenames("message Order { @ }", "@", "");
+    assertThat(amount.later()).isEmpty();
+    assertThat(amount.doubtful()).containsOnly("cents");
   }
 
-  /** Each row has a subject's versions. A field's number is its place, and "" leaves one out. */
+  /**
+   * Each row has a subject's versions, the columns, and those for which a record of the first
+   * version's first message stops the source. A field's number is its place.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          Order(id,amount,qty) > Order(id,amount,qty) Refund(id,why,amount) > Order(id,amount,qty) Refund(id,why,refunded) > Refund(id,why,refunded)
-          Order(id,price) Quote(id,x,price) > Order(id,price) Quote(id,x,amount) > Order(id,price) > Order(id,price) Refund(id,a,b,amount)
-          Order(id,price,Line:line) Line(price) > Order(id,price,Line:line) Line(amount) > Order(id,price) > Order(id,price) Refund(id,a,b,amount)
-          Order(id,price) Refund(id,a,amount) > Order(id,price,Line:line) Refund(id,a,amount) Line(amount) > Order(id,price,Line:line) Refund(id,a,amount) Line(price) > Order(id,price,Line:line) Line(price)
-          Order(id,amount,qty) > Visit(string:url) > Refund(id,string:why,amount) > Refund(id,string:why,refunded)
-          Order(id,price,Fee:fee) Fee(price) > Order(id,price,Fee:fee) Fee(amount) > Order(id,price,,amount) > Order(id,,,amount)
+          Order(id,amount) > Sale(id,amount) Order(id,amount) > Sale(id,cents)                    | id cents        | cents
+          Order(id,amount) > Sale(id,amount) Order(id,amount) > Sale(id,cents)                    | id amount cents | cents
+          Order(id,amount) > Sale(id,cents) Order(id,amount) > Sale(id,cents)                     | id amount cents | cents
+          Order(id,amount) > Sale(id,cents) Order(id,amount)                                      | id cents        | cents
+          Order(id,amount) > Sale(id,amount) > Order(id,cents)                                    | id cents        | cents
+          Order(id,amount) > Sale(id,amount) Order(string:url) > Sale(id,cents) Order(string:url) | id amount cents | cents
+          Order(id,amount,n) > Sale(id,amount) Return(id,amount,n) > Sale(id,cents) Return(id,amount,n) | id cents  | cents
+          Order(id,amount) > Sale(id,,amount) > Sale(id,,net) > Deal(net) > Deal(cents)           | id amount cents | cents
+          Order(id,amount) > Visit(string:url,,,string:cents)                                     | id cents        | cents
+          Order(id,amount) > Order(id,cents)                                                      | id cents        | ''
+          Order(id,note) > Order(id,note,cents)                                                   | id cents        | ''
+          Order(id,Line:line) Line(cents) > Order(id,Line:line,cents) Line(cents)                 | id cents        | ''
+          Order(id,note,Line:line) Line(cents)                                                    | id cents        | ''
+          Order(id,amount) > Sale(id,amount,cents)                                                | id amount cents | ''
+          Order(id,amount) Refund(id,fee)                                                         | id amount fee   | ''
+          Order(id,amount) > Order(id,amount) Refund(id,fee)                                      | id amount fee   | ''
+          Order(id,amount) > Refund(id,fee) > Order(id,amount)                                    | id amount fee   | ''
+          Order(id,amount) > Sale(id,amount)                                                      | id cents        | ''
+          Order(id,amount,qty) > Order(id,amount,qty) Refund(id,why,amount) > Order(id,amount,qty) Refund(id,why,refunded) > Refund(id,why,refunded) | id amount qty refunded | refunded
+          Order(id,price) Quote(id,x,price) > Order(id,price) Quote(id,x,amount) > Order(id,price) > Order(id,price) Refund(id,a,b,amount) | id price amount | amount
+          Order(id,price,Line:line) Line(price) > Order(id,price,Line:line) Line(amount) > Order(id,price) > Order(id,price) Refund(id,a,b,amount) | id price amount | amount
+          Order(id,price) Refund(id,a,amount) > Order(id,price,Line:line) Refund(id,a,amount) Line(amount) > Order(id,price,Line:line) Refund(id,a,amount) Line(price) > Order(id,price,Line:line) Line(price) | id price amount | amount
+          Order(id,amount,qty) > Visit(string:url) > Refund(id,string:why,amount) > Refund(id,string:why,refunded) | id amount refunded | refunded
+          Order(id,price,Fee:fee) Fee(price) > Order(id,price,Fee:fee) Fee(amount) > Order(id,price,,amount) > Order(id,,,amount) | id price amount | ''
           """)
-  void aRenameInAnUnrelatedMessageRaisesNoDoubt(String history) {
+  void aRecordStopsTheSourceIfAnotherMessageMayHaveRenamedItsField(
+      String history, String names, String doubted) {
     List<String> texts = Stream.of(history.split(" > ")).map(MessageVersionsTest::fileOf).toList();
-    assertThat(new MessageVersions(texts).allFields(false))
-        .isNotEmpty()
-        .allSatisfy(field -> assertThat(field.doubtful()).isEmpty());
+    var first = (MessageElement) ProtoSchema.parse(texts.getFirst()).getTypes().getFirst();
+    List<Column> columns =
+        Stream.of(names.split(" ")).map(name -> new Column(name, SqlType.BIGINT)).toList();
+    Relation.Source source = Sources.source(columns, "format=protobuf");
+    DecodingRules rules =
+        DecodingRules.of(new SourceOptions(source.options()), source, Set.of(), false, 5);
+
+    String reason =
+        new LateRenames(columns, rules, ColumnAliases.NONE, _ -> false)
+            .reasonToStop(
+                List.copyOf(new MessageVersions(texts).fieldsOf(first.getName(), first).values()));
+
+    assertThat(reason == null ? "" : reason.split("\"", -1)[1]).isEqualTo(doubted);
   }
 
   private static String fileOf(String messages) {
@@ -112,14 +136,5 @@ class MessageVersionsTest {
       text.append(" }");
     }
     return text.toString();
-  }
-
-  @Test
-  void theNumbersOfAnUnrelatedMessageMeanNothing() {
-    assertThat(
-            amountIn(
-                "message Order { @ string why = 3; }",
-                "message Visit { int64 id = 1; int64 page = 2; int64 millis = 3; }"))
-        .isEqualTo(new FieldHistory("amount"));
   }
 }

@@ -166,7 +166,7 @@ class AvroDecoderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 401, 403, 503})
+  @ValueSource(ints = {0, 401, 403, 404, 503})
   void withoutItsSubjectARecordWaitsIfARenameCouldFillAColumn(int status) throws Exception {
     answers.put("/schemas/types", List.of("AVRO"));
     answers.put("/schemas/ids/1", Map.of("schema", record("cost", "units")));
@@ -177,9 +177,7 @@ class AvroDecoderTest {
             "schema",
             "[%s, %s]".formatted(record("cost", "units"), ORDER.replace("Order", "Refund"))));
     statusOfSubjects = status;
-    assertThat(read(KEY, VALUE))
-        .as("in a source of 0.4.0")
-        .contains(status == 403 ? "(7, null, 2)" : "waits");
+    assertThat(read(KEY, VALUE)).as("in a source of 0.4.0").contains("waits");
     keyVersion = 5;
 
     assertThat(read(KEY, VALUE)).contains("waits", "renamed to column \"price\"");

@@ -495,6 +495,7 @@ class ProtobufDecoderTest {
 
   private void schema(String text) {
     answers.put("/schemas/ids/1", entry(text));
+    answers.put("/subjects/t-value/versions/latest", entry(text));
   }
 
   private static Map<String, Object> entry(String text, Object... references) {

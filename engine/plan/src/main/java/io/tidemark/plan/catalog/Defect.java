@@ -47,6 +47,16 @@ public record Defect(
     this(cause, operator, column, false);
   }
 
+  /** Says that a source's events would get another value in a column if they were read again. */
+  public static Defect ofChangedField(String source, String column) {
+    return new Defect(
+        "source %s read events before a rename or an alias changed which field of theirs fills column \"%s\", or put that in doubt"
+            .formatted(source, column),
+        0,
+        column,
+        true);
+  }
+
   /** Fails if a query's result depends on state that has a defect. */
   public static void refuseRead(Rel plan, Collection<RelationId> lineage, Catalog catalog) {
     Set<RelationId> checked = new HashSet<>();

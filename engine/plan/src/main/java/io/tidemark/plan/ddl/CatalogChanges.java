@@ -330,7 +330,8 @@ public final class CatalogChanges {
         && (change.earlier() == null
             || source.options().equals(change.earlier().options())
             || source.options().equals(changed.options()))) {
-      return catalog.updating(source.with(changed.options(), source.paused()));
+      return catalog.updating(
+          AliasChanges.mark(source, source.with(changed.options(), source.paused())));
     }
     throw changedMeanwhile(changed);
   }
