@@ -2,11 +2,6 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.protocol.CommittedEpoch;
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.Arrays;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
@@ -18,15 +13,20 @@ import io.tidemark.plan.ddl.CatalogGuard;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.Command;
+import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
+import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Works out, on the leader, what becomes of the catalog: it runs DDL, and takes builds to their

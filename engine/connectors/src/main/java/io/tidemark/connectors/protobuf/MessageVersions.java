@@ -1,6 +1,5 @@
 package io.tidemark.connectors.protobuf;
 
-import java.util.function.IntPredicate;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.TypeElement;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,7 +145,8 @@ final class MessageVersions {
     Set<String> inside = typesInside(own);
     Set<String> elsewhere = namesInLines(other -> other != at);
     // A record that holds a column in one of its parts is an envelope, and has not renamed it.
-    elsewhere.removeAll(namesInLines(other -> inside.contains(FieldNumbers.simple(lines.get(other).message()))));
+    elsewhere.removeAll(
+        namesInLines(other -> inside.contains(FieldNumbers.simple(lines.get(other).message()))));
     List<Numbered> rivals =
         lines.stream()
             .filter(other -> other.mayFollow(line) || line.mayFollow(other))

@@ -1,6 +1,5 @@
 package io.tidemark.plan.ddl;
 
-import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
