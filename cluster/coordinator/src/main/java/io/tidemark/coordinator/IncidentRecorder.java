@@ -5,7 +5,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Incident;
@@ -186,7 +186,7 @@ final class IncidentRecorder {
               + (report.error() == null ? "" : ": " + report.error()));
     }
     Catalog catalog = state.history().newestCatalog();
-    for (ViewError error : state.history().latest().errors()) {
+    for (RelationStatus error : state.history().latest().errors()) {
       if (error.holdsSources(catalog::mayLeaveBehind)
           && catalog.withDependents(source.id()).stream()
               .anyMatch(reader -> reader.id().equals(error.view()))) {
@@ -215,7 +215,7 @@ final class IncidentRecorder {
     CommittedEpoch latest = state.history().latest();
     Map<RelationId, Long> since = new HashMap<>();
     Map<String, Finding> behind = new TreeMap<>();
-    for (ViewError error : latest.readErrors(state.history().catalogOf(latest))) {
+    for (RelationStatus error : latest.readErrors(state.history().catalogOf(latest))) {
       Relation relation = catalog.find(error.view()).orElse(null);
       if (error.passes() && relation != null && !relation.building()) {
         long began = behindSinceNanos.getOrDefault(error.view(), lookedNanos);

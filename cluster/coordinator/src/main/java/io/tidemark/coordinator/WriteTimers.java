@@ -4,7 +4,8 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Build;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
@@ -79,8 +80,8 @@ final class WriteTimers {
    * still while it is in doubt, and only giving it up then frees its tables.
    */
   private static boolean mayBeWriting(Build build, CommittedEpoch latest) {
-    return latest.errors().stream().anyMatch(ViewError::isLargeWrite)
-        && latest.errors().stream()
+    return latest.errors().stream().anyMatch(RelationStatus::isLargeWrite)
+        && RelationStatus.all(TableLock.class, latest.errors())
             .noneMatch(lock ->
                 build.id().equals(lock.stalledBuild()) && lock.isInDoubtAt(latest.timeMicros()));
   }

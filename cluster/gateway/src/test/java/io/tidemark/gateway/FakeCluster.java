@@ -5,7 +5,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.wire.RequestKind;
 import io.tidemark.query.wire.WireReader;
@@ -61,7 +61,7 @@ final class FakeCluster implements Cluster {
   final AtomicInteger pinCount = new AtomicInteger();
   final Set<PinClaim> claims = ConcurrentHashMap.newKeySet();
   volatile CompletableFuture<Void> pinOutcome = CompletableFuture.completedFuture(null);
-  volatile List<ViewError> errors = List.of();
+  volatile List<RelationStatus> errors = List.of();
   volatile Set<RelationId> fresh = Set.of();
   final List<byte[]> writes = new CopyOnWriteArrayList<>();
   final List<Statement.Ddl> ddl = new CopyOnWriteArrayList<>();
@@ -229,7 +229,7 @@ final class FakeCluster implements Cluster {
   private final class Epoch implements Snapshot {
     private final long number;
     private final Catalog definitions;
-    private final List<ViewError> failures = errors;
+    private final List<RelationStatus> failures = errors;
 
     Epoch(long number, Catalog definitions) {
       this.number = number;
@@ -252,7 +252,7 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
-    public List<ViewError> errors() {
+    public List<RelationStatus> errors() {
       return failures;
     }
 

@@ -7,7 +7,9 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,13 +39,13 @@ class PinsBesideLargeWritesTest extends GatewayFixture {
       relations.add(view(1003, FakeCluster.NOTES));
     }
     cluster.catalog = new Catalog(2, 1004, relations);
-    ViewError lock =
-        ViewError.largeWrites(FakeCluster.NOTES.id(), 1).withPrior(new PriorVersion(0, List.of()));
+    RelationStatus lock =
+        new TableLock(FakeCluster.NOTES.id(), 1).withPrior(new PriorVersion(0, List.of()));
     cluster.errors =
         switch (ofOtherView) {
           case NONE -> List.of(lock);
-          case BURST -> List.of(lock, ViewError.bursts(OTHER_VIEW.id(), 1));
-          case BEHIND -> List.of(lock, ViewError.storedInput(OTHER_VIEW.id(), 1));
+          case BURST -> List.of(lock, new WorkLeft.Bursting(OTHER_VIEW.id(), 0, 1));
+          case BEHIND -> List.of(lock, new WorkLeft.Behind(OTHER_VIEW.id(), 0, 1));
         };
 
     long before = cluster.epoch.get();

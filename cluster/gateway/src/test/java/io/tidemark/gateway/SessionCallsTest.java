@@ -2,7 +2,9 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
+import io.tidemark.plan.state.WorkLeft;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -137,7 +139,7 @@ class SessionCallsTest extends GatewayFixture {
 
   @Test
   void aPinThatFindsNoWholeEpochEndsWithARetryableError() throws Exception {
-    cluster.errors = List.of(ViewError.storedInput(FakeCluster.NOTES.id(), 1));
+    cluster.errors = List.of(new WorkLeft.Behind(FakeCluster.NOTES.id(), 0, 1));
     long before = cluster.epoch.get();
     client.message('Q', "SELECT pin_epoch()").send();
     // Its patience is a hundred looks, however long they take.
@@ -148,10 +150,10 @@ class SessionCallsTest extends GatewayFixture {
 
   @Test
   void anEpochIsPinnedOnlyIfAllOfItCanBeRead() throws Exception {
-    for (ViewError passing :
+    for (RelationStatus passing :
         List.of(
-            ViewError.bursts(FakeCluster.NOTES.id(), 1),
-            ViewError.largeWrites(FakeCluster.NOTES.id(), 1))) {
+            new WorkLeft.Bursting(FakeCluster.NOTES.id(), 0, 1),
+            new TableLock(FakeCluster.NOTES.id(), 1))) {
       cluster.errors = List.of(passing);
       assertThat(client.query("BEGIN; SELECT * FROM numbers; SELECT pin_epoch()"))
           .contains("ERROR 57P03");

@@ -8,7 +8,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.NodeMemory;
@@ -187,7 +187,7 @@ class SubscribeTest extends GatewayFixture {
 
   @Test
   void noEpochInTheMiddleOfALargeWriteIsPinned() throws Exception {
-    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    cluster.errors = List.of(new TableLock(FakeCluster.NOTES.id(), 1));
     client.message('Q', "SUBSCRIBE numbers PIN EVERY '1s'").send();
     untilCommit(client);
     cluster.rowCount = 6;
@@ -198,7 +198,7 @@ class SubscribeTest extends GatewayFixture {
 
   @Test
   void aPinThatWaitsForALargeWriteTellsTheShard() throws Exception {
-    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    cluster.errors = List.of(new TableLock(FakeCluster.NOTES.id(), 1));
     client.message('Q', "SUBSCRIBE numbers PIN EVERY '1min'").send();
     until(() -> cluster.epoch.incrementAndGet() > 0 && !cluster.writes.isEmpty());
     assertThat(cluster.writes.getFirst()).isEqualTo(WaitingPins.request());

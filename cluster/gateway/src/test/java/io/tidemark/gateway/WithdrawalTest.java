@@ -2,7 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -47,7 +47,7 @@ class WithdrawalTest extends GatewayFixture {
 
   @Test
   void lockTimeoutEndsTheWaitForALargeWrite() throws Exception {
-    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    cluster.errors = List.of(new TableLock(FakeCluster.NOTES.id(), 1));
     client.query("SET lock_timeout = 1; SET statement_timeout = '20s'");
     assertThat(client.query(INSERT)).containsExactly("ERROR 55P03", "ready I");
     assertThat(client.query("SELECT * FROM notes WHERE n = 1")).startsWith("ERROR 55P03");
@@ -56,7 +56,7 @@ class WithdrawalTest extends GatewayFixture {
 
   @Test
   void aPinThatWaitsForALargeWriteTellsTheShard() throws Exception {
-    cluster.errors = List.of(ViewError.largeWrites(FakeCluster.NOTES.id(), 1));
+    cluster.errors = List.of(new TableLock(FakeCluster.NOTES.id(), 1));
     client.message('Q', "SELECT pin_epoch()").send();
     until(() -> !cluster.writes.isEmpty());
     assertThat(cluster.writes.getFirst()).isEqualTo(WaitingPins.request());

@@ -8,8 +8,10 @@ import io.tidemark.plan.catalog.RelationStates;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Skewed;
+import io.tidemark.plan.state.TableLock;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.time.Instant;
@@ -41,7 +43,7 @@ public record CommittedEpoch(
     long catalogVersion,
     SortedMap<RelationId, SourceProgress> sources,
     SortedMap<RelationId, BackfillProgress> builds,
-    List<ViewError> errors,
+    List<RelationStatus> errors,
     boolean precedesRest,
     SortedMap<RelationId, String> stoppedSources,
     List<SinkProgress> sinks,
@@ -59,7 +61,7 @@ public record CommittedEpoch(
       long catalogVersion,
       SortedMap<RelationId, SourceProgress> sources,
       SortedMap<RelationId, BackfillProgress> builds,
-      List<ViewError> errors) {
+      List<RelationStatus> errors) {
     this(
         stamp,
         timeMicros,
@@ -96,8 +98,8 @@ public record CommittedEpoch(
   }
 
   /** Returns all that fails reads at this epoch. Whatever asks what can be read goes by this. */
-  public List<ViewError> readErrors(Catalog catalog) {
-    return ViewError.withSuspensions(
+  public List<RelationStatus> readErrors(Catalog catalog) {
+    return RelationStatus.withSuspensions(
         Stream.of(
                 errors.stream(),
                 unclosedRows(catalog),
@@ -109,23 +111,23 @@ public record CommittedEpoch(
         catalog.suspended());
   }
 
-  private Stream<ViewError> uncomparedSources(Catalog catalog) {
+  private Stream<RelationStatus> uncomparedSources(Catalog catalog) {
     return sources.entrySet().stream()
         .filter(source -> source.getValue().hasTrustedGap())
         .flatMap(source -> catalog.find(source.getKey()).stream())
-        .map(source -> ViewError.uncompared(source.id(), source.name()));
+        .map(source -> new RelationStatus.Uncompared(source.id(), source.name()));
   }
 
   public List<Skew> knownSkews() {
     return skews == null ? List.of() : skews;
   }
 
-  private Stream<ViewError> viewsAheadOfTime(Catalog catalog) {
+  private Stream<RelationStatus> viewsAheadOfTime(Catalog catalog) {
     return isTimeAhead
         ? catalog
             .views()
             .filter(view -> Rels.usesNow(view.plan()))
-            .map(view -> ViewError.aheadOfTime(view.id(), describeLead()))
+            .map(view -> new RelationStatus.AheadOfTime(view.id(), describeLead()))
         : Stream.empty();
   }
 
@@ -137,7 +139,9 @@ public record CommittedEpoch(
     return new RelationStates(
         catalog,
         readErrors(catalog).stream()
-            .filter(error -> error.prior() == null || error.prior().epoch() != epoch())
+            .filter(error ->
+                !(TableLock.priorOf(error) instanceof PriorVersion prior
+                    && prior.epoch() == epoch()))
             .toList());
   }
 
@@ -145,7 +149,7 @@ public record CommittedEpoch(
    * Returns an error for each view that may lack rows which its source's watermark has closed. Its
    * own stands still during a burst, and takes a few epochs to follow.
    */
-  private Stream<ViewError> unclosedRows(Catalog catalog) {
+  private Stream<RelationStatus> unclosedRows(Catalog catalog) {
     return sources.keySet().stream()
         .map(this::watermarkOf)
         .flatMap(source ->
@@ -156,20 +160,20 @@ public record CommittedEpoch(
             catalog.find(id).orElse(null) instanceof Relation.View view
                 && !view.building()
                 && ViewOptions.emitOnClose(view.options()))
-        .map(view -> ViewError.bursts(view, 1));
+        .map(view -> new WorkLeft.Bursting(view, 0, 1));
   }
 
   /** Returns the epochs at which its locked tables are read. */
   public Stream<Long> priorEpochs() {
     return errors.stream()
-        .flatMap(error -> Stream.ofNullable(error.prior()))
+        .flatMap(error -> Stream.ofNullable(TableLock.priorOf(error)))
         .map(PriorVersion::epoch);
   }
 
   /** Returns whether a view has yet to finish with some of the input that it has got. */
   public boolean hasWorkLeft(RelationId view) {
     return errors.stream()
-        .filter(error -> error.view().equals(view) && error.kind() != RelationState.UNALIGNED)
+        .filter(error -> error.view().equals(view) && !(error instanceof Skewed.Unaligned))
         .anyMatch(error -> error.passes() || error.blocks());
   }
 

@@ -5,8 +5,8 @@ import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.UnfilledColumn;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewCost;
-import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record EpochResult(
     long epoch,
     List<Reading> distinctReadings,
-    List<ViewError> errors,
+    List<RelationStatus> errors,
     int mostEvents,
     boolean outOfRoom,
     long changedBytes,

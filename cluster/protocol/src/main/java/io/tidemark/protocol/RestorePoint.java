@@ -6,6 +6,7 @@ import io.tidemark.plan.catalog.CatalogRewrite;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.rights.User;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import java.util.Collections;
@@ -39,7 +40,7 @@ public record RestorePoint(
             /* builds= */ Collections.emptySortedMap(),
             epoch.errors().stream()
                 .filter(error -> published.find(error.view()).isPresent())
-                .map(error -> error.withPrior(null))
+                .map(error -> error instanceof TableLock lock ? lock.withPrior(null) : error)
                 .toList(),
             /* precedesRest= */ false,
             within(published, epoch.stoppedSources()),

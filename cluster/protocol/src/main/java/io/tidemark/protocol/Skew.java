@@ -3,8 +3,8 @@ package io.tidemark.protocol;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ViewOptions;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.Comparator;
@@ -33,7 +33,7 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
   }
 
   /** Returns the gravest error for each view that some skews keep from being read. */
-  static Stream<ViewError> errorsOf(List<Skew> skews, Catalog catalog, long timeMicros) {
+  static Stream<RelationStatus> errorsOf(List<Skew> skews, Catalog catalog, long timeMicros) {
     return skews.isEmpty()
         ? Stream.empty()
         : catalog
@@ -43,7 +43,7 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
                     .flatMap(skew ->
                         skew.aheadIn(view, catalog)
                             .map(other -> skew.errorIn(view, other, catalog, timeMicros)))
-                    .max(Comparator.comparing(ViewError::kind))
+                    .max(Comparator.comparingInt(RelationStatus::severity))
                     .stream());
   }
 
@@ -73,21 +73,16 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
 
   /** Returns whether reads wait for the end of any part of it. */
   public boolean isAwaitedAt(long timeMicros) {
-    return ahead.keySet().stream()
-        .anyMatch(other -> stateAt(other, timeMicros) == RelationState.ALIGNING);
+    return ahead.keySet().stream().anyMatch(other -> isAwaitedAt(timeMicros, other));
   }
 
-  private RelationState stateAt(RelationId other, long timeMicros) {
-    if (cause == Cause.STOPPED) {
-      return RelationState.SOURCE_STOPPED;
-    }
+  private boolean isAwaitedAt(long timeMicros, RelationId other) {
     Duration patience = cause == Cause.BACKLOG ? PATIENCE : PATIENCE_IF_UNREACHABLE;
-    return (timeMicros - ahead.getOrDefault(other, timeMicros)) / 1000 < patience.toMillis()
-        ? RelationState.ALIGNING
-        : RelationState.UNALIGNED;
+    return cause != Cause.STOPPED
+        && (timeMicros - ahead.getOrDefault(other, timeMicros)) / 1000 < patience.toMillis();
   }
 
-  private ViewError errorIn(
+  private RelationStatus errorIn(
       Relation.View view, RelationId other, Catalog catalog, long timeMicros) {
     String trouble =
         switch (cause) {
@@ -95,10 +90,14 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
           case UNREACHABLE -> "is unreachable";
           case STOPPED -> "has stopped";
         };
-    return ViewError.skewed(
-        view.id(),
-        stateAt(other, timeMicros),
+    String message =
         "source \"%s\" %s, and is behind source \"%s\""
-            .formatted(catalog.get(source).name(), trouble, catalog.get(other).name()));
+            .formatted(catalog.get(source).name(), trouble, catalog.get(other).name());
+    if (cause == Cause.STOPPED) {
+      return new Skewed.SourceStopped(view.id(), message);
+    }
+    return isAwaitedAt(timeMicros, other)
+        ? new Skewed.Aligning(view.id(), message)
+        : new Skewed.Unaligned(view.id(), message);
   }
 }

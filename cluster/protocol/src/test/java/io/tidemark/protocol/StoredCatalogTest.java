@@ -2,10 +2,12 @@ package io.tidemark.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Footprint;
+import io.tidemark.plan.catalog.KeptState;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
@@ -15,16 +17,28 @@ import io.tidemark.plan.catalog.Subject;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.state.PriorVersion;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Breakage;
+import io.tidemark.plan.state.RelationStatus.OldDoubt;
+import io.tidemark.plan.state.RelationStatus.Skewed;
+import io.tidemark.plan.state.TableLock;
+import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.runtime.message.MessageCodec;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the catalog's types make of the texts and records that releases up to 0.5.0 stored. */
@@ -164,6 +178,76 @@ class StoredCatalogTest {
     assertThat(sink.purpose()).isEqualTo(new ViewPurpose.Sending(pause, count));
     assertThat(sink.options()).isEqualTo(written);
     assertThat(read(sink, Relation.class)).isEqualTo(sink);
+  }
+
+  static Stream<Arguments> statuses() {
+    return Stream.of(
+        arguments("LOADING", new WorkLeft.Loading(ID, 2, 7)),
+        arguments("BURSTING", new WorkLeft.Bursting(ID, 2, 7)),
+        arguments("OVERLOADED", new WorkLeft.Overloaded(ID, 2, 7)),
+        arguments("BEHIND", new WorkLeft.Behind(ID, 2, 7)),
+        arguments("UNALIGNED", new Skewed.Unaligned(ID, "why")),
+        arguments("OVER_QUOTA", new RelationStatus.OverQuota(ID)),
+        arguments(
+            "LOCKED",
+            new TableLock(ID, 7, new PriorVersion(40, List.of(ID)), 50, new RelationId(1001))),
+        arguments("AHEAD_OF_TIME", new RelationStatus.AheadOfTime(ID, "why")),
+        arguments(
+            "FAILING_ROWS", new ViewError(ID, SqlState.DIVISION_BY_ZERO, "why", "(1)", 7, 2, true)),
+        arguments("DOUBTED", new OldDoubt(ID, 2, "why", 7, true)),
+        arguments("BROKEN", new Breakage(ID, 2, SqlState.DIVISION_BY_ZERO, "why")),
+        arguments("SUSPENDED", new RelationStatus.Suspended(ID, "why")),
+        arguments("BLOCKED", new RelationStatus.Blocked(ID, "why", true)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("statuses")
+  void eachKindOfErrorBecomesItsStatus(String kind, RelationStatus status) {
+    CommittedEpoch epoch = read(Map.of("errors", List.of(error(kind))), CommittedEpoch.class);
+
+    assertThat(epoch.errors()).containsExactly(status);
+    assertThat(read(epoch, CommittedEpoch.class)).isEqualTo(epoch);
+    assertThat(MessageCodec.decode(MessageCodec.encode(epoch), List.of(), CommittedEpoch.class))
+        .isEqualTo(epoch);
+  }
+
+  @Test
+  void theRowsThatAnEarlierVersionSkippedStayListed() {
+    KeptState state = read(Map.of("skipped", List.of(error("FAILING_ROWS"))), KeptState.class);
+
+    assertThat(state.skipped())
+        .containsExactly(new ViewError(ID, SqlState.DIVISION_BY_ZERO, "why", "(1)", 7, 2, true));
+    assertThat(read(state, KeptState.class)).isEqualTo(state);
+  }
+
+  private static Map<String, Object> error(String kind) {
+    Map<String, Object> stored = new LinkedHashMap<>();
+    stored.putAll(
+        Map.of(
+            "view",
+            ID,
+            "state",
+            SqlState.DIVISION_BY_ZERO,
+            "message",
+            "why",
+            "example",
+            "(1)",
+            "rows",
+            7));
+    stored.putAll(
+        Map.of(
+            "operator",
+            2,
+            "confined",
+            true,
+            "kind",
+            kind,
+            "awaitedMicros",
+            50,
+            "stalledBuild",
+            1001));
+    stored.put("prior", new PriorVersion(40, List.of(ID)));
+    return stored;
   }
 
   private static Relation.View view(List<SortKey> indexKey, Map<String, String> options) {

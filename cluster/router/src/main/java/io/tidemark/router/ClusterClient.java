@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.protocol.ClusterReport;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;
@@ -251,8 +251,8 @@ public final class ClusterClient implements Cluster {
     return visibility.await(
         snapshot ->
             snapshot.errors().stream()
-                .noneMatch(error ->
-                    error.kind() == RelationState.ALIGNING && views.contains(error.view())),
+                .noneMatch(
+                    error -> error instanceof Skewed.Aligning && views.contains(error.view())),
         null);
   }
 

@@ -13,7 +13,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.RecountedColumns;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.runtime.Loop;
@@ -222,7 +222,7 @@ final class DefinitionChanges {
   private static Statement.Ddl plan(Statement.Ddl ddl, boolean cautious, Snapshot snapshot) {
     Catalog catalog = catalogFor(ddl, snapshot);
     // A blocked view has missed nothing, so its next version may keep all its state.
-    List<ViewError> errors =
+    List<RelationStatus> errors =
         ((EpochSnapshot) snapshot)
             .committed().errors().stream().filter(error -> !error.blocks()).toList();
     var sources = ((EpochSnapshot) snapshot).committed().sources();

@@ -9,6 +9,7 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.plan.rights.User;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Interval;
 import java.time.Duration;
@@ -38,12 +39,12 @@ final class DefinitionRows {
               row(
                   relation.name(),
                   Statement.ObjectKind.of(relation).noun(),
-                  states.of(relation.id()).trailsItsSources()
+                  states.of(relation.id()).filter(RelationStatus::trailsItsSources).isPresent()
                       ? null
                       : staleness(relation, snapshot),
                   timeZone(relation),
                   states.whySuspended(relation.id()),
-                  states.of(relation.id()).label(),
+                  states.labelOf(relation.id()),
                   snapshot
                       .catalog()
                       .priorityOf(relation.id())

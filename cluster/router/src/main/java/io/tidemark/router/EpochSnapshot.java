@@ -6,7 +6,8 @@ import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.postgres.CatalogRows;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ServingReplicas;
@@ -43,7 +44,7 @@ final class EpochSnapshot implements Snapshot {
   private final ClusterClient client;
   private final EpochFeed.Heard heard;
   private final Stamp stamp;
-  private final List<ViewError> errors;
+  private final List<RelationStatus> errors;
   private final boolean isPinned;
   private final int shardCount;
   private final long heardNanos;
@@ -61,7 +62,7 @@ final class EpochSnapshot implements Snapshot {
       ClusterClient client,
       EpochFeed.Heard heard,
       int shardCount,
-      List<ViewError> errors,
+      List<RelationStatus> errors,
       boolean isPinned) {
     this.isPinned = isPinned;
     this.client = client;
@@ -69,7 +70,10 @@ final class EpochSnapshot implements Snapshot {
     this.stamp = heard.epoch().stamp();
     this.errors =
         errors.stream()
-            .map(each -> each.isInDoubtAt(heard.epoch().timeMicros()) ? each.withPrior(null) : each)
+            .map(each ->
+                each instanceof TableLock lock && lock.isInDoubtAt(heard.epoch().timeMicros())
+                    ? lock.withPrior(null)
+                    : each)
             .toList();
     this.shardCount = shardCount;
     this.readers = new ShardReader[shardCount];
@@ -110,7 +114,7 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
-  public List<ViewError> errors() {
+  public List<RelationStatus> errors() {
     return errors;
   }
 
@@ -131,11 +135,15 @@ final class EpochSnapshot implements Snapshot {
   }
 
   @Override
+  public boolean isPinned() {
+    return isPinned;
+  }
+
+  @Override
   public Snapshot underPin() {
-    return errors.stream().allMatch(error -> error.underPin().equals(error)) && !isTimeAhead()
+    return errors.stream().noneMatch(RelationStatus::isRetryable) && !isTimeAhead()
         ? this
-        : new EpochSnapshot(
-            client, heard, shardCount, errors.stream().map(ViewError::underPin).toList(), true);
+        : new EpochSnapshot(client, heard, shardCount, errors, true);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
@@ -42,8 +43,7 @@ final class HistoryRows {
 
   static Batch failures(CommittedEpoch epoch, Catalog catalog) {
     Map<RelationId, Long> counts = new HashMap<>();
-    epoch.errors().stream()
-        .filter(ViewError::isOfRows)
+    RelationStatus.all(ViewError.class, epoch.errors())
         .forEach(error -> counts.merge(error.view(), error.rows(), Long::sum));
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (Relation relation : catalog.userRelations()) {

@@ -2,7 +2,8 @@ package io.tidemark.router;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.query.ShardAccess;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -33,7 +34,7 @@ public interface Snapshot extends ShardAccess {
   Catalog catalog();
 
   /** Returns the failures of views that exist at this epoch. Usually there are none. */
-  List<ViewError> errors();
+  List<RelationStatus> errors();
 
   /** Returns how far a relation's rows trail the sources that feed it, by now. */
   Duration staleness(RelationId relation);
@@ -56,15 +57,23 @@ public interface Snapshot extends ShardAccess {
    * that it need not read: those that have been left behind, and those whose sources are apart.
    */
   default Optional<SqlException> whyCriticalAreUnfinished() {
-    List<ViewError> work = errors().stream().filter(error -> !error.kind().isSkewed()).toList();
-    return new UnfinishedRelations(catalog(), work, catalog()::isCritical).first();
+    List<RelationStatus> work =
+        errors().stream().filter(error -> !(error instanceof Skewed)).toList();
+    return new UnfinishedRelations(catalog(), work, catalog()::isCritical).first(isPinned());
   }
 
   /** Does the same for only some relations. */
   default Optional<SqlException> whyUnfinished(Predicate<RelationId> needed) {
     return errors().isEmpty()
         ? Optional.empty()
-        : new UnfinishedRelations(catalog(), errors(), needed).first();
+        : new UnfinishedRelations(catalog(), errors(), needed).first(isPinned());
+  }
+
+  /**
+   * Returns whether what later epochs end must be reported as lasting, since a pin holds this one.
+   */
+  default boolean isPinned() {
+    return false;
   }
 
   /** Returns the same epoch as it is read under a pin. */

@@ -2,9 +2,9 @@ package io.tidemark.router;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Skewed;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Finds the relations that queries cannot read at an epoch only because they have work left. */
 final class UnfinishedRelations {
   private final Catalog catalog;
-  private final List<ViewError> errors;
+  private final List<RelationStatus> errors;
   private final Predicate<RelationId> needed;
 
   /** Locked tables and their indexes, which have a prior version. */
@@ -26,31 +26,29 @@ final class UnfinishedRelations {
   /** No wait would make these readable. */
   private final Set<RelationId> stopped;
 
-  UnfinishedRelations(Catalog catalog, List<ViewError> errors, Predicate<RelationId> needed) {
+  UnfinishedRelations(Catalog catalog, List<RelationStatus> errors, Predicate<RelationId> needed) {
     this.catalog = catalog;
     this.errors = errors.stream().filter(error -> catalog.find(error.view()).isPresent()).toList();
     this.needed = needed;
-    readEarlier = PriorVersion.epochsIn(errors).keySet();
+    readEarlier = TableLock.priorEpochsIn(errors).keySet();
     stopped =
         this.errors.stream()
             .filter(error ->
-                error.blocks()
-                    || error.lastsForGood()
-                    || error.kind() == RelationState.SOURCE_STOPPED)
+                error.blocks() || error.lastsForGood() || error instanceof Skewed.SourceStopped)
             .flatMap(this::affectedBy)
             .map(Relation::id)
             .collect(Collectors.toSet());
   }
 
   /** Returns the error that a read of one of them gets. */
-  Optional<SqlException> first() {
+  Optional<SqlException> first(boolean isPinned) {
     return errors.stream()
         .filter(error -> error.passes() && affectedBy(error).anyMatch(this::isAwaited))
-        .map(error -> error.in(catalog.get(error.view()).name()))
+        .map(error -> error.in(catalog.get(error.view()).name(), isPinned))
         .findFirst();
   }
 
-  private Stream<? extends Relation> affectedBy(ViewError error) {
+  private Stream<? extends Relation> affectedBy(RelationStatus error) {
     return catalog.withDependents(error.view()).stream();
   }
 

@@ -6,7 +6,7 @@ import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus.OldDoubt;
 import io.tidemark.protocol.CommittedEpoch;
 import java.util.stream.Stream;
 
@@ -43,7 +43,7 @@ record RareValues(
   private boolean hasFailedToRetract(Relation.View view, int operator) {
     return latest.errors().stream()
         .anyMatch(error ->
-            error.kind() == RelationState.DOUBTED
+            error instanceof OldDoubt
                 && !error.confined()
                 && error.view().equals(view.id())
                 && error.operator() == operator);

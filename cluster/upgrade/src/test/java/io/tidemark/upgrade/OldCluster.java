@@ -11,6 +11,7 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.RestorePoint;
@@ -35,7 +36,7 @@ final class OldCluster {
       "connector = 'kafka', brokers = 'localhost:9092', topic = 't'";
 
   private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
-  private final List<ViewError> errors = new ArrayList<>();
+  private final List<RelationStatus> errors = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private int release = 1;
   private int partitions = 1;

@@ -6,7 +6,7 @@ import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.RejectedOffsets;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -95,7 +95,8 @@ public interface Dataflow {
   record Parcel(int stage, int shard, byte[] rows) {}
 
   /** What a flush yields. */
-  record Output(List<Parcel> parcels, List<ViewError> errors, Map<RelationId, ViewWork> costs) {}
+  record Output(
+      List<Parcel> parcels, List<RelationStatus> errors, Map<RelationId, ViewWork> costs) {}
 
   /**
    * What operators may know of their epoch.
@@ -155,7 +156,7 @@ public interface Dataflow {
     LOADING,
     /**
      * It gets any contents that were too many for one epoch, and the changes of those that it has.
-     * See {@link ViewError#unfinishedLoads}.
+     * See {@link RelationStatus#unfinishedLoads}.
      */
     CONTINUING,
     /** It gets the shard's changes. */

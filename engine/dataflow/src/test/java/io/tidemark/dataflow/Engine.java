@@ -32,8 +32,9 @@ import io.tidemark.plan.source.OtherFields;
 import io.tidemark.plan.source.RecordNote;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.state.CatchUp;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.storage.KeyRange;
@@ -74,7 +75,7 @@ final class Engine {
 
   private record Events(RelationId source, List<List<String>> rows) {}
 
-  private record Cause(RelationId view, SqlState state, String message, RelationState kind) {}
+  private record Cause(RelationId view, SqlState state, String message, Class<?> kind) {}
 
   private final Random random;
   private final List<HeapShard> shards;
@@ -83,8 +84,8 @@ final class Engine {
   private final List<Runnable> writes = new ArrayList<>();
   private final List<Dataflow.Parcel> parcels = new ArrayList<>();
   private final Map<Cause, Long> errors = new HashMap<>();
-  private final List<ViewError> reported = new ArrayList<>();
-  private List<ViewError> counted = List.of();
+  private final List<RelationStatus> reported = new ArrayList<>();
+  private List<RelationStatus> counted = List.of();
 
   /** For each view, the epoch in which each shard is loaded. */
   private final Map<RelationId, long[]> loads = new HashMap<>();
@@ -154,7 +155,7 @@ final class Engine {
 
   boolean hasStoredInput(RelationId view) {
     return counted.stream()
-        .anyMatch(error -> error.view().equals(view) && error.kind() == RelationState.BEHIND);
+        .anyMatch(error -> error.view().equals(view) && error instanceof WorkLeft.Behind);
   }
 
   /** Gives bursts a share of their budgets. */
@@ -173,7 +174,7 @@ final class Engine {
     return epoch;
   }
 
-  List<ViewError> countedErrors() {
+  List<RelationStatus> countedErrors() {
     return counted;
   }
 
@@ -400,13 +401,12 @@ final class Engine {
 
   private boolean isLoaded(RelationId view) {
     return Arrays.stream(loads.get(view)).allMatch(load -> load <= epoch)
-        && errors.keySet().stream()
-            .noneMatch(cause -> cause.view().equals(view) && cause.kind().isBehind());
+        && counted.stream().noneMatch(status -> status.delays(view));
   }
 
   /** Returns whether an operator, perhaps of an upsert source, has put work off. */
   boolean isBehind() {
-    return counted.stream().anyMatch(ViewError::passes);
+    return counted.stream().anyMatch(RelationStatus::passes);
   }
 
   /** Runs epochs until no view is building or behind. */
@@ -521,13 +521,13 @@ final class Engine {
     reported.addAll(output.errors());
   }
 
-  private void count(List<ViewError> changes, Catalog definitions) {
+  private void count(List<RelationStatus> changes, Catalog definitions) {
     counted = ViewErrors.after(counted, changes, definitions);
     errors.clear();
-    for (ViewError error : counted.stream().filter(each -> !each.confined()).toList()) {
+    for (RelationStatus error : counted.stream().filter(each -> !each.confined()).toList()) {
       errors.merge(
-          new Cause(error.view(), error.state(), error.message(), error.kind()),
-          error.rows(),
+          new Cause(error.view(), error.state(), error.message(), error.getClass()),
+          error instanceof ViewError failing ? failing.rows() : 1L,
           Long::sum);
     }
     errors.values().removeIf(rows -> rows == 0);
@@ -637,7 +637,7 @@ final class Engine {
   }
 
   long failedRows() {
-    return counted.stream().mapToLong(ViewError::rows).sum();
+    return RelationStatus.all(ViewError.class, counted).mapToLong(ViewError::rows).sum();
   }
 
   int storedRows() {
@@ -649,7 +649,7 @@ final class Engine {
   }
 
   boolean holdsSources() {
-    return errors.keySet().stream().anyMatch(cause -> cause.kind() == RelationState.OVERLOADED);
+    return errors.keySet().stream().anyMatch(cause -> cause.kind() == WorkLeft.Overloaded.class);
   }
 
   long parcelBytes() {

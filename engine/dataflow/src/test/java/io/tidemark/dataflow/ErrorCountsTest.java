@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.catalog.ViewErrors;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,9 +25,9 @@ class ErrorCountsTest {
   void rowsWithTheirOwnMessagesShareAFewCausesAndAreCountedExactly() {
     Random random = new Random(1);
     List<String> failing = new ArrayList<>();
-    List<ViewError> errors = List.of();
+    List<RelationStatus> errors = List.of();
     for (int epoch = 0; epoch < 200 || !failing.isEmpty(); epoch++) {
-      List<ViewError> changes = new ArrayList<>();
+      List<RelationStatus> changes = new ArrayList<>();
       for (int i = epoch < 200 ? random.nextInt(6) : 0; i > 0; i--) {
         failing.add("value " + random.nextInt(50));
         changes.add(error(failing.getLast(), 1));
@@ -37,8 +38,11 @@ class ErrorCountsTest {
       Collections.shuffle(changes, random);
       errors = ViewErrors.after(errors, changes, engine.catalog());
 
-      assertThat(errors).hasSizeLessThanOrEqualTo(4).allMatch(error -> error.rows() > 0);
-      assertThat(errors.stream().mapToLong(ViewError::rows).sum()).isEqualTo(failing.size());
+      assertThat(errors)
+          .hasSizeLessThanOrEqualTo(4)
+          .allMatch(error -> ((ViewError) error).rows() > 0);
+      assertThat(RelationStatus.all(ViewError.class, errors).mapToLong(ViewError::rows).sum())
+          .isEqualTo(failing.size());
     }
   }
 
@@ -51,7 +55,7 @@ class ErrorCountsTest {
     assertThat(engine.delete("t", refs(0, 1)).commit().read("v")).containsExactly("7,1");
   }
 
-  private ViewError error(String message, long rows) {
+  private RelationStatus error(String message, long rows) {
     return new ViewError(engine.relation("v").id(), DIVISION_BY_ZERO, message, "", rows, 1, false);
   }
 

@@ -2,7 +2,7 @@ package io.tidemark.query;
 
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -53,7 +53,7 @@ public record WriteTarget(
     }
 
     /** Takes a change of what the epoch's queries cannot read. */
-    default void note(ViewError change) {}
+    default void note(TableLock change) {}
 
     /** Hears that the writes of a transaction with DDL are complete. */
     default void completed(RelationId build) {}

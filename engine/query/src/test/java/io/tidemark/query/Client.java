@@ -7,7 +7,7 @@ import io.tidemark.fakes.SimulatedDisk;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.query.operator.Futures;
 import io.tidemark.query.planning.Explanations;
 import io.tidemark.query.planning.PlannedQuery;
@@ -36,7 +36,7 @@ import java.util.stream.IntStream;
 public final class Client {
   final FakeAccess access;
   final Database database;
-  List<ViewError> errors = List.of();
+  List<RelationStatus> errors = List.of();
   QueryMemory memory = QueryMemory.DETACHED;
   List<SqlType> declaredTypes = List.of();
   LongConsumer writeMemory = _ -> {};

@@ -8,7 +8,8 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.write.Requests;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.sql.ParsedStatement;
@@ -142,7 +143,7 @@ public final class Database {
   }
 
   /** Runs an epoch with some writes in it. */
-  void runEpoch(List<ViewError> notes, long timeMicros, Consumer<WriteTarget> writes) {
+  void runEpoch(List<RelationStatus> notes, long timeMicros, Consumer<WriteTarget> writes) {
     writes.accept(
         new WriteTarget(
             catalog,
@@ -173,7 +174,7 @@ public final class Database {
               }
 
               @Override
-              public void note(ViewError change) {
+              public void note(TableLock change) {
                 notes.add(change);
               }
             }));

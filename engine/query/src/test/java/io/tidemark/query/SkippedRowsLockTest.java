@@ -2,7 +2,8 @@ package io.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.types.SqlState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,10 +23,11 @@ class SkippedRowsLockTest {
   @Test
   void skippedRowsAreNotShownInTheMiddleOfALargeWrite() {
     client.write("INSERT INTO t VALUES (1, 0)");
-    client.errors = List.of(ViewError.suspended(client.database.relation("v").id(), "too slow"));
+    client.errors =
+        List.of(new RelationStatus.Suspended(client.database.relation("v").id(), "too slow"));
     assertThat(client.query(READ)).containsExactly("1");
 
-    client.errors = List.of(ViewError.largeWrites(client.database.relation("t").id(), 1));
+    client.errors = List.of(new TableLock(client.database.relation("t").id(), 1));
     assertThat(Client.failureOf(() -> client.query(READ))).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
   }
 }

@@ -7,7 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
@@ -56,7 +57,7 @@ class StagedWritesTest {
               CREATE MATERIALIZED VIEW bag_sum AS SELECT count(*) AS rows, sum(n) FROM bag;
               """);
   private final Client client = new Client(database);
-  private final List<ViewError> notes = new ArrayList<>();
+  private final List<RelationStatus> notes = new ArrayList<>();
   private final List<Upload> uploads = new ArrayList<>();
   private final int rowsAtFirst = storedRows();
   private long timeMicros;
@@ -543,7 +544,7 @@ class StagedWritesTest {
   }
 
   private long locks() {
-    return notes.stream().mapToLong(ViewError::rows).sum();
+    return RelationStatus.all(TableLock.class, notes).mapToLong(TableLock::writes).sum();
   }
 
   private int storedRows() {

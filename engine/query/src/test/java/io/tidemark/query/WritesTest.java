@@ -8,7 +8,7 @@ import com.sun.management.ThreadMXBean;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.write.TablesRead;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.query.write.Upload;
@@ -243,7 +243,7 @@ class WritesTest {
 
   @Test
   void anInsertDoesNotFailForTheRelationThatWasCreatedAfterItsTable() {
-    client.errors = List.of(ViewError.largeWrites(table("notes").id(), 1));
+    client.errors = List.of(new TableLock(table("notes").id(), 1));
     assertThat(client.write(transaction, "INSERT INTO stock VALUES (3, 1)")).isOne();
   }
 

@@ -10,7 +10,7 @@ import java.lang.annotation.Target;
  * which is the method's parameter. That shape is only read, and never written.
  *
  * <p>The shapes must differ at once: a record may follow anything but a record or a map, and a
- * sealed interface may also follow a record.
+ * sealed interface or one of its variants may also follow a record.
  */
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.METHOD)

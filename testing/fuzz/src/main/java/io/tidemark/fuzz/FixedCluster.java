@@ -7,7 +7,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.query.QueryMemory;
 import io.tidemark.query.write.Requests;
 import io.tidemark.router.Cluster;
@@ -199,7 +199,7 @@ final class FixedCluster implements Cluster, Snapshot {
   }
 
   @Override
-  public List<ViewError> errors() {
+  public List<RelationStatus> errors() {
     return List.of();
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.state.ViewError;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -141,7 +140,7 @@ class ClockTest {
     assertThatThrownBy(ahead.underPin()::checkTime)
         .hasFieldOrPropertyWithValue("state", SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
     assertThat(ahead.underPin().errors())
-        .extracting(ViewError::state)
+        .extracting(status -> status.in("recent", ahead.underPin().isPinned()).state())
         .containsExactly(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE);
 
     payments.runAndWait("ALTER CLUSTER RESET TIME");

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.fakes.Simulation;
 import io.tidemark.plan.state.FailureCause;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.ToCoordinator;
@@ -138,7 +138,7 @@ class FallingBehindTest {
         "CREATE MATERIALIZED VIEW v AS SELECT count(pad), sum(r.n) FROM t ASOF JOIN r USING (n)");
     await(session().write(INSERT.formatted(2000, 4000), 1000));
     int rates = 0;
-    while (latest().errors().stream().noneMatch(error -> error.kind() == RelationState.BEHIND)) {
+    while (latest().errors().stream().noneMatch(error -> error instanceof WorkLeft.Behind)) {
       assertThat(rates).isLessThan(100);
       await(session().write("INSERT INTO r VALUES ($1)", ++rates));
     }
@@ -156,7 +156,7 @@ class FallingBehindTest {
 
     await(session().write(INSERT.formatted(0, 200), rows));
 
-    assertThat(latest().errors()).anyMatch(error -> error.kind() == RelationState.BEHIND);
+    assertThat(latest().errors()).anyMatch(error -> error instanceof WorkLeft.Behind);
   }
 
   @Test
@@ -171,7 +171,7 @@ class FallingBehindTest {
     simulation.runFor(Duration.ofMillis(300));
 
     assertThat(query("TABLE counted")).containsExactly("20");
-    assertThat(latest().errors()).anyMatch(ViewError::blocks);
+    assertThat(latest().errors()).anyMatch(RelationStatus::blocks);
     assertThat(latest().whyUnfinished()).isEmpty();
     cheques.expireAll();
     await(session().define("ALTER MATERIALIZED VIEW v RESUME"));
@@ -191,13 +191,13 @@ class FallingBehindTest {
                 1));
     failAndWait(1, 1, 1, 2, 3, 5, 9, 17);
     CompletableFuture<?> truncate = session().write("TRUNCATE notes", 0);
-    while (latest().errors().stream().noneMatch(ViewError::isLargeWrite)) {
+    while (latest().errors().stream().noneMatch(RelationStatus::isLargeWrite)) {
       assertThat(truncate).isNotDone();
     }
 
     failAndWait(10);
 
-    assertThat(latest().errors()).anyMatch(ViewError::blocks);
+    assertThat(latest().errors()).anyMatch(RelationStatus::blocks);
     assertThat(latest().whyUnfinished()).isEmpty();
     assertThat(truncate).isCompleted();
     define("ALTER MATERIALIZED VIEW v RESUME");
@@ -328,7 +328,7 @@ class FallingBehindTest {
     await(session().write(INSERT.formatted(2000, 4000), 0));
     int rows = 4000;
     // Each new row is the window's first, and so prolongs the burst.
-    while (latest().errors().stream().noneMatch(error -> error.kind() == RelationState.BEHIND)) {
+    while (latest().errors().stream().noneMatch(error -> error instanceof WorkLeft.Behind)) {
       assertThat(rows).isLessThan(4100);
       await(session().write(INSERT.formatted(0, 1), rows++));
     }
@@ -341,7 +341,7 @@ class FallingBehindTest {
     simulation.runFor(Duration.ofMillis(2500));
     append(1, 50);
     simulation.runFor(Duration.ofMillis(300));
-    assertThat(latest().errors().stream().anyMatch(error -> error.kind() == RelationState.BEHIND))
+    assertThat(latest().errors().stream().anyMatch(error -> error instanceof WorkLeft.Behind))
         .isEqualTo(
             latest().catalog().mayLeaveBehind(latest().catalog().find("pairs").orElseThrow().id()));
   }

@@ -4,7 +4,7 @@ import static io.tidemark.types.SqlState.CANNOT_CONNECT_NOW;
 import static io.tidemark.types.SqlState.STATEMENT_COMPLETION_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.Command;
 import io.tidemark.router.Snapshot;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ final class Laggard {
   /** Asks for a whole pin, and settles for less if this view alone stands in its way. */
   private CompletableFuture<Void> pin(Session session, Snapshot epoch) {
     boolean isBehindAlone =
-        epoch.errors().stream().anyMatch(error -> error.kind() == RelationState.BEHIND)
+        epoch.errors().stream().anyMatch(error -> error instanceof WorkLeft.Behind)
             && epoch
                 .whyUnfinished(id -> !epoch.catalog().get(id).name().equals("lagging"))
                 .isEmpty();

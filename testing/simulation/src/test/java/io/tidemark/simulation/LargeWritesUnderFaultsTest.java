@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import java.time.Duration;
@@ -171,7 +171,7 @@ class LargeWritesUnderFaultsTest {
     return session
         .latest()
         .thenCompose(epoch -> {
-          metALock |= epoch.errors().stream().anyMatch(ViewError::isLargeWrite);
+          metALock |= epoch.errors().stream().anyMatch(RelationStatus::isLargeWrite);
           Snapshot.Hold hold = epoch.hold();
           return counts(session, "loads", epoch)
               .thenAcceptBoth(

@@ -8,7 +8,8 @@ import static io.tidemark.types.SqlState.UNIQUE_VIOLATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.router.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,7 +135,7 @@ class ReadsBesideLargeWritesTest {
     return session
         .latest()
         .thenCompose(epoch -> {
-          List<ViewError> locks = epoch.errors().stream().filter(ViewError::isLargeWrite).toList();
+          List<TableLock> locks = RelationStatus.all(TableLock.class, epoch.errors()).toList();
           assertThat(locks)
               .allMatch(lock -> lock.prior() != null && lock.prior().indexes().size() == 1);
           assertThat(epoch.whyUnfinished()).isEmpty();

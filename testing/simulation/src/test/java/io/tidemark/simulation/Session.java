@@ -4,7 +4,8 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.Transactions;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.protocol.Command;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
@@ -181,11 +182,11 @@ final class Session {
     return query(
         sql,
         snapshot,
-        snapshot.errors().stream().filter(error -> !error.kind().isSkewed()).toList());
+        snapshot.errors().stream().filter(error -> !(error instanceof Skewed)).toList());
   }
 
   private CompletableFuture<List<String>> query(
-      String sql, Snapshot snapshot, List<ViewError> errors) {
+      String sql, Snapshot snapshot, List<RelationStatus> errors) {
     Prepared plan =
         prepared.computeIfAbsent(
             List.of(sql, snapshot.catalog().version()),
@@ -264,8 +265,9 @@ final class Session {
   }
 
   private static QueryContext context(
-      Snapshot snapshot, List<ViewError> errors, Vector... parameters) {
+      Snapshot snapshot, List<RelationStatus> errors, Vector... parameters) {
     return new QueryContext(
-        parameters, snapshot, snapshot.epoch(), snapshot.timeMicros(), errors, snapshot::rows);
+            parameters, snapshot, snapshot.epoch(), snapshot.timeMicros(), errors, snapshot::rows)
+        .withIsPinned(snapshot.isPinned());
   }
 }

@@ -3,12 +3,13 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.RelationStates;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -35,9 +36,9 @@ class SkewTest {
   void anUnreachableSourceIsWaitedForThenNamedAndHoldsUpPins() {
     cheques.setReachable(false);
     trade(3);
-    assertThat(state("moves")).isEqualTo(RelationState.ALIGNING);
+    assertThat(state("moves")).contains(Skewed.Aligning.class);
     trade(4);
-    assertThat(state("moves")).isEqualTo(RelationState.UNALIGNED);
+    assertThat(state("moves")).contains(Skewed.Unaligned.class);
     SqlException refusal = latest().whyUnfinished().orElseThrow();
     assertThat(refusal.state()).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
     assertThat(refusal).hasMessageContaining("\"cheques\" is unreachable");
@@ -79,7 +80,7 @@ class SkewTest {
     backups.restore(Long.MAX_VALUE);
     run(5);
     assertThat(nodes.query("SELECT n FROM wired")).containsExactly("110");
-    assertThat(state("moves")).isEqualTo(RelationState.UNALIGNED);
+    assertThat(state("moves")).contains(Skewed.Unaligned.class);
     cheques.setReachable(true);
     run(2);
     assertThat(nodes.query("SELECT n FROM moves")).containsExactly("220");
@@ -98,7 +99,7 @@ class SkewTest {
 
     wires.setReachable(true);
     run(2);
-    assertThat(state("moves").isSkewed()).isTrue();
+    assertThat(isSkewed("moves")).isTrue();
   }
 
   @Test
@@ -106,7 +107,7 @@ class SkewTest {
     for (int step = 0; step < 100; step++) {
       wires.append(0, 1, 2, 3);
       nodes.simulation.runFor(Duration.ofMillis(100));
-      assertThat(state("moves")).isEqualTo(RelationState.LIVE);
+      assertThat(state("moves")).isEmpty();
     }
   }
 
@@ -118,8 +119,7 @@ class SkewTest {
     run(3);
     wires.append(0, 1, 2, 3);
     run(2);
-    assertThat(
-            state("moves").isSkewed() || nodes.query("SELECT n FROM moves").equals(List.of("20")))
+    assertThat(isSkewed("moves") || nodes.query("SELECT n FROM moves").equals(List.of("20")))
         .isTrue();
   }
 
@@ -128,7 +128,7 @@ class SkewTest {
     nodes.runAndWait("ALTER MATERIALIZED VIEW moves SET (skew = 'allow')");
     cheques.setReachable(false);
     trade(4);
-    assertThat(state("moves")).isEqualTo(RelationState.LIVE);
+    assertThat(state("moves")).isEmpty();
 
     CompletableFuture<Void> replaced =
         nodes
@@ -136,7 +136,7 @@ class SkewTest {
             .define(MOVES.formatted("moves WITH (skew = 'refuse')", BOTH + " WHERE payer > 0"));
     for (int second = 0; second < 4; second++) {
       trade(1);
-      assertThat(state("moves")).isEqualTo(RelationState.LIVE);
+      assertThat(state("moves")).isEmpty();
     }
     cheques.setReachable(true);
     run(5);
@@ -150,10 +150,10 @@ class SkewTest {
     nodes.runAndWait(MOVES.formatted("moves", BOTH + " WHERE payer > 0"));
     cheques.setReachable(false);
     trade(4);
-    assertThat(state("moves")).isEqualTo(RelationState.LIVE);
+    assertThat(state("moves")).isEmpty();
 
     nodes.runAndWait(MOVES.formatted("moves WITH (skew = 'refuse')", BOTH + " WHERE payer > 0"));
-    assertThat(state("moves").isSkewed()).isTrue();
+    assertThat(isSkewed("moves")).isTrue();
   }
 
   /** Adds ten events a second to each log. */
@@ -174,10 +174,16 @@ class SkewTest {
     return nodes.cluster.eventually(Session::latest);
   }
 
-  private RelationState state(String view) {
+  /** Returns the variant of its gravest status. */
+  private Optional<Class<?>> state(String view) {
     Snapshot epoch = latest();
     return new RelationStates(epoch.catalog(), epoch.errors())
-        .of(epoch.catalog().find(view).orElseThrow().id());
+        .of(epoch.catalog().find(view).orElseThrow().id())
+        .map(Object::getClass);
+  }
+
+  private boolean isSkewed(String view) {
+    return state(view).filter(Skewed.class::isAssignableFrom).isPresent();
   }
 
   private List<Long> sentCounts() {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.SimulatedNode;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.RestorePoint;
 import io.tidemark.protocol.TimedVerdicts;
 import io.tidemark.protocol.ToWorker;
@@ -306,7 +306,7 @@ class WatermarksTest {
     leaveAClosingViewBehind();
     assertThat(watermark()).isEqualTo("90");
     Snapshot meanwhile = cluster.outcome(cluster.session(0).latest()).orElseThrow();
-    assertThat(meanwhile.errors()).anyMatch(error -> error.kind() == RelationState.BEHIND);
+    assertThat(meanwhile.errors()).anyMatch(error -> error instanceof WorkLeft.Behind);
     assertThat(meanwhile.whyUnfinished()).isPresent();
     assertThat(meanwhile.whyUnfinished(meanwhile.catalog()::isCritical)).isEmpty();
     while (!cluster.query("SELECT name FROM tidemark.relations WHERE state = 'behind'").isEmpty()) {
@@ -330,8 +330,8 @@ class WatermarksTest {
     RestorePoint now = Codec.decode(gateway.newest().origin(), RestorePoint.class);
     assertThat(gateway.newest().errors())
         .singleElement()
-        .extracting(error -> now.epoch().storedStates(now.catalog()).of(error.view()))
-        .isNotEqualTo(RelationState.LIVE);
+        .extracting(error -> now.epoch().storedStates(now.catalog()).isLive(error.view()))
+        .isEqualTo(false);
   }
 
   private void leaveAClosingViewBehind() {

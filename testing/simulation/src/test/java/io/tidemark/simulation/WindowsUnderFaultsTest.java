@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.SimulatedNode;
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -152,7 +152,7 @@ class WindowsUnderFaultsTest {
     }
     cluster.eventually(session -> session.write("INSERT INTO t VALUES ($1, '')", 0));
     assertThat(cluster.eventually(Session::latest).errors())
-        .anyMatch(error -> error.kind() == RelationState.BURSTING);
+        .anyMatch(error -> error instanceof WorkLeft.Bursting);
     simulation.nodes().forEach(SimulatedNode::crash);
     simulation.nodes().forEach(SimulatedNode::start);
     List<String> rows =

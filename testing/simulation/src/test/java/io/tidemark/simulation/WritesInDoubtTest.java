@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.fakes.Simulation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import java.time.Duration;
@@ -113,7 +113,7 @@ class WritesInDoubtTest {
         "both locks",
         Duration.ofSeconds(30),
         () ->
-            writer.cluster().newest().errors().stream().filter(ViewError::isLargeWrite).count()
+            writer.cluster().newest().errors().stream().filter(RelationStatus::isLargeWrite).count()
                 == 2);
     giveUp.complete(true);
     letEpochTimePass();
@@ -146,7 +146,7 @@ class WritesInDoubtTest {
   }
 
   private boolean isLocked() {
-    return writer.cluster().newest().errors().stream().anyMatch(ViewError::isLargeWrite);
+    return writer.cluster().newest().errors().stream().anyMatch(RelationStatus::isLargeWrite);
   }
 
   /** Fast clocks stand in for a write of gigabytes. */

@@ -14,8 +14,8 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeptState;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -248,7 +248,7 @@ public final class Backfills {
                     new JudgedHistory(catalog, epoch)
                         .whyUnjudged((Relation.View) catalog.get(view), progress.offsets()))
                 .ifPresent(reason -> fail(view, reason)));
-    for (ViewError error : epoch.errors()) {
+    for (RelationStatus error : epoch.errors()) {
       if (error.lastsForGood() && catalog.buildOf(error.view()).isPresent()) {
         fail(error.view(), error.state(), error.in(catalog.get(error.view()).name()).getMessage());
       }
@@ -330,7 +330,7 @@ public final class Backfills {
     return progress != null
         && started.containsKey(view)
         && epoch.errors().stream()
-            .noneMatch(error -> error.delays(view) && error.kind() == RelationState.LOADING)
+            .noneMatch(error -> error.delays(view) && error instanceof WorkLeft.Loading)
         && progress.loadedShards() == state.placement().shards().size()
         && progress.offsets().entrySet().stream()
             .allMatch(own ->

@@ -15,6 +15,8 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.WatermarkProgress;
@@ -179,9 +181,8 @@ final class Handovers {
   /** Returns whether rows fail where a view gets them from an upsert source that lacks values. */
   private static boolean hasUnknownRows(
       Catalog catalog, RelationId view, RelationId source, CommittedEpoch epoch) {
-    return epoch.errors().stream()
-        .filter(
-            error -> error.isOfRows() && error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
+    return RelationStatus.all(ViewError.class, epoch.errors())
+        .filter(error -> error.state() == SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE)
         .filter(error ->
             catalog.find(error.view()).orElse(null) instanceof Relation.View reader
                 && reader.reads().contains(source))

@@ -4,7 +4,7 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.Optional;
@@ -26,9 +26,9 @@ final class SinkBuilds {
           && build.predecessorOf(view.id()).isEmpty()
           && !Sink.of(view).hasSnapshot()) {
         // What it leaves out must be a whole state of its input.
-        RelationState state = epoch.storedStates(catalog).of(view.id());
-        if (state != RelationState.LIVE) {
-          if (!state.isBehind()) {
+        RelationStatus state = epoch.storedStates(catalog).of(view.id()).orElse(null);
+        if (state != null) {
+          if (!state.passes()) {
             fail.accept(
                 view.id(),
                 "sink \"%s\" cannot start without a snapshot while its input is %s"

@@ -5,7 +5,7 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeptState;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.types.RelationId;
@@ -74,7 +74,7 @@ final class SwitchGuard {
    * Fails the builds whose state is spoilt in an epoch that is committing. The failure follows the
    * commit in the log, so a statement that is run again knows of the row.
    */
-  void review(Catalog catalog, List<ViewError> errors) {
+  void review(Catalog catalog, List<RelationStatus> errors) {
     List<RelationId> builds = catalog.builds().stream().map(Build::id).toList();
     switched.retainAll(builds);
     failed.retainAll(builds);
@@ -92,7 +92,7 @@ final class SwitchGuard {
   }
 
   private static Optional<String> spoiltState(
-      Catalog catalog, Build build, List<ViewError> errors) {
+      Catalog catalog, Build build, List<RelationStatus> errors) {
     return build.views(catalog).stream()
         .map(Relation.View::inheritance)
         .flatMap(Stream::<KeptState>ofNullable)

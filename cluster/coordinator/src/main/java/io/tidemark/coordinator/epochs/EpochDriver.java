@@ -21,7 +21,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -477,8 +477,9 @@ public final class EpochDriver {
     if ((!next.builds().isEmpty() && epoch.hasDiskRoom())
         || next.knownSkews().stream().anyMatch(skew -> skew.isAwaitedAt(epoch.timeMicros))
         || WatermarkPlanner.isAnyRising(next, clock.wallMillis())
-        || ViewError.withSuspensions(next.errors(), epoch.planned.catalog().suspended()).stream()
-            .anyMatch(ViewError::passes)
+        || RelationStatus.withSuspensions(next.errors(), epoch.planned.catalog().suspended())
+            .stream()
+            .anyMatch(RelationStatus::passes)
         || epoch.results.stream()
             .anyMatch(result -> result.changedRows() || result.mostEvents() > 0)) {
       cadence.stir();

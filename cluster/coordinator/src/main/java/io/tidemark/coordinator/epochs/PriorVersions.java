@@ -3,7 +3,8 @@ package io.tidemark.coordinator.epochs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -22,7 +23,7 @@ final class PriorVersions {
 
     PriorVersion versionOf(RelationId table) {
       List<RelationId> unreadable =
-          commit.readErrors(catalog).stream().map(ViewError::view).toList();
+          commit.readErrors(catalog).stream().map(RelationStatus::view).toList();
       return new PriorVersion(
           commit.epoch(),
           catalog.indexesOf(table).stream()
@@ -45,12 +46,12 @@ final class PriorVersions {
   CommittedEpoch addTo(CommittedEpoch commit, Catalog catalog, BooleanSupplier hasRoom) {
     Epoch next = new Epoch(commit, catalog);
     boolean anyIsRenamed = commit.errors().stream().anyMatch(error -> isRenamed(error, catalog));
-    List<ViewError> errors =
+    List<RelationStatus> errors =
         commit.errors().stream()
             .map(error ->
-                error.isLargeWrite()
-                    ? error.withPrior(
-                        (!anyIsRenamed && hasRoom.getAsBoolean()) ? versionFor(error, next) : null)
+                error instanceof TableLock lock
+                    ? lock.withPrior(
+                        (!anyIsRenamed && hasRoom.getAsBoolean()) ? versionFor(lock, next) : null)
                     : error)
             .toList();
     previous = next;
@@ -58,7 +59,7 @@ final class PriorVersions {
   }
 
   /** Whoever has renamed a table relies on seeing all that was written under its old name. */
-  private boolean isRenamed(ViewError error, Catalog catalog) {
+  private boolean isRenamed(RelationStatus error, Catalog catalog) {
     RelationId table = error.view();
     return error.isLargeWrite()
         && previous.locks(table)
@@ -70,7 +71,7 @@ final class PriorVersions {
   }
 
   /** The worker that takes a lock knows the epoch, but not the state of the indexes. */
-  private @Nullable PriorVersion versionFor(ViewError error, Epoch next) {
+  private @Nullable PriorVersion versionFor(TableLock error, Epoch next) {
     PriorVersion noted = error.prior();
     if (noted == null || previous.locks(error.view())) {
       return noted;

@@ -3,8 +3,8 @@ package io.tidemark.coordinator.pacing;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SharedInputs;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -36,14 +36,14 @@ public record Backpressure(Set<RelationId> held) {
   public static Backpressure of(
       Catalog catalog, CommittedEpoch latest, Set<RelationId> diskHogs, InputQuota quota) {
     Backpressure all = forDisk(diskHogs, catalog, latest);
-    for (ViewError error : latest.errors()) {
+    for (RelationStatus error : latest.errors()) {
       Relation view = catalog.find(error.view()).orElse(null);
       if (view == null || catalog.suspended().containsKey(view.id())) {
         continue;
       }
       if (error.holdsSources(catalog::mayLeaveBehind)) {
         all.hold(view, catalog, latest);
-      } else if (view.building() && error.kind() == RelationState.BEHIND) {
+      } else if (view.building() && error instanceof WorkLeft.Behind) {
         // Its history can wait where it is.
         all.held.add(view.id());
       }

@@ -6,7 +6,8 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.FailureCause;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -118,25 +119,25 @@ final class BlockedViews {
    * @param committed the errors of the last epoch that has committed
    * @param overQuota the views that may store no more input
    */
-  List<ViewError> errors(
-      Catalog catalog, List<ViewError> committed, List<RelationId> overQuota, long nowNanos) {
-    List<ViewError> errors = new ArrayList<>();
+  List<RelationStatus> errors(
+      Catalog catalog, List<RelationStatus> committed, List<RelationId> overQuota, long nowNanos) {
+    List<RelationStatus> errors = new ArrayList<>();
     blocks.forEach((id, block) -> {
       if (!block.compiles) {
         // The views over it do not run either. One that is being built misses its history for good.
         for (Relation each : catalog.withDependents(id)) {
           errors.add(
               each.building()
-                  ? ViewError.broken(each.id(), block.message)
-                  : ViewError.blocked(each.id(), block.message));
+                  ? new Breakage(each.id(), block.message)
+                  : new RelationStatus.Blocked(each.id(), block.message, /* confined= */ false));
         }
       } else if (isBlocked(id, catalog, nowNanos)) {
         errors.add(
             block.canStore
                     && !overQuota.contains(id)
                     && (catalog.mayLeaveBehind(id) || readsALockedTable(id, catalog, committed))
-                ? ViewError.blockedAlone(id, block.messageIfAlone)
-                : ViewError.blocked(id, block.message));
+                ? new RelationStatus.Blocked(id, block.messageIfAlone, /* confined= */ true)
+                : new RelationStatus.Blocked(id, block.message, /* confined= */ false));
       }
     });
     // A view that stands still is right for its epoch, unless its rows depend on the time.
@@ -144,14 +145,14 @@ final class BlockedViews {
     for (Relation.View view : catalog.views().toList()) {
       String why = inputs.why(view.id());
       if (why != null && Rels.usesNow(view.plan())) {
-        errors.add(ViewError.blocked(view.id(), why));
+        errors.add(new RelationStatus.Blocked(view.id(), why, /* confined= */ false));
       }
     }
     // Nor is one with work left, and waiting for that work would not help.
-    for (ViewError backlog : committed) {
+    for (RelationStatus backlog : committed) {
       String why = inputs.why(backlog.view());
       if (why != null && backlog.passes() && !backlog.isLargeWrite()) {
-        errors.add(ViewError.blocked(backlog.view(), why));
+        errors.add(new RelationStatus.Blocked(backlog.view(), why, /* confined= */ false));
       }
     }
     return errors.stream().distinct().toList();
@@ -159,7 +160,7 @@ final class BlockedViews {
 
   /** A large write must go on even for a critical view, since all pins wait for its lock. */
   private static boolean readsALockedTable(
-      RelationId view, Catalog catalog, List<ViewError> errors) {
+      RelationId view, Catalog catalog, List<RelationStatus> errors) {
     return errors.stream()
         .anyMatch(error -> error.isLargeWrite() && catalog.inputs().needs(view, error.view()));
   }

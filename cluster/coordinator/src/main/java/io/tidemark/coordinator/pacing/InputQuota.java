@@ -2,8 +2,8 @@ package io.tidemark.coordinator.pacing;
 
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -24,9 +24,9 @@ public record InputQuota(SortedMap<RelationId, Long> storedBytes, long quotaByte
 
   public static SortedMap<RelationId, Long> storedBytes(CommittedEpoch epoch) {
     SortedMap<RelationId, Long> stored = new TreeMap<>();
-    for (ViewError error : epoch.errors()) {
-      if (error.kind() == RelationState.BEHIND) {
-        stored.merge(error.view(), error.rows(), Long::sum);
+    for (RelationStatus error : epoch.errors()) {
+      if (error instanceof WorkLeft.Behind behind) {
+        stored.merge(error.view(), behind.bytes(), Long::sum);
       }
     }
     return stored;

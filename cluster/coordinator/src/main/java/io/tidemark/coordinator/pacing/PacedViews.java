@@ -12,9 +12,9 @@ import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.plan.state.CatchUp;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewCost;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.types.RelationId;
@@ -116,7 +116,7 @@ public final class PacedViews {
   /** The input that was on its way may be what has failed, so it comes in small steps again. */
   public void generationStarted(CommittedEpoch latest) {
     switching.clear();
-    in(RelationState.BEHIND, latest).stream()
+    in(WorkLeft.Behind.class, latest).stream()
         .flatMap(view -> Stream.ofNullable(paces.get(view)))
         .forEach(pace -> pace.limit(LEAST_ROWS));
   }
@@ -145,13 +145,13 @@ public final class PacedViews {
       Stamp stamp, Catalog catalog, CommittedEpoch latest, ThrottledViews caution, long nowNanos) {
     Set<RelationId> blocked =
         caution.blocked().stream()
-            .filter(ViewError::confined)
-            .map(ViewError::view)
+            .filter(RelationStatus::confined)
+            .map(RelationStatus::view)
             .collect(Collectors.toSet());
-    Set<RelationId> overloaded = in(RelationState.OVERLOADED, latest);
+    Set<RelationId> overloaded = in(WorkLeft.Overloaded.class, latest);
     // A held operator must get the deletions that can mend it.
     overloaded.removeAll(catalog.suspended().keySet());
-    Set<RelationId> behind = in(RelationState.BEHIND, latest);
+    Set<RelationId> behind = in(WorkLeft.Behind.class, latest);
     Stream.of(
             behind.stream(), blocked.stream(), overloaded.stream().filter(catalog::mayLeaveBehind))
         .flatMap(Function.identity())
@@ -238,7 +238,7 @@ public final class PacedViews {
       CommittedEpoch epoch,
       long tookNanos,
       long aimNanos) {
-    Set<RelationId> bursting = in(RelationState.BURSTING, epoch);
+    Set<RelationId> bursting = in(WorkLeft.Bursting.class, epoch);
     bursting.removeAll(catalog.suspended().keySet());
     Map<RelationId, ViewCost> costs = new HashMap<>();
     paces.keySet().forEach(view -> costs.put(view, weighedCost(view, catalog, results)));
@@ -311,7 +311,7 @@ public final class PacedViews {
             .toList();
     boolean isLevel =
         epoch.errors().stream()
-            .filter(error -> error.kind() == RelationState.BEHIND)
+            .filter(error -> error instanceof WorkLeft.Behind)
             .noneMatch(error -> kept.stream().anyMatch(state -> state.isDelayedBy(error)));
     switching.put(build.id(), isLevel);
     return isLevel
@@ -332,10 +332,9 @@ public final class PacedViews {
         .toList();
   }
 
-  private static Set<RelationId> in(RelationState state, CommittedEpoch epoch) {
-    return epoch.errors().stream()
-        .filter(error -> error.kind() == state)
-        .map(ViewError::view)
+  private static Set<RelationId> in(Class<? extends WorkLeft> state, CommittedEpoch epoch) {
+    return RelationStatus.all(state, epoch.errors())
+        .map(RelationStatus::view)
         .collect(Collectors.toCollection(TreeSet::new));
   }
 }

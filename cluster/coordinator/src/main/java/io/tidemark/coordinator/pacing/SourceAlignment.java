@@ -8,8 +8,8 @@ import io.tidemark.coordinator.pacing.ReaderReports.Standing;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ViewPriority;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.protocol.SourceProgress;
@@ -65,7 +65,7 @@ public final class SourceAlignment {
   public void inherit(Catalog catalog, CommittedEpoch latest) {
     released =
         latest.errors().stream()
-            .filter(error -> error.kind() == RelationState.UNALIGNED)
+            .filter(error -> error instanceof Skewed.Unaligned)
             .flatMap(error -> catalog.inputs().rootsOf(error.view()).stream())
             .collect(Collectors.toSet());
   }
@@ -119,7 +119,7 @@ public final class SourceAlignment {
   public record Cuts(
       Map<RelationId, Long> horizons,
       Map<RelationId, ReadingPermit> permits,
-      List<ViewError> unaligned) {}
+      List<RelationStatus> unaligned) {}
 
   /**
    * Returns each source's horizon for the next epoch.
@@ -158,7 +158,7 @@ public final class SourceAlignment {
     final Map<RelationId, Long> horizons = new HashMap<>();
     final Set<Long> usedHorizons = new HashSet<>();
     final Map<RelationId, ReadingPermit> permits = new HashMap<>();
-    final SortedMap<RelationId, ViewError> unaligned = new TreeMap<>();
+    final SortedMap<RelationId, RelationStatus> unaligned = new TreeMap<>();
     final Map<Set<RelationId>, Cut> nextCuts = new HashMap<>();
     final Set<RelationId> nextReleased = new HashSet<>();
 
@@ -199,7 +199,12 @@ public final class SourceAlignment {
       nextReleased.addAll(free);
       for (RelationId view : readersOf(free)) {
         if (!free.containsAll(rootsOf(view)) && !catalog.isCritical(view)) {
-          unaligned.putIfAbsent(view, ViewError.unaligned(view, catalog.get(last).name()));
+          unaligned.putIfAbsent(
+              view,
+              new Skewed.Unaligned(
+                  view,
+                  "the backlog of source %s is still being worked off"
+                      .formatted(catalog.get(last).name())));
         }
       }
       cut(free);

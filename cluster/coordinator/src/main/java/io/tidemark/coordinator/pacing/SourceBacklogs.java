@@ -9,7 +9,7 @@ import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SharedInputs;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
@@ -85,7 +85,7 @@ public final class SourceBacklogs {
   }
 
   /** Learns the same of tables. They have no log in which a backlog could gather. */
-  public void observeTables(Catalog catalog, List<ViewError> errors, Set<RelationId> paced) {
+  public void observeTables(Catalog catalog, List<RelationStatus> errors, Set<RelationId> paced) {
     tables.clear();
     catalog.userRelations().stream()
         .filter(Relation.Table.class::isInstance)

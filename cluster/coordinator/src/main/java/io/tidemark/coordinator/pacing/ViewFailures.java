@@ -8,7 +8,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.state.FailureCause;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -121,14 +121,14 @@ public final class ViewFailures {
   /** Returns the next epoch's caution, given the errors of the last that has committed. */
   public ThrottledViews caution(
       Catalog catalog,
-      List<ViewError> errors,
+      List<RelationStatus> errors,
       Function<RelationId, @Nullable SourceFailure> stops,
       List<RelationId> overQuota,
       long nowNanos) {
     ThrottledViews resuming = ThrottledViews.NONE.resumingInTurn(catalog, errors);
     // A key in a second partition may wait in the source's queue, and would fail each epoch.
     SortedSet<RelationId> halted = new TreeSet<>();
-    for (ViewError error : errors) {
+    for (RelationStatus error : errors) {
       SourceFailure stop = error.passes() ? stops.apply(error.view()) : null;
       if (stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED) {
         halted.add(error.view());
@@ -145,10 +145,10 @@ public final class ViewFailures {
     slowed.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
     stoppedSources.retainAll(slowed.keySet());
     blocked.retain(slowed.keySet());
-    List<ViewError> blocks = blocked.errors(catalog, errors, overQuota, nowNanos);
+    List<RelationStatus> blocks = blocked.errors(catalog, errors, overQuota, nowNanos);
     halted.addAll(new BlockedInputs(catalog, blocks).all());
     stoppedSources.stream().filter(id -> stops.apply(id) != null).forEach(halted::add);
-    blocks.stream().filter(ViewError::blocks).map(ViewError::view).forEach(halted::add);
+    blocks.stream().filter(RelationStatus::blocks).map(RelationStatus::view).forEach(halted::add);
     return new ThrottledViews(
         List.copyOf(slowed.keySet()),
         List.copyOf(halted),
@@ -159,17 +159,17 @@ public final class ViewFailures {
         resuming.busyShards());
   }
 
-  private static boolean isBehind(Relation relation, List<ViewError> errors, Catalog catalog) {
+  private static boolean isBehind(Relation relation, List<RelationStatus> errors, Catalog catalog) {
     return errors.stream()
         .filter(error -> error.passes() && !error.isLargeWrite())
         .filter(error -> isWorkedOff(error, catalog))
-        .map(ViewError::view)
+        .map(RelationStatus::view)
         .anyMatch(
             behind -> behind.equals(relation.id()) || relation.dependencies().contains(behind));
   }
 
   /** The backlog of a held or stopped operator lasts for as long as its view is suspended. */
-  private static boolean isWorkedOff(ViewError backlog, Catalog catalog) {
+  private static boolean isWorkedOff(RelationStatus backlog, Catalog catalog) {
     RelationId view = backlog.view();
     return isResuming(view, catalog)
         || !(catalog.holds(view, backlog.operator()) || catalog.hasMissedRows(view));

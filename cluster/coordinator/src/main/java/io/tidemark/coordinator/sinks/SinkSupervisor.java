@@ -13,8 +13,8 @@ import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.SinkProgress.Dropped;
 import io.tidemark.plan.catalog.SinkProgress.Stop;
-import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.ClusterReport.SinkReport;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.HistoryPoint;
@@ -163,7 +163,7 @@ public final class SinkSupervisor {
     }
     SortedMap<RelationId, SinkProgress> before = carriedOver(last.sinks(), catalog);
     RelationStates states = epoch.storedStates(catalog);
-    Map<RelationId, Long> priorEpochs = PriorVersion.epochsIn(epoch.errors());
+    Map<RelationId, Long> priorEpochs = TableLock.priorEpochsIn(epoch.errors());
     boolean isServed = !awaitsDdl && !history.wouldWithhold(epoch);
     Map<String, List<Dropped>> dropped = droppedIn(epoch.epoch(), before.values(), history);
     room.review(
@@ -183,13 +183,13 @@ public final class SinkSupervisor {
       boolean readsEpochBefore =
           view.reads().stream()
                   .allMatch(input -> priorEpochs.getOrDefault(input, -1L) == last.epoch())
-              && last.storedStates(history.catalogOf(last)).of(id) == RelationState.LIVE;
+              && last.storedStates(history.catalogOf(last)).isLive(id);
       after.add(
           new SinkCommit(
                   epoch.epoch(),
                   view,
                   progress,
-                  isServed && states.of(id) == RelationState.LIVE,
+                  isServed && states.isLive(id),
                   readsEpochBefore,
                   isPublished)
               .progress(
@@ -322,7 +322,7 @@ public final class SinkSupervisor {
 
   private SinkReport report(SinkProgress progress, Catalog catalog, CommittedEpoch latest) {
     Sink sink = Sink.of(catalog.get(progress.version()));
-    RelationState input = latest.storedStates(catalog).of(progress.version());
+    Optional<RelationStatus> input = latest.storedStates(catalog).of(progress.version());
     String error = errorOf(progress).orElse(null);
     String word = error == null ? "running" : "unreachable";
     Stop stop = progress.stop();
@@ -331,12 +331,12 @@ public final class SinkSupervisor {
       error = stop.reason();
     } else if (sink.isPaused()) {
       word = "paused";
-    } else if (error == null && input != RelationState.LIVE) {
+    } else if (error == null && input.isPresent()) {
       word = "waiting";
       Relation view = catalog.get(progress.version());
       error =
           view.defects().isEmpty()
-              ? "its input is " + input.label()
+              ? "its input is " + input.get().label()
               : Defect.refusalOf(view).getMessage();
     }
     return new SinkReport(sink.name(), word, sentEpoch(progress), backlogBytes(progress), error);

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
@@ -24,13 +25,13 @@ public final class RejectionLists {
 
   /** Returns the list of a source that an earlier release has read up to these offsets. */
   public static RejectedOffsets fromStored(
-      RelationId source, long[] offsets, List<EpochResult> results, List<ViewError> errors) {
+      RelationId source, long[] offsets, List<EpochResult> results, List<RelationStatus> errors) {
     List<RejectedOffsets> parts =
         results.stream()
             .flatMap(result -> Stream.ofNullable(result.storedRejections().get(source)))
             .toList();
     long counted =
-        errors.stream()
+        RelationStatus.all(ViewError.class, errors)
             .filter(error -> error.view().equals(source))
             .mapToLong(ViewError::rows)
             .sum();

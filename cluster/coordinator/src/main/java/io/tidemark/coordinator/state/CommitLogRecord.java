@@ -7,7 +7,7 @@ import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.SourceGaps;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.LastDay;
@@ -100,7 +100,7 @@ public sealed interface CommitLogRecord {
       implements CommitLogRecord {}
 
   /** Confirms or drops those of them that were suspicions. Only release 0.5.0 logged this. */
-  record SettleSuspicions(List<ViewError> evidence) implements CommitLogRecord {}
+  record SettleSuspicions(List<RelationStatus> evidence) implements CommitLogRecord {}
 
   /** Starts a cluster from a backup. It is ignored once the cluster has been formed. */
   record Restore(RestorePoint origin) implements CommitLogRecord {}

@@ -8,7 +8,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.ViewCost;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ class CostlyViewsTest {
     backlogs.observeTables(catalog(), List.of(), Set.of());
     assertThat(verdict()).isEmpty();
 
-    backlogs.observeTables(catalog(), List.of(ViewError.bursts(FIRST, 1)), Set.of());
+    backlogs.observeTables(catalog(), List.of(new WorkLeft.Bursting(FIRST, 0, 1)), Set.of());
     assertThat(verdict()).containsExactly(SECOND);
   }
 

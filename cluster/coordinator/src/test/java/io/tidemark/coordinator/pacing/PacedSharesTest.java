@@ -11,7 +11,7 @@ import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.CatchUp;
 import io.tidemark.plan.state.ViewCost;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Timings;
@@ -88,7 +88,7 @@ class PacedSharesTest {
             id, RelationHeader.inPublic("w"), List.of(), "", window, Map.of(), false));
     sizer.paced().addCostly(relations.getLast(), 0);
     pace("normal", 5, ENDLESS);
-    CommittedEpoch bursting = EPOCH.withErrors(List.of(ViewError.bursts(id, 1)));
+    CommittedEpoch bursting = EPOCH.withErrors(List.of(new WorkLeft.Bursting(id, 0, 1)));
     assertThat(rowsAfter(bursting)).isPositive();
 
     sizer.trailing(2000, Timings.DIRECT, 0);

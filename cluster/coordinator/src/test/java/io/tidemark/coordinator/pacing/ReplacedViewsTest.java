@@ -13,8 +13,9 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.CatchUp;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewCost;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -59,7 +60,7 @@ class ReplacedViewsTest {
   @Test
   void oneThatIsBehindAlreadyGoesOnStoring() {
     log.start(replace("top", "base"));
-    assertThat(storing(ViewError.storedInput(log.id("base"), 1))).containsExactly(log.id("base"));
+    assertThat(storing(new WorkLeft.Behind(log.id("base"), 0, 1))).containsExactly(log.id("base"));
   }
 
   @Test
@@ -116,7 +117,7 @@ class ReplacedViewsTest {
                 .mapToObj(lap ->
                     paced.losesGround(
                         view,
-                        epoch(ViewError.storedInput(view, bytes[lap])),
+                        epoch(new WorkLeft.Behind(view, 0, bytes[lap])),
                         lap * 5L * SECOND_NANOS)))
         .containsExactly(false, false, true, false);
   }
@@ -132,14 +133,14 @@ class ReplacedViewsTest {
     return costly.judge(catalog, costs, paced.views(), false);
   }
 
-  private List<RelationId> storing(ViewError... errors) {
+  private List<RelationId> storing(RelationStatus... errors) {
     return paced.plan(Stamp.ORIGIN, log.catalog(), epoch(errors), ThrottledViews.NONE, 0).stream()
         .filter(CatchUp::stores)
         .map(CatchUp::view)
         .toList();
   }
 
-  private static CommittedEpoch epoch(ViewError... errors) {
+  private static CommittedEpoch epoch(RelationStatus... errors) {
     return new CommittedEpoch(
         Stamp.ORIGIN, 0, 0, 0, 1, new TreeMap<>(), new TreeMap<>(), List.of(errors));
   }

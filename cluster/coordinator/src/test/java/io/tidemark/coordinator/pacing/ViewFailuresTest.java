@@ -9,7 +9,8 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.state.FailureCause;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
@@ -58,7 +59,7 @@ class ViewFailuresTest {
     return failures.caution(catalog, List.of(), _ -> null, List.of(), nanos).halted();
   }
 
-  private List<RelationId> slowedAfter(int seconds, ViewError... errors) {
+  private List<RelationId> slowedAfter(int seconds, RelationStatus... errors) {
     nanos += Duration.ofSeconds(seconds).toNanos();
     return failures.caution(catalog, List.of(errors), _ -> null, List.of(), nanos).slowed();
   }
@@ -66,7 +67,7 @@ class ViewFailuresTest {
   @Test
   void aSourceThatStopsAtAMovedKeyLeavesItsQueueAlone() {
     SourceFailure stop = new SourceFailure(SourceFailure.Kind.KEY_MOVED, "it has moved");
-    List<ViewError> queued = List.of(ViewError.bursts(VIEW, 1));
+    List<RelationStatus> queued = List.of(new WorkLeft.Bursting(VIEW, 0, 1));
     assertThat(failures.caution(catalog, queued, _ -> stop, List.of(), 0).halted())
         .containsExactly(VIEW);
     assertThat(failures.caution(catalog, List.of(), _ -> stop, List.of(), 0).halted()).isEmpty();
@@ -76,7 +77,7 @@ class ViewFailuresTest {
   @Test
   void aViewIsSlowedUntilItHasKeptUpForAMinute() {
     assertThat(fail(FULL)).isEmpty();
-    assertThat(slowedAfter(100, ViewError.bursts(VIEW, 1))).containsExactly(VIEW);
+    assertThat(slowedAfter(100, new WorkLeft.Bursting(VIEW, 0, 1))).containsExactly(VIEW);
     assertThat(slowedAfter(59)).containsExactly(VIEW);
     assertThat(slowedAfter(2)).isEmpty();
     assertThat(fail("it is broken")).isEmpty();
@@ -108,9 +109,9 @@ class ViewFailuresTest {
   void aViewThatIsSuspendedForMemoryStaysSlowedUntilItsOtherOperatorsHaveCaughtUp() {
     assertThat(List.of(fail(FULL), fail(FULL), fail(FULL), fail(FULL)).getLast()).isPresent();
     catalog = catalog.suspending(VIEW, FULL, 1, true);
-    ViewError backlog = ViewError.bursts(VIEW, 1);
-    assertThat(slowedAfter(100, backlog.at(VIEW, 2, false))).containsExactly(VIEW);
-    assertThat(slowedAfter(100, backlog.at(VIEW, 1, false))).isEmpty();
+    WorkLeft backlog = new WorkLeft.Bursting(VIEW, 0, 1);
+    assertThat(slowedAfter(100, backlog.at(VIEW, 2))).containsExactly(VIEW);
+    assertThat(slowedAfter(100, backlog.at(VIEW, 1))).isEmpty();
   }
 
   @Test

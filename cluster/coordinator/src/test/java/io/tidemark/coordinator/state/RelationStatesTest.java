@@ -9,8 +9,11 @@ import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.RelationStates;
 import io.tidemark.plan.catalog.ViewErrors;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Breakage;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.runtime.codec.Codec;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -39,9 +42,10 @@ class RelationStatesTest {
         id, RelationHeader.inPublic("v" + id.value()), List.of(), "", plan, Map.of(), false);
   }
 
-  private static ViewError stored(String message) {
+  private static RelationStatus stored(String message) {
     return Codec.decode(
-        Codec.encode(new Untyped(BELOW, SqlState.CANNOT_CONNECT_NOW, message, 1)), ViewError.class);
+        Codec.encode(new Untyped(BELOW, SqlState.CANNOT_CONNECT_NOW, message, 1)),
+        RelationStatus.class);
   }
 
   @ParameterizedTest
@@ -49,17 +53,17 @@ class RelationStatesTest {
       delimiter = '|',
       textBlock =
           """
-          LOADING      | a table is only partly loaded
-          BURSTING     | a burst of joined or expiring rows is still being worked off
-          OVERLOADED   | its sources wait until a backlog has been worked off
-          LOCKED       | a large write is being applied
-          BROKEN       | CREATE OR REPLACE is needed to compute its rows again, since it rains
-          BROKEN       | CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows
-          BROKEN       | a join has stopped because it would make more than 250 million pairs
-          FAILING_ROWS | division by zero
+          Loading    | a table is only partly loaded
+          Bursting   | a burst of joined or expiring rows is still being worked off
+          Overloaded | its sources wait until a backlog has been worked off
+          TableLock  | a large write is being applied
+          Breakage   | CREATE OR REPLACE is needed to compute its rows again, since it rains
+          Breakage   | CREATE OR REPLACE is needed, since release 0.1.0 did not keep all rows
+          Breakage   | a join has stopped because it would make more than 250 million pairs
+          ViewError  | division by zero
           """)
-  void anEarlierReleasesErrorIsClassifiedAsItIsRead(RelationState state, String message) {
-    assertThat(stored(message).kind()).isEqualTo(state);
+  void anEarlierReleasesErrorIsClassifiedAsItIsRead(String variant, String message) {
+    assertThat(stored(message).getClass().getSimpleName()).isEqualTo(variant);
   }
 
   @Test
@@ -84,35 +88,37 @@ class RelationStatesTest {
 
   @Test
   void aRowsErrorStaysOneWhateverItSays() {
-    ViewError error =
+    RelationStatus error =
         new ViewError(BELOW, SqlState.DIVISION_BY_ZERO, "a large write is being applied", "", 1);
 
-    assertThat(Codec.decode(Codec.encode(error), ViewError.class).kind())
-        .isEqualTo(RelationState.FAILING_ROWS);
+    assertThat(Codec.decode(Codec.encode(error), RelationStatus.class)).isEqualTo(error);
   }
 
   @Test
   void aLockIsReleasedAlthoughItsMessageWasReworded() {
-    ViewError lock =
-        new ViewError(
-            BELOW, SqlState.CANNOT_CONNECT_NOW, "old words", "", 1, 0, false, RelationState.LOCKED);
+    RelationStatus lock =
+        Codec.decode(
+            Codec.encode(
+                Map.of("view", BELOW, "message", "old words", "rows", 1, "kind", "LOCKED")),
+            RelationStatus.class);
 
-    assertThat(ViewErrors.after(List.of(lock), List.of(ViewError.largeWrites(BELOW, -1)), CATALOG))
+    assertThat(ViewErrors.after(List.of(lock), List.of(new TableLock(BELOW, -1)), CATALOG))
         .isEmpty();
   }
 
   @Test
   void aViewHasTheWorstOfItsOwnStateAndThatOfItsInputs() {
     assertThat(labels()).containsExactly("live", "live");
-    assertThat(labels(ViewError.bursts(ABOVE, 1))).containsExactly("live", "behind");
-    assertThat(labels(ViewError.lostRanks(BELOW), ViewError.bursts(ABOVE, 1)))
+    assertThat(labels(new WorkLeft.Bursting(ABOVE, 0, 1))).containsExactly("live", "behind");
+    assertThat(labels(Breakage.lostRanks(BELOW), new WorkLeft.Bursting(ABOVE, 0, 1)))
         .containsExactly("failing", "failing");
-    assertThat(labels(ViewError.bursts(BELOW, 1), ViewError.suspended(ABOVE, "why")))
+    assertThat(
+            labels(new WorkLeft.Bursting(BELOW, 0, 1), new RelationStatus.Suspended(ABOVE, "why")))
         .containsExactly("behind", "suspended");
   }
 
-  private static List<String> labels(ViewError... errors) {
+  private static List<String> labels(RelationStatus... errors) {
     RelationStates states = new RelationStates(CATALOG, List.of(errors));
-    return List.of(states.of(BELOW).label(), states.of(ABOVE).label());
+    return List.of(states.labelOf(BELOW), states.labelOf(ABOVE));
   }
 }

@@ -88,7 +88,9 @@ final class Reads {
         snapshot.epoch(),
         snapshot.timeMicros(),
         snapshot.errors(),
-        systemTables);
+        snapshot.isPinned(),
+        systemTables,
+        false);
   }
 
   /** Only an INSERT can read anything but its own table, and a table is never stale. */

@@ -5,11 +5,12 @@ import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,8 +46,8 @@ public final class TableWaits {
   /** Returns the views whose sources are expected to be in step again soon. */
   static List<RelationId> aligning(Snapshot snapshot) {
     return snapshot.errors().stream()
-        .filter(error -> error.kind() == RelationState.ALIGNING)
-        .map(ViewError::view)
+        .filter(error -> error instanceof Skewed.Aligning)
+        .map(RelationStatus::view)
         .toList();
   }
 
@@ -55,12 +56,12 @@ public final class TableWaits {
     if (aligning(snapshot).isEmpty()) {
       return List.of();
     }
-    List<ViewError> met =
+    List<RelationStatus> met =
         snapshot.errors().stream()
             .filter(error -> !error.isLargeWrite() && stopsRead(error, plan, snapshot.catalog()))
             .toList();
-    return met.stream().allMatch(error -> error.kind() == RelationState.ALIGNING)
-        ? met.stream().map(ViewError::view).toList()
+    return met.stream().allMatch(error -> error instanceof Skewed.Aligning)
+        ? met.stream().map(RelationStatus::view).toList()
         : List.of();
   }
 
@@ -68,22 +69,21 @@ public final class TableWaits {
   static boolean isLocked(Plan plan, Snapshot snapshot) {
     return !snapshot.errors().isEmpty()
         && snapshot.errors().stream()
-            .filter(ViewError::isLargeWrite)
+            .filter(RelationStatus::isLargeWrite)
             .anyMatch(
                 lock -> stops(lock, plan, snapshot.catalog()) || holdsUpPin(lock, plan, snapshot));
   }
 
   /** No write need give way to a pin that another table's view is going to fail anyway. */
-  private static boolean holdsUpPin(ViewError lock, Plan plan, Snapshot snapshot) {
+  private static boolean holdsUpPin(RelationStatus lock, Plan plan, Snapshot snapshot) {
     if (!calls(plan, SessionCall.Kind.PIN_EPOCH)) {
       return false;
     }
     Predicate<RelationId> isFed = id -> feeds(lock.view(), List.of(id), snapshot.catalog());
     List<RelationId> trailing =
         snapshot.errors().stream()
-            .filter(
-                error -> error.kind().trailsItsSources() || error.kind() == RelationState.UNALIGNED)
-            .map(ViewError::view)
+            .filter(error -> error.trailsItsSources() || error instanceof Skewed.Unaligned)
+            .map(RelationStatus::view)
             .filter(isFed.negate())
             .toList();
     return snapshot.whyUnfinished(isFed).isPresent()
@@ -102,10 +102,10 @@ public final class TableWaits {
 
   /** Fails a backup that is tied to an epoch whose copy would have other rows than it shows. */
   public static void checkCanBackUp(Plan plan, Snapshot snapshot) {
-    for (ViewError error : snapshot.errors()) {
+    for (RelationStatus error : snapshot.errors()) {
       if (error.isLargeWrite() && stopsBackup(error, plan, snapshot.catalog())) {
         throw new SqlException(
-            error.state(),
+            snapshot.isPinned() ? SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE : error.state(),
             "epoch %d cannot be backed up, since a large write to \"%s\" was being applied; take a later one"
                 .formatted(snapshot.epoch(), snapshot.catalog().get(error.view()).name()));
       }
@@ -113,17 +113,17 @@ public final class TableWaits {
   }
 
   /** A backup has no prior versions, and a restore leaves out the tables that are being built. */
-  private static boolean stopsBackup(ViewError lock, Plan plan, Catalog catalog) {
+  private static boolean stopsBackup(RelationStatus lock, Plan plan, Catalog catalog) {
     return calls(plan, SessionCall.Kind.BACKUP_ORIGIN)
         && catalog.find(lock.view()).filter(table -> !table.building()).isPresent();
   }
 
   /** A write is better off with the new rows. */
-  private static boolean stops(ViewError lock, Plan plan, Catalog catalog) {
+  private static boolean stops(RelationStatus lock, Plan plan, Catalog catalog) {
     return stopsBackup(lock, plan, catalog) || stopsRead(lock, plan, catalog);
   }
 
-  private static boolean stopsRead(ViewError error, Plan plan, Catalog catalog) {
+  private static boolean stopsRead(RelationStatus error, Plan plan, Catalog catalog) {
     if (plan.query() != null && plan.query().isStoppedBy(error)) {
       return true;
     }

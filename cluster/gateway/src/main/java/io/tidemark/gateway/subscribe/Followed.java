@@ -11,8 +11,8 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.ChangedRows;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.EarlierRows;
@@ -155,8 +155,8 @@ record Followed(Planned planned, Vector[] parameters) {
    */
   Cursor openChanged(Snapshot earlier, Snapshot later, boolean before) {
     RelationId relation = requireNonNull(planned.linear).relation();
-    long since = PriorVersion.epochsIn(earlier.errors()).getOrDefault(relation, earlier.epoch());
-    Long until = PriorVersion.epochsIn(later.errors()).get(relation);
+    long since = TableLock.priorEpochsIn(earlier.errors()).getOrDefault(relation, earlier.epoch());
+    Long until = TableLock.priorEpochsIn(later.errors()).get(relation);
     ShardAccess shards =
         until == null ? later : EarlierRows.of(later, later.catalog(), relation, until);
     Snapshot shown = before ? earlier : later;
@@ -165,17 +165,24 @@ record Followed(Planned planned, Vector[] parameters) {
         shown,
         new ChangedRows(shards, since, before),
         shown.errors().stream()
-            .filter(error -> error.prior() == null || !error.view().equals(relation))
+            .filter(error -> TableLock.priorOf(error) == null || !error.view().equals(relation))
             .toList());
   }
 
   private Cursor open(
-      PreparedQuery query, Snapshot epoch, ShardAccess shards, List<ViewError> errors) {
+      PreparedQuery query, Snapshot epoch, ShardAccess shards, List<RelationStatus> errors) {
     return CostlyCursor.open(
         epoch,
         () ->
             query.open(
                 new QueryContext(
-                    parameters, shards, epoch.epoch(), epoch.timeMicros(), errors, epoch::rows)));
+                    parameters,
+                    shards,
+                    epoch.epoch(),
+                    epoch.timeMicros(),
+                    errors,
+                    epoch.isPinned(),
+                    epoch::rows,
+                    false)));
   }
 }

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.Step;
 import io.tidemark.query.write.WaitingPins;
@@ -170,7 +170,7 @@ public final class Subscription implements AutoCloseable {
     if (epoch.whyCriticalAreUnfinished().isEmpty()) {
       pinning = pin.apply(epoch);
     } else if (System.nanoTime() - urgentNanos >= 0
-        && epoch.errors().stream().anyMatch(ViewError::isLargeWrite)) {
+        && epoch.errors().stream().anyMatch(RelationStatus::isLargeWrite)) {
       urgentNanos = System.nanoTime() + WaitingPins.REPEAT.toNanos();
       holdLargeWritesBack.run();
     }

@@ -7,7 +7,7 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ObjectKind;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -28,7 +28,7 @@ final class OldCatalogChanges {
    * @param errors those that the views have now
    */
   static Catalog apply(
-      Catalog catalog, Statement.Ddl ddl, List<ViewError> errors, LogFormat rules) {
+      Catalog catalog, Statement.Ddl ddl, List<RelationStatus> errors, LogFormat rules) {
     return switch (ddl) {
       case Statement.Steps steps ->
           withLiveState(OldTransactions.stage(catalog, steps, errors, rules));
@@ -112,13 +112,13 @@ final class OldCatalogChanges {
   }
 
   private static Catalog replace(
-      Catalog catalog, Statement.Replace replace, List<ViewError> errors, LogFormat rules) {
+      Catalog catalog, Statement.Replace replace, List<RelationStatus> errors, LogFormat rules) {
     refuseIfBeingReplaced(catalog, replace.replaced());
     RelationId old = replace.replaced().getFirst();
     // Only a new build revives a view that has stopped.
     if (replace.repeats()
         && catalog.find(old).isPresent()
-        && ViewError.withSuspensions(errors, catalog.suspended()).stream()
+        && RelationStatus.withSuspensions(errors, catalog.suspended()).stream()
             .noneMatch(
                 error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
       return catalog;
@@ -185,7 +185,7 @@ final class OldCatalogChanges {
           if (added.stream()
               .anyMatch(relation ->
                   relation instanceof Relation.View view && view.dependencies().contains(id))) {
-            throw ViewError.suspended(id, reason).in(catalog.get(id).name());
+            throw new RelationStatus.Suspended(id, reason).in(catalog.get(id).name());
           }
         });
   }

@@ -13,7 +13,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -43,7 +43,7 @@ final class OldTransactions {
 
   /** Applies one statement as if its views needed no building. */
   private static Catalog applyAtOnce(
-      Catalog before, Statement.Ddl ddl, List<ViewError> errors, LogFormat rules) {
+      Catalog before, Statement.Ddl ddl, List<RelationStatus> errors, LogFormat rules) {
     Catalog after = OldCatalogChanges.apply(before, ddl, errors, rules);
     // A commit takes the next id back, so if the statement adds nothing it may be another build's.
     return after.nextId() == before.nextId()
@@ -66,7 +66,7 @@ final class OldTransactions {
 
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
   static Catalog stage(
-      Catalog catalog, Statement.Steps transaction, List<ViewError> errors, LogFormat rules) {
+      Catalog catalog, Statement.Steps transaction, List<RelationStatus> errors, LogFormat rules) {
     transaction.requireUsers(catalog);
     SortedMap<RelationId, RelationId> ids = new TreeMap<>();
     List<Statement.Step> effective = new ArrayList<>();
@@ -144,7 +144,7 @@ final class OldTransactions {
   }
 
   private static Catalog run(
-      Catalog catalog, Statement.Step step, List<ViewError> errors, LogFormat rules) {
+      Catalog catalog, Statement.Step step, List<RelationStatus> errors, LogFormat rules) {
     step.targets().forEach((name, id) -> requireTarget(catalog, step.ddl(), name, id));
     Catalog after = applyAtOnce(catalog, step.ddl(), errors, rules);
     return step.gaps() != null

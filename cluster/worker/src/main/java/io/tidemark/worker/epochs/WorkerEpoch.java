@@ -3,8 +3,8 @@ package io.tidemark.worker.epochs;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.source.RejectedOffsets;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewCost;
-import io.tidemark.plan.state.ViewError;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -38,7 +38,7 @@ final class WorkerEpoch {
   int[] inherited = {};
 
   final List<EpochResult.Reading> readings = new ArrayList<>();
-  final List<ViewError> errors = new ArrayList<>();
+  final List<RelationStatus> errors = new ArrayList<>();
   final Map<RelationId, ViewWork> work = new HashMap<>();
 
   /** By lane, the work of a stage that takes long and is not in {@link #work} yet. Lanes set it. */

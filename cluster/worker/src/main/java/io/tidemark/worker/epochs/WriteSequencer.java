@@ -7,7 +7,8 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.catalog.BlockedInputs;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.Receipts;
 import io.tidemark.protocol.RequestId;
@@ -166,7 +167,7 @@ final class WriteSequencer {
     private final SortedMap<Long, Receipts> receipts = new TreeMap<>();
     private final List<RelationId> written = new ArrayList<>();
 
-    private final List<ViewError> locks = new ArrayList<>();
+    private final List<RelationStatus> locks = new ArrayList<>();
 
     /** That of the write which is running. */
     private long awaitedMicros;
@@ -183,7 +184,7 @@ final class WriteSequencer {
     }
 
     /** Returns which tables large writes have locked or released. */
-    List<ViewError> locks() {
+    List<RelationStatus> locks() {
       return locks;
     }
 
@@ -251,7 +252,7 @@ final class WriteSequencer {
         }
 
         @Override
-        public void note(ViewError change) {
+        public void note(TableLock change) {
           locks.add(change);
         }
 

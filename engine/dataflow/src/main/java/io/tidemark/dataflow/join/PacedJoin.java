@@ -4,7 +4,8 @@ import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.held.HeldChanges;
 import io.tidemark.dataflow.scratch.Lag;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -36,7 +37,7 @@ public final class PacedJoin {
   private final RelationId view;
   private final TurnBudget budget;
   private final Lag lag;
-  private final Consumer<ViewError> errors;
+  private final Consumer<RelationStatus.Counted> errors;
   private final long maxCopies;
 
   /** Creates a join that runs in so many shards. */
@@ -47,7 +48,7 @@ public final class PacedJoin {
       HeldChanges held,
       TurnBudget budget,
       int shardCount,
-      Consumer<ViewError> errors) {
+      Consumer<RelationStatus.Counted> errors) {
     this.join = join;
     this.backlog = new Backlog(backlog);
     this.view = backlog.relation();
@@ -205,7 +206,7 @@ public final class PacedJoin {
       putOff(side, fanOut, state);
     } else {
       backlog.stop();
-      errors.accept(ViewError.joinTooLarge(view, MAX_PAIRS));
+      errors.accept(Breakage.joinTooLarge(view, MAX_PAIRS));
     }
   }
 

@@ -9,7 +9,7 @@ import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.dataflow.runner.NodeRunner;
 import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.schedule.Route;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.table.ScanOrder;
@@ -97,7 +97,7 @@ record BackfillScan(
     }
     state.put(progressOf(view), progressKey(view), value);
     wiring.errors.addCondition(
-        ViewError.unfinishedLoads(view, (last == null ? 0 : 1) - (after == null ? 0 : 1)));
+        new WorkLeft.Loading(view, 0, (last == null ? 0 : 1) - (after == null ? 0 : 1)));
   }
 
   /** Returns which keys of a table a view has got after this epoch's part, or null if all. */

@@ -23,7 +23,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.source.RejectedOffsets;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.format.Output;
@@ -288,7 +288,7 @@ public final class LocalDataflow implements Dataflow {
       if (route.edge().atOrigin().retractable()) {
         routes.add(route);
       } else if (mustHear) {
-        wiring.errors.addCondition(ViewError.keptRejections(route.view()));
+        wiring.errors.addCondition(Breakage.keptRejections(route.view()));
       }
     }
     new BackfillScan(

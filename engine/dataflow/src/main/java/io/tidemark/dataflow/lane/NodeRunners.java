@@ -63,7 +63,8 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.Watermark;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -224,7 +225,7 @@ record NodeRunners(
       turn.state().get(note, key, value);
       if (turn.shard() == Dataflow.SINGLETON_SHARD && value.isNull(0)) {
         turn.state().put(note, key, key);
-        errors.addCondition(ViewError.lostRanks(note.relation()));
+        errors.addCondition(Breakage.lostRanks(note.relation()));
       }
     };
   }
@@ -468,7 +469,7 @@ record NodeRunners(
   }
 
   /** A view that is in use is suspended, and so keeps its state, where a new one would just end. */
-  private static void fail(ViewError error) {
+  private static void fail(RelationStatus error) {
     throw new SqlException(error.state(), error.message());
   }
 

@@ -12,7 +12,7 @@ import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
@@ -51,7 +51,7 @@ final class ZoneRuleNotes {
           : !noted.text(zone).equals(rules.text(zone))
               && !(noted.text(zone).equals(jdkRulesOf(ANY_ZONE)) && isMarked(task, catalog))) {
         errors.addCondition(
-            ViewError.changedMeaning(
+            Breakage.changedMeaning(
                 task.view(), "the rules of %s have changed".formatted(zones.get(zone))));
       }
     }

@@ -11,7 +11,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.source.RejectedOffsets;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.types.Batch;
@@ -136,8 +136,9 @@ public final class RejectionSweep {
       }
       state.put(rejections.counter(), vectorOf(PROGRESS), progress);
       errors.addCondition(
-          ViewError.bursts(
+          new WorkLeft.Bursting(
               SystemRelations.REJECTED_EVENTS.id(),
+              0,
               (reached == null ? 0 : 1) - (wasUnderWay ? 1 : 0)));
     }
     return reached != null;

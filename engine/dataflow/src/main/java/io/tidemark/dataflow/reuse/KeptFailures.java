@@ -12,6 +12,7 @@ import io.tidemark.plan.catalog.KeptState.ReuseCondition;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.state.EventNotes;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * @param errors those of the old version
  */
 record KeptFailures(
-    Catalog catalog, Relation.View old, List<OperatorNode> oldNodes, List<ViewError> errors) {
+    Catalog catalog, Relation.View old, List<OperatorNode> oldNodes, List<RelationStatus> errors) {
   /**
    * Returns where no row may have failed if a view is to keep an old node.
    *

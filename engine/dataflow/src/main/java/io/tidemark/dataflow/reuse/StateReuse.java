@@ -24,6 +24,7 @@ import io.tidemark.plan.catalog.SkippedRows;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.RecountedColumns;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -53,7 +54,7 @@ public final class StateReuse {
   private final Relation.View old;
   private final PhysicalGraph oldGraph;
   private final List<OperatorNode> oldNodes;
-  private final List<ViewError> oldErrors;
+  private final List<RelationStatus> oldErrors;
   private final KeptFailures failures;
   private final StoppedOperators stopped;
 
@@ -71,7 +72,7 @@ public final class StateReuse {
       Catalog catalog,
       int shardCount,
       Relation.View old,
-      List<ViewError> errors,
+      List<RelationStatus> errors,
       boolean cautious,
       Build build) {
     widens = StagedWidenings.causeAllReplacementsOf(build);
@@ -86,7 +87,9 @@ public final class StateReuse {
     oldErrors = errors.stream().filter(error -> error.view().equals(old.id())).toList();
     List<Integer> spoiled =
         Stream.concat(
-                oldErrors.stream().filter(ViewError::lastsForGood).map(ViewError::operator),
+                oldErrors.stream()
+                    .filter(RelationStatus::lastsForGood)
+                    .map(RelationStatus::operator),
                 old.defects().stream().map(Defect::operator))
             .filter(operator -> operator > 0)
             .toList();
@@ -108,7 +111,7 @@ public final class StateReuse {
    * @param errors those of the catalog's epoch, the confined ones too
    */
   public static Statement.Ddl plan(
-      Statement.Ddl ddl, Catalog before, int shardCount, List<ViewError> errors) {
+      Statement.Ddl ddl, Catalog before, int shardCount, List<RelationStatus> errors) {
     return plan(ddl, before, shardCount, errors, false);
   }
 
@@ -117,7 +120,11 @@ public final class StateReuse {
    * takes.
    */
   public static Statement.Ddl plan(
-      Statement.Ddl ddl, Catalog before, int shardCount, List<ViewError> errors, boolean cautious) {
+      Statement.Ddl ddl,
+      Catalog before,
+      int shardCount,
+      List<RelationStatus> errors,
+      boolean cautious) {
     if (ddl.parts().stream().noneMatch(Statement.Replace.class::isInstance)) {
       return ddl;
     }
@@ -141,7 +148,11 @@ public final class StateReuse {
   }
 
   private static Heirs safestHeirs(
-      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean onlyCautious) {
+      Catalog staged,
+      Build build,
+      int shardCount,
+      List<RelationStatus> errors,
+      boolean onlyCautious) {
     Heirs heirs = heirs(staged, build, shardCount, errors, onlyCautious);
     if (onlyCautious || !heirs.tookRisks) {
       return heirs;
@@ -151,7 +162,7 @@ public final class StateReuse {
   }
 
   private static Heirs heirs(
-      Catalog staged, Build build, int shardCount, List<ViewError> errors, boolean cautious) {
+      Catalog staged, Build build, int shardCount, List<RelationStatus> errors, boolean cautious) {
     Catalog catalog = staged;
     long replays = 0;
     boolean tookRisks = false;
@@ -441,11 +452,8 @@ public final class StateReuse {
                 id -> !read.contains(new Edge.Events(id)) && !read.contains(new Edge.Stored(id)))
             .toList();
     List<ViewError> skipped =
-        oldErrors.stream()
-            .filter(error ->
-                SkippedRows.areKept(view)
-                    && error.isOfRows()
-                    && kept.containsValue(error.operator() - 1))
+        RelationStatus.all(ViewError.class, oldErrors)
+            .filter(error -> SkippedRows.areKept(view) && kept.containsValue(error.operator() - 1))
             .map(failures::asExample)
             .toList();
     Map<RelationId, List<Long>> starts = new TreeMap<>(old.starts());

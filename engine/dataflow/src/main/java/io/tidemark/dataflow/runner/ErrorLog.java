@@ -4,6 +4,7 @@ import static io.tidemark.dataflow.layout.RowReader.FailedRow.shortened;
 
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.plan.state.EventNotes;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
@@ -42,7 +43,7 @@ public final class ErrorLog {
 
   private final Map<Cause, ViewError> errors;
 
-  private final List<ViewError> conditions;
+  private final List<RelationStatus.Counted> conditions;
   private final Predicate<RelationId> skipping;
   private final BiConsumer<RelationId, Batch> skipped;
   private final ErrorLog lane;
@@ -107,10 +108,10 @@ public final class ErrorLog {
   }
 
   /** Counts a state of the view that no row causes, and that cannot be skipped. */
-  public void addCondition(ViewError change) {
-    if (change.rows() != 0) {
+  public void addCondition(RelationStatus.Counted change) {
+    if (!change.isOver()) {
       // A kept table goes by the id of the version that made it.
-      conditions.add(task == null ? change : change.at(task.view(), operator(), false));
+      conditions.add(task == null ? change : change.at(task.view(), operator()));
     }
   }
 
@@ -189,8 +190,9 @@ public final class ErrorLog {
         row);
   }
 
-  public List<ViewError> drain() {
-    List<ViewError> drained = Stream.concat(errors.values().stream(), conditions.stream()).toList();
+  public List<RelationStatus> drain() {
+    List<RelationStatus> drained =
+        Stream.<RelationStatus>concat(errors.values().stream(), conditions.stream()).toList();
     conditions.clear();
     errors.clear();
     return drained;

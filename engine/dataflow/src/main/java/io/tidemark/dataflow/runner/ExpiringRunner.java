@@ -10,7 +10,7 @@ import io.tidemark.dataflow.time.RowTimerTable;
 import io.tidemark.dataflow.time.TimedChanges;
 import io.tidemark.dataflow.time.TimerTable;
 import io.tidemark.dataflow.time.Timetable;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
@@ -54,7 +54,7 @@ public final class ExpiringRunner implements NodeRunner {
               activeRoutes.publish(leaving.decode(rows, counts));
               return budget.pay(costPerByte * TurnBudget.bytesOf(rows));
             });
-    errors.addCondition(ViewError.bursts(view, fallenBehind));
+    errors.addCondition(new WorkLeft.Bursting(view, 0, fallenBehind));
     if (records.size() > 0) {
       admit(arriving.decode(records.keys, records.values), turn, activeRoutes);
     }

@@ -1,7 +1,8 @@
 package io.tidemark.dataflow.scratch;
 
 import io.tidemark.dataflow.bytes.Counts;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -20,9 +21,9 @@ public final class Lag {
   private static final long PATIENCE_MICROS = Timestamps.MICROS_PER_SECOND;
 
   private final TableId table;
-  private final Consumer<ViewError> errors;
+  private final Consumer<RelationStatus.Counted> errors;
 
-  public Lag(TableId table, Consumer<ViewError> errors) {
+  public Lag(TableId table, Consumer<RelationStatus.Counted> errors) {
     this.table = table;
     this.errors = errors;
   }
@@ -54,10 +55,10 @@ public final class Lag {
       state.put(table, key(), value);
     }
     if (wasBehind != isBehind) {
-      errors.accept(ViewError.bursts(table.relation(), isBehind ? 1 : -1));
+      errors.accept(new WorkLeft.Bursting(table.relation(), 0, isBehind ? 1 : -1));
     }
     if ((after & 1) != (before & 1)) {
-      errors.accept(ViewError.overloads(table.relation(), (after & 1) - (before & 1)));
+      errors.accept(new WorkLeft.Overloaded(table.relation(), 0, (after & 1) - (before & 1)));
     }
   }
 

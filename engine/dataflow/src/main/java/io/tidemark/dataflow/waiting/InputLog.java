@@ -4,7 +4,7 @@ import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.runner.ErrorLog;
 import io.tidemark.dataflow.schedule.Route;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
@@ -82,7 +82,7 @@ public final class InputLog {
       ByteBuffer header = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES);
       write(
           HEADER, isEmpty() ? null : header.putLong(first).putLong(next).putInt(takenRows).array());
-      errors.at(route.task()).addCondition(ViewError.storedInput(route.view(), addedBytes));
+      errors.at(route.task()).addCondition(new WorkLeft.Behind(route.view(), 0, addedBytes));
     }
   }
 

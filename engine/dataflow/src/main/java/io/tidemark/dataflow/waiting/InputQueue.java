@@ -12,7 +12,7 @@ import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
@@ -224,7 +224,7 @@ public final class InputQueue {
   }
 
   /** Ends the turn by storing what is left. */
-  public void save(long nowMicros, Consumer<ViewError> errors) {
+  public void save(long nowMicros, Consumer<RelationStatus.Counted> errors) {
     boolean exists = !isEmpty();
     if (!exists && !existed) {
       return;

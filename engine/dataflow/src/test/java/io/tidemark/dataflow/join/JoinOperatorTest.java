@@ -14,7 +14,8 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rel.JoinKind;
 import io.tidemark.plan.SortKey;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -88,7 +89,12 @@ class JoinOperatorTest {
               List.of(true, true),
               Map.of(),
               (pairs, row, _) -> failed.add(pairs, row));
-      Consumer<ViewError> errors = error -> backlogs += error.rows();
+      Consumer<RelationStatus.Counted> errors =
+          error ->
+              backlogs +=
+                  error instanceof WorkLeft.Overloaded overload
+                      ? overload.shards()
+                      : ((WorkLeft.Bursting) error).shards();
       operator =
           new PacedJoin(
               core,

@@ -1,6 +1,6 @@
 package io.tidemark.plan.catalog;
 
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Set;
@@ -9,16 +9,15 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relations that must not change, because a {@linkplain
- * io.tidemark.plan.state.RelationState#BLOCKED blocked} view would miss the change: that view, and
- * all that it reads, directly or not.
+ * The relations that must not change, because a {@linkplain RelationStatus.Blocked blocked} view
+ * would miss the change: that view, and all that it reads, directly or not.
  */
 public final class BlockedInputs {
   private final Catalog catalog;
   private final SortedMap<RelationId, String> reasons = new TreeMap<>();
 
   /** Finds them for the blocked views among some errors. */
-  public BlockedInputs(Catalog catalog, List<ViewError> errors) {
+  public BlockedInputs(Catalog catalog, List<RelationStatus> errors) {
     this.catalog = catalog;
     errors.stream()
         .filter(error -> error.blocks() && !error.confined())

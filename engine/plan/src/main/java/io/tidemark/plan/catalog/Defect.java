@@ -2,7 +2,8 @@ package io.tidemark.plan.catalog;
 
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.state.Evidence;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.RelationStatus.OldDoubt;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -97,7 +98,7 @@ public record Defect(
   }
 
   /** Returns the same version of a catalog, in which each suspicion is confirmed or gone. */
-  public static Catalog settleAll(List<ViewError> evidence, Catalog catalog) {
+  public static Catalog settleAll(List<RelationStatus> evidence, Catalog catalog) {
     return catalog.rewriting(relation ->
         relation.withDefects(
             relation.defects().stream()
@@ -107,10 +108,10 @@ public record Defect(
                 .toList()));
   }
 
-  private boolean standsBy(List<ViewError> doubts, Relation holder) {
+  private boolean standsBy(List<RelationStatus> doubts, Relation holder) {
     return wanted == null
         || wanted.isAmong(
-            doubts.stream()
+            RelationStatus.all(OldDoubt.class, doubts)
                 .filter(doubt -> doubt.view().equals(holder.id()) && doubt.operator() == operator)
                 .toList());
   }

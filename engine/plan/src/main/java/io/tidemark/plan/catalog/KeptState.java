@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -31,7 +32,7 @@ public record KeptState(
    */
   public record ReuseCondition(int earlierOperator, boolean onlyConfined) {
     /** Takes an error of the predecessor. */
-    public boolean isBrokenBy(ViewError error) {
+    public boolean isBrokenBy(RelationStatus error) {
       return error.isOfRows()
           && error.operator() == earlierOperator + 1
           && (error.confined() || !onlyConfined);
@@ -67,7 +68,7 @@ public record KeptState(
   }
 
   /** Returns an error that has made the state wrong for the view, if an epoch has one. */
-  public Optional<ViewError> spoiltBy(List<ViewError> errors) {
+  public Optional<RelationStatus> spoiltBy(List<RelationStatus> errors) {
     return errors.stream()
         .filter(error -> error.view().equals(predecessor))
         .filter(error -> provisos.stream().anyMatch(proviso -> proviso.isBrokenBy(error)))
@@ -75,7 +76,7 @@ public record KeptState(
   }
 
   /** Returns whether an error says that one of the kept operators is behind. */
-  public boolean isDelayedBy(ViewError error) {
+  public boolean isDelayedBy(RelationStatus error) {
     return error.delays(predecessor)
         && kept.stream().anyMatch(each -> each.earlierOperator + 1 == error.operator());
   }

@@ -1,8 +1,8 @@
 package io.tidemark.plan.catalog;
 
 import io.tidemark.plan.state.CatchUp;
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.types.RelationId;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,7 +29,7 @@ public record ThrottledViews(
     List<RelationId> slowed,
     List<RelationId> halted,
     SortedMap<RelationId, List<Integer>> waiting,
-    List<ViewError> blocked,
+    List<RelationStatus> blocked,
     List<RelationId> uncompiled,
     List<CatchUp> paced,
     int busyShards) {
@@ -41,7 +41,7 @@ public record ThrottledViews(
    * Returns the same with the operators waiting that come after a held one which is still behind.
    * That one may yet delete the rows on which they have failed. It also counts the busy shards.
    */
-  public ThrottledViews resumingInTurn(Catalog catalog, List<ViewError> errors) {
+  public ThrottledViews resumingInTurn(Catalog catalog, List<RelationStatus> errors) {
     SortedMap<RelationId, List<Integer>> later = new TreeMap<>();
     catalog
         .heldOperators()
@@ -49,7 +49,7 @@ public record ThrottledViews(
             errors.stream()
                 .filter(error -> error.view().equals(view) && held.contains(error.operator()))
                 .filter(error -> delaysABuild(error, catalog))
-                .mapToInt(ViewError::operator)
+                .mapToInt(RelationStatus::operator)
                 .min()
                 .ifPresent(first ->
                     later.put(view, held.stream().filter(operator -> operator > first).toList())));
@@ -58,14 +58,13 @@ public record ThrottledViews(
   }
 
   /** Counts a shard once for each operator that has a burst in it. */
-  private static int busyShardsIn(List<ViewError> errors) {
-    return errors.stream()
-        .filter(error -> error.kind() == RelationState.BURSTING)
-        .mapToInt(error -> (int) error.rows())
+  private static int busyShardsIn(List<RelationStatus> errors) {
+    return RelationStatus.all(WorkLeft.Bursting.class, errors)
+        .mapToInt(burst -> (int) burst.shards())
         .sum();
   }
 
-  private static boolean delaysABuild(ViewError error, Catalog catalog) {
+  private static boolean delaysABuild(RelationStatus error, Catalog catalog) {
     return catalog
         .views()
         .anyMatch(view ->

@@ -2,7 +2,7 @@ package io.tidemark.plan.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,36 +12,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Keeps count of the views' errors from epoch to epoch. */
+/** Adds up the relations' statuses from epoch to epoch. */
 public final class ViewErrors {
   /** Messages can hold values, and each commit record lists all causes. */
   private static final int MAX_CAUSES = 4;
 
   private ViewErrors() {}
 
-  /** Returns an epoch's errors, given those of the epoch before, its changes and its catalog. */
-  public static List<ViewError> after(
-      List<ViewError> before, List<ViewError> changes, Catalog catalog) {
-    Map<List<Object>, ViewError> byCause = new LinkedHashMap<>();
-    for (ViewError error :
+  /** Returns an epoch's statuses, given those of the epoch before, its changes and its catalog. */
+  public static List<RelationStatus> after(
+      List<RelationStatus> before, List<RelationStatus> changes, Catalog catalog) {
+    Map<List<Object>, RelationStatus> byCause = new LinkedHashMap<>();
+    for (RelationStatus status :
         Stream.concat(
-                before.stream()
-                    .filter(each -> !each.kind().isPlanned())
+                RelationStatus.all(RelationStatus.Counted.class, before)
                     .flatMap(each -> inherited(each, catalog)),
                 changes.stream())
             .toList()) {
       // A count without an operator is from release 0.1.0, and any operator's rows may end it.
-      List<Object> cause = causeOf(error, 0);
-      cause = byCause.containsKey(cause) ? cause : causeOf(error, error.operator());
-      byCause.merge(cause, error, ViewError::plus);
+      List<Object> cause = causeOf(status, 0);
+      cause = byCause.containsKey(cause) ? cause : causeOf(status, status.operator());
+      byCause.merge(
+          cause,
+          status,
+          (sum, change) ->
+              sum instanceof RelationStatus.Counted tally
+                  ? tally.plus((RelationStatus.Counted) change)
+                  : sum);
     }
     return bounded(byCause.values()).stream()
-        .filter(error -> catalog.runsOperatorsOf(error.view()))
-        // Release 0.1.0 did not count the confined rows that may now be retracted.
-        .filter(error -> error.confined() ? error.rows() > 0 : error.rows() != 0)
-        .filter(error -> catalog.find(error.view()).isPresent())
-        // The upgrade has made marks of these.
-        .filter(error -> error.kind() != RelationState.DOUBTED)
+        .filter(status -> catalog.runsOperatorsOf(status.view()))
+        .filter(status -> !(status instanceof RelationStatus.Counted tally && tally.isOver()))
+        .filter(status -> catalog.find(status.view()).isPresent())
         .toList();
   }
 
@@ -49,12 +51,12 @@ public final class ViewErrors {
    * Counts the rows of one kind under a few causes. Their total stays exact: a retraction whose
    * cause is not listed is taken from those that are.
    */
-  private static List<ViewError> bounded(Collection<ViewError> errors) {
-    List<ViewError> kept = new ArrayList<>();
+  private static List<RelationStatus> bounded(Collection<RelationStatus> statuses) {
+    List<RelationStatus> kept = new ArrayList<>();
     Map<List<Object>, List<Integer>> positionsByKind = new HashMap<>();
-    for (ViewError error : errors) {
-      if (!error.isOfRows()) {
-        kept.add(error);
+    for (RelationStatus status : statuses) {
+      if (!(status instanceof ViewError error)) {
+        kept.add(status);
       } else if (error.rows() > 0) {
         List<Integer> positions =
             positionsByKind.computeIfAbsent(
@@ -63,19 +65,21 @@ public final class ViewErrors {
           positions.add(kept.size());
           kept.add(error);
         } else {
-          kept.set(positions.getLast(), more(kept.get(positions.getLast()), error.rows()));
+          kept.set(
+              positions.getLast(), more((ViewError) kept.get(positions.getLast()), error.rows()));
         }
       }
     }
     Map<List<Object>, ViewError> unmatched = new LinkedHashMap<>();
-    for (ViewError error : errors) {
-      if (error.isOfRows() && error.rows() < 0) {
+    for (RelationStatus status : statuses) {
+      if (status instanceof ViewError error && error.rows() < 0) {
         long left = -error.rows();
         for (int operator : new int[] {error.operator(), 0}) {
           for (int position :
               positionsByKind.getOrDefault(kindOf(error, operator), List.of()).reversed()) {
-            long taken = Math.min(left, kept.get(position).rows());
-            kept.set(position, more(kept.get(position), -taken));
+            ViewError listed = (ViewError) kept.get(position);
+            long taken = Math.min(left, listed.rows());
+            kept.set(position, more(listed, -taken));
             left -= taken;
           }
         }
@@ -96,18 +100,19 @@ public final class ViewErrors {
     return error.withRows(error.rows() + rows);
   }
 
-  /**
-   * Work that one release has counted must be ended by the next, whatever each of them calls it.
-   */
-  private static List<Object> causeOf(ViewError error, int operator) {
-    return error.passes()
-        ? List.of(error.view(), error.kind(), operator)
-        : List.of(
-            error.view(), error.kind(), error.state(), error.message(), operator, error.confined());
+  private static List<Object> causeOf(RelationStatus status, int operator) {
+    return List.of(
+        status.view(),
+        status.getClass(),
+        status.state(),
+        status.message(),
+        operator,
+        status.confined());
   }
 
   /** Passes an error of a view that has just been replaced on to the one that kept its operator. */
-  private static Stream<ViewError> inherited(ViewError error, Catalog catalog) {
+  private static Stream<RelationStatus.Counted> inherited(
+      RelationStatus.Counted error, Catalog catalog) {
     if (catalog.find(error.view()).isPresent()) {
       return Stream.of(error);
     }
@@ -118,10 +123,10 @@ public final class ViewErrors {
         .flatMap(heir ->
             requireNonNull(heir.inheritance()).kept().stream()
                 .filter(kept -> kept.earlierOperator() + 1 == error.operator())
-                .map(kept ->
-                    error.at(
-                        heir.id(),
-                        kept.operator() + 1,
-                        error.confined() || (error.isOfRows() && SkippedRows.areKept(heir)))));
+                .map(kept -> error.at(heir.id(), kept.operator() + 1))
+                .map(own ->
+                    own instanceof ViewError rows && SkippedRows.areKept(heir)
+                        ? rows.withConfined(true)
+                        : own));
   }
 }

@@ -11,7 +11,7 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Statement.ObjectKind;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.EventOffset;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -35,7 +35,7 @@ public final class CatalogChanges {
    *
    * @param errors those that the views have now
    */
-  public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<ViewError> errors) {
+  public static Catalog apply(Catalog catalog, Statement.Ddl ddl, List<RelationStatus> errors) {
     return switch (ddl) {
       case Statement.Steps steps -> withLiveState(Transactions.stage(catalog, steps, errors));
       case Statement.Create create -> create(catalog, create);
@@ -179,7 +179,7 @@ public final class CatalogChanges {
   }
 
   private static Catalog replace(
-      Catalog catalog, Statement.Replace replace, List<ViewError> errors) {
+      Catalog catalog, Statement.Replace replace, List<RelationStatus> errors) {
     refuseIfBeingReplaced(catalog, replace.replaced());
     RelationId old = replace.replaced().getFirst();
     // Only a new build revives a view that has stopped.
@@ -187,7 +187,7 @@ public final class CatalogChanges {
         && catalog.find(old).isPresent()
         && catalog.withDependents(old).stream()
             .allMatch(each -> each.isSink() || each.defects().isEmpty())
-        && ViewError.withSuspensions(errors, catalog.suspended()).stream()
+        && RelationStatus.withSuspensions(errors, catalog.suspended()).stream()
             .noneMatch(
                 error -> error.lastsForGood() && replace.replaced().contains(error.view()))) {
       return withAltered(catalog, catalog.get(old), alterableOf(replace.versions().getFirst()));
@@ -262,7 +262,7 @@ public final class CatalogChanges {
           if (added.stream()
               .anyMatch(relation ->
                   relation instanceof Relation.View view && view.dependencies().contains(id))) {
-            throw ViewError.suspended(id, reason).in(catalog.get(id).name());
+            throw new RelationStatus.Suspended(id, reason).in(catalog.get(id).name());
           }
         });
   }

@@ -12,7 +12,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.StagedTransaction;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
@@ -41,7 +41,8 @@ public final class Transactions {
   private Transactions() {}
 
   /** Applies one statement as if its views needed no building. */
-  public static Catalog applyAtOnce(Catalog before, Statement.Ddl ddl, List<ViewError> errors) {
+  public static Catalog applyAtOnce(
+      Catalog before, Statement.Ddl ddl, List<RelationStatus> errors) {
     Catalog after = CatalogChanges.apply(before, ddl, errors);
     // A commit takes the next id back, so if the statement adds nothing it may be another build's.
     return after.nextId() == before.nextId()
@@ -68,7 +69,7 @@ public final class Transactions {
   }
 
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
-  static Catalog stage(Catalog catalog, Statement.Steps transaction, List<ViewError> errors) {
+  static Catalog stage(Catalog catalog, Statement.Steps transaction, List<RelationStatus> errors) {
     transaction.requireUsers(catalog);
     // The nodes were checked just now, and a larger transaction may take effect much later.
     if (transaction.parts().stream()
@@ -153,7 +154,7 @@ public final class Transactions {
         Stream.concat(catalog.builds().stream(), Stream.of(buildOf(staged, added))).toList());
   }
 
-  private static Catalog run(Catalog catalog, Statement.Step step, List<ViewError> errors) {
+  private static Catalog run(Catalog catalog, Statement.Step step, List<RelationStatus> errors) {
     step.targets().forEach((name, id) -> requireTarget(catalog, step.ddl(), name, id));
     Catalog after = applyAtOnce(catalog, step.ddl(), errors);
     return step.gaps() != null

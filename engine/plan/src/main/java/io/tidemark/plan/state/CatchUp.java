@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * What a paced view does in one epoch. Such a view takes only the input that it has time for. The
- * rest is stored, and the view is {@linkplain RelationState#BEHIND behind} until it has taken that.
+ * rest is stored, and the view is {@linkplain WorkLeft.Behind behind} until it has taken that.
  * Every view with stored input is paced.
  *
  * @param stores whether new input may be stored. If not, it waits only behind earlier changes of

@@ -1,5 +1,6 @@
 package io.tidemark.plan.state;
 
+import io.tidemark.plan.state.RelationStatus.OldDoubt;
 import java.util.List;
 
 /**
@@ -26,10 +27,10 @@ public record Evidence(Kind kind, long epoch, int edge) {
   }
 
   /** Takes the doubts about one operator. */
-  public boolean isAmong(List<ViewError> reports) {
+  public boolean isAmong(List<OldDoubt> reports) {
     return reports.stream().noneMatch(each -> each.message().equals(name() + UNKNOWN))
         && reports.stream()
-            .anyMatch(each -> each.message().equals(name()) && each.rows() % MODULUS != 0);
+            .anyMatch(each -> each.message().equals(name()) && each.number() % MODULUS != 0);
   }
 
   private String name() {

@@ -1,9 +1,7 @@
 package io.tidemark.plan.state;
 
 import io.tidemark.types.RelationId;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What queries read in place of a table that is in the middle of a large write. Nothing else can
@@ -13,17 +11,4 @@ import java.util.Map;
  *     epoch that names it.
  * @param indexes those of the table that can be read at that epoch
  */
-public record PriorVersion(long epoch, List<RelationId> indexes) {
-  /** Returns the tables and indexes that an epoch with these errors reads at earlier epochs. */
-  public static Map<RelationId, Long> epochsIn(List<ViewError> errors) {
-    Map<RelationId, Long> epochs = new HashMap<>();
-    for (ViewError error : errors) {
-      PriorVersion prior = error.prior();
-      if (prior != null) {
-        epochs.put(error.view(), prior.epoch);
-        prior.indexes.forEach(index -> epochs.put(index, prior.epoch));
-      }
-    }
-    return epochs;
-  }
-}
+public record PriorVersion(long epoch, List<RelationId> indexes) {}

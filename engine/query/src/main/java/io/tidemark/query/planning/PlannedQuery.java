@@ -11,8 +11,8 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.EarlierRows;
 import io.tidemark.query.QueryContext;
@@ -222,11 +222,11 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   @Override
-  public boolean isJoinable(List<ViewError> errors) {
+  public boolean isJoinable(List<RelationStatus> errors) {
     return jointRuns != null && (errors.isEmpty() || errors.stream().noneMatch(this::concerns));
   }
 
-  private boolean concerns(ViewError error) {
+  private boolean concerns(RelationStatus error) {
     RelationId view = error.view();
     return lineage.containsKey(view)
         || skippedLineage.containsKey(view)
@@ -247,9 +247,9 @@ public final class PlannedQuery implements PreparedQuery {
     }
     if (!context.errors().isEmpty()) {
       context.errors().stream()
-          .sorted(Comparator.comparing(ViewError::passes))
-          .forEach(this::failIfRead);
-      Map<RelationId, Long> priorEpochs = PriorVersion.epochsIn(context.errors());
+          .sorted(Comparator.comparing(RelationStatus::passes))
+          .forEach(error -> failIfRead(error, context.isPinned()));
+      Map<RelationId, Long> priorEpochs = TableLock.priorEpochsIn(context.errors());
       if (context.errors().stream().anyMatch(error -> spoilsAnIndex(error, priorEpochs.keySet()))) {
         return withoutIndexes().open(context);
       }
@@ -273,7 +273,7 @@ public final class PlannedQuery implements PreparedQuery {
    * An index has no place for a row whose indexed columns fail, but its view does. That of a locked
    * table may be newer than the table's prior version.
    */
-  private boolean spoilsAnIndex(ViewError error, Set<RelationId> readEarlier) {
+  private boolean spoilsAnIndex(RelationStatus error, Set<RelationId> readEarlier) {
     return indexes.entrySet().stream()
         .filter(index -> !readEarlier.contains(index.getKey()))
         .anyMatch(
@@ -311,20 +311,20 @@ public final class PlannedQuery implements PreparedQuery {
   }
 
   @Override
-  public boolean isStoppedBy(ViewError error) {
+  public boolean isStoppedBy(RelationStatus error) {
     return nameIfStoppedBy(error) != null;
   }
 
-  private @Nullable String nameIfStoppedBy(ViewError error) {
-    boolean readsPrior = error.prior() != null && !viewInputs.contains(error.view());
+  private @Nullable String nameIfStoppedBy(RelationStatus error) {
+    boolean readsPrior = TableLock.priorOf(error) != null && !viewInputs.contains(error.view());
     String view = readsPrior ? null : lineage.get(error.view());
     return view == null && error.isLargeWrite() ? skippedLineage.get(error.view()) : view;
   }
 
-  private void failIfRead(ViewError error) {
+  private void failIfRead(RelationStatus error, boolean isPinned) {
     String view = nameIfStoppedBy(error);
     if (view != null) {
-      throw error.in(view);
+      throw error.in(view, isPinned);
     }
   }
 

@@ -2,7 +2,7 @@ package io.tidemark.query.planning;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.read.JointRun;
@@ -50,10 +50,10 @@ public interface PreparedQuery {
    * Returns whether it only looks up a few keys, and none of an epoch's errors concerns it, so that
    * its runs can be made {@link #jointly}.
    */
-  boolean isJoinable(List<ViewError> errors);
+  boolean isJoinable(List<RelationStatus> errors);
 
   /** Returns whether it cannot run at an epoch with this error. */
-  boolean isStoppedBy(ViewError error);
+  boolean isStoppedBy(RelationStatus error);
 
   /** Lends the action a way to make many runs together. */
   void jointly(Consumer<JointRun> action);

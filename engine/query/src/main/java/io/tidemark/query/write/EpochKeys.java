@@ -48,14 +48,10 @@ final class EpochKeys {
   CompletableFuture<?> findTaken(
       Batch rows, QueryContext at, StatementRun run, Consumer<Batch> sink) {
     QueryContext context =
-        new QueryContext(
-            at.parameters(),
-            at.shards(),
-            at.epoch(),
-            at.timeMicros(),
-            // The id that stands for the new rows may be a real relation's.
-            at.errors().stream().filter(error -> error.view().equals(table)).toList(),
-            _ ->
+        // The id that stands for the new rows may be a real relation's.
+        at.withErrors(at.errors().stream().filter(error -> error.view().equals(table)).toList())
+            .withFixedOrder(false)
+            .withVirtualRows(_ ->
                 CompletableFuture.completedFuture(
                     new Batch(Arrays.copyOf(rows.columns(), width), rows.size())));
     return run.drain(taken, context, sink);

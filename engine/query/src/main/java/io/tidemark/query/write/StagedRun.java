@@ -6,7 +6,7 @@ import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.plan.state.WriteDoubt;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteTarget;
@@ -88,7 +88,7 @@ record StagedRun(StagedWrite write, WriteTarget target, StagingArea area) {
       write
           .tableIds()
           .forEach(
-              table -> target.listener().note(ViewError.largeWrites(table, 0).stalling(build)));
+              table -> target.listener().note(new TableLock(table, 0).withStalledBuild(build)));
       return false;
     }
 

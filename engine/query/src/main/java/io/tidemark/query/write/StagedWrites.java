@@ -1,7 +1,7 @@
 package io.tidemark.query.write;
 
 import io.tidemark.plan.state.PriorVersion;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.TableLock;
 import io.tidemark.query.WriteAdmission;
 import io.tidemark.query.WriteResult;
 import io.tidemark.query.WriteTarget;
@@ -172,7 +172,7 @@ final class StagedWrites {
       target
           .listener()
           .note(
-              ViewError.largeWrites(table, change).withPrior(prior).awaitedAt(write.touchedMicros));
+              new TableLock(table, change).withPrior(prior).withAwaitedMicros(write.touchedMicros));
     }
   }
 

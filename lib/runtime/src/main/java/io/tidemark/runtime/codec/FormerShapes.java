@@ -50,7 +50,10 @@ final class FormerShapes extends ValueDeserializerModifier {
 
     @Override
     public Object deserialize(JsonParser in, DeserializationContext context) {
-      return in.isExpectedStartObjectToken() ? super.deserialize(in, context) : former(in, context);
+      // A variant's object is open already.
+      return in.currentToken().isScalarValue() || in.isExpectedStartArrayToken()
+          ? former(in, context)
+          : super.deserialize(in, context);
     }
 
     /** A variant's name is always written first. */
