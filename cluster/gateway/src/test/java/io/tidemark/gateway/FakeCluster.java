@@ -66,6 +66,7 @@ final class FakeCluster implements Cluster {
   final List<byte[]> writes = new CopyOnWriteArrayList<>();
   final List<Statement.Ddl> ddl = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<Void>> offsetWaits = new CopyOnWriteArrayList<>();
+  final List<CompletableFuture<Void>> alignmentWaits = new CopyOnWriteArrayList<>();
   final List<CompletableFuture<byte[]>> reads = new CopyOnWriteArrayList<>();
   private final Map<Long, Snapshot> pins = new ConcurrentHashMap<>();
   final List<CompletableFuture<?>> withdrawals = new CopyOnWriteArrayList<>();
@@ -121,6 +122,13 @@ final class FakeCluster implements Cluster {
         answer.run();
       }
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitAlignment(List<RelationId> views) {
+    CompletableFuture<Void> wait = new CompletableFuture<>();
+    alignmentWaits.add(wait);
+    return wait;
   }
 
   @Override

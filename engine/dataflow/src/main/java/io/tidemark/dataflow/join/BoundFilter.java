@@ -88,8 +88,8 @@ public final class BoundFilter {
     int[] keyOfRow = intern(rows.summedRows());
     counts.clear();
     state.get(tables.cuts, keys.keys(), counts);
-    Cuts[] cuts = new Cuts[keys.size()];
-    Arrays.setAll(cuts, key -> Cuts.decode(counts, key));
+    BoundCuts[] cuts = new BoundCuts[keys.size()];
+    Arrays.setAll(cuts, key -> BoundCuts.decode(counts, key));
 
     store(keyOfRow, cuts, state, output);
     setBounds(keyOfBound, cuts);
@@ -125,7 +125,7 @@ public final class BoundFilter {
     return prefixes;
   }
 
-  private void store(int[] keyOfRow, Cuts[] cuts, ShardWriter state, Consumer<Batch> output) {
+  private void store(int[] keyOfRow, BoundCuts[] cuts, ShardWriter state, Consumer<Batch> output) {
     rows.addSumsTo(state, tables.rows);
     BytesVector changed = rows.summedRows();
     for (int row = 0; row < changed.size; row++) {
@@ -136,7 +136,7 @@ public final class BoundFilter {
     output.accept(rows.decode(changed, rows.summedCounts()));
   }
 
-  private void setBounds(int[] keyOfBound, Cuts[] cuts) {
+  private void setBounds(int[] keyOfBound, BoundCuts[] cuts) {
 
     BytesVector values = prefixes(bounds.summedRows(), boundCodec);
     for (int bound = 0; bound < values.size; bound++) {
@@ -149,7 +149,7 @@ public final class BoundFilter {
   }
 
   /** Passes on or takes back the rows that a key's bound has passed, and tells whether all. */
-  private boolean move(byte[] key, Cuts cuts, ShardWriter state, Consumer<Batch> output) {
+  private boolean move(byte[] key, BoundCuts cuts, ShardWriter state, Consumer<Batch> output) {
     for (KeyRange next; (next = cuts.firstDifference()) != null; ) {
       if (!budget.isLeft()) {
         return false;

@@ -15,15 +15,15 @@ import org.jspecify.annotations.Nullable;
  * Which of one key's ordered rows a {@link BoundFilter} has passed on, and which it should. It has
  * passed the rows with an odd number of cuts at or before them, and wants those from its bound on.
  */
-final class Cuts {
+final class BoundCuts {
   private final NavigableSet<byte[]> passed = new TreeSet<>(Arrays::compareUnsigned);
 
   /** In a burst a new bound may come before the old one goes. The last to come counts. */
   private final List<byte[]> wanted = new ArrayList<>();
 
   /** Reads a stored value, in which each cut is whether it is wanted, its length and its bytes. */
-  static Cuts decode(BytesVector values, int row) {
-    Cuts cuts = new Cuts();
+  static BoundCuts decode(BytesVector values, int row) {
+    BoundCuts cuts = new BoundCuts();
     ByteBuffer in = ByteBuffer.wrap(values.isNull(row) ? new byte[0] : values.bytes(row));
     while (in.hasRemaining()) {
       boolean isWanted = in.get() != 0;

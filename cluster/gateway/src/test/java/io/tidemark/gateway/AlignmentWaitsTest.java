@@ -1,0 +1,78 @@
+package io.tidemark.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.plan.state.RelationState;
+import io.tidemark.plan.state.ViewError;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which statements wait while the sources of {@code notes} are apart. */
+class AlignmentWaitsTest extends GatewayFixture {
+  private static final String POINT_READ = "SELECT label FROM notes WHERE n = 1";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {POINT_READ, "SELECT count(*) FROM notes", "BEGIN; SELECT * FROM numbers; TABLE notes"})
+  void aReadWaitsForTheNextAlignedEpoch(String read) throws Exception {
+    cluster.scanner = Runnable::run;
+    // From now on a short one takes the short path.
+    client.query(read);
+    client.query("COMMIT");
+    skew(RelationState.ALIGNING);
+
+    client.message('Q', read).send();
+    until(() -> !cluster.alignmentWaits.isEmpty());
+    cluster.errors = List.of();
+    cluster.alignmentWaits.getFirst().complete(null);
+
+    assertThat(client.untilReady()).noneMatch(reply -> reply.startsWith("ERROR"));
+  }
+
+  @Test
+  void itIsRefusedIfTheSkewOutlastsTheWait() throws Exception {
+    skew(RelationState.ALIGNING);
+    client.message('Q', POINT_READ).send();
+    until(() -> !cluster.alignmentWaits.isEmpty());
+    skew(RelationState.UNALIGNED);
+    cluster.alignmentWaits.getFirst().complete(null);
+
+    assertThat(client.untilReady()).contains("ERROR 57P03");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UNALIGNED", "SOURCE_STOPPED"})
+  void aSkewThatLastsIsNotWaitedFor(RelationState state) throws IOException {
+    skew(state);
+    assertThat(client.query(POINT_READ)).contains("ERROR 57P03");
+    assertThat(cluster.alignmentWaits).isEmpty();
+  }
+
+  @Test
+  void nothingWaitsThatReadsAnotherRelationOrSetsALimit() throws IOException {
+    skew(RelationState.ALIGNING);
+    assertThat(client.value("SELECT count(*) FROM numbers")).isEqualTo("5");
+
+    cluster.staleness = Duration.ofSeconds(5);
+    client.query("SET max_staleness = '2s'");
+    assertThat(client.query(POINT_READ)).contains("ERROR 57P03");
+    assertThat(cluster.alignmentWaits).isEmpty();
+  }
+
+  @Test
+  void aTransactionThatHasWaitedInVainGoesOnWithoutThatView() throws IOException {
+    skew(RelationState.ALIGNING);
+    client.query("BEGIN");
+    assertThat(client.value("SELECT count(*) FROM numbers")).isEqualTo("5");
+    assertThat(client.query(POINT_READ)).contains("ERROR 57P03");
+  }
+
+  private void skew(RelationState state) {
+    cluster.errors = List.of(ViewError.skewed(FakeCluster.NOTES.id(), state, "a is behind b"));
+  }
+}
