@@ -43,7 +43,7 @@ public final class BoundFilter {
    * Where the state is.
    *
    * @param rows ordered
-   * @param cuts each key's {@link Cuts}
+   * @param cuts each key's {@link BoundCuts}
    * @param unfinished the keys whose output is out of date
    */
   public record Tables(TableId rows, TableId cuts, TableId unfinished) {}
