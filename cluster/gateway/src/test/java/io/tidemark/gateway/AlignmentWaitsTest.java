@@ -18,7 +18,11 @@ class AlignmentWaitsTest extends GatewayFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {POINT_READ, "SELECT count(*) FROM notes", "BEGIN; SELECT * FROM numbers; TABLE notes"})
+      strings = {
+        POINT_READ,
+        "SELECT count(*) FROM notes",
+        "BEGIN; SELECT * FROM numbers; TABLE notes"
+      })
   void aReadWaitsForTheNextAlignedEpoch(String read) throws Exception {
     cluster.scanner = Runnable::run;
     // From now on a short one takes the short path.

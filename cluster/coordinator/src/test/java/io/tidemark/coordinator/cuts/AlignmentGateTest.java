@@ -135,7 +135,10 @@ class AlignmentGateTest {
   }
 
   private List<RelationId> trailing(long ofA, long ofB) {
-    return gate.addTo(epoch(ofA, ofB, false), CATALOG, clock.nanos(), Timings.DIRECT).knownSkews().stream()
+    return gate
+        .addTo(epoch(ofA, ofB, false), CATALOG, clock.nanos(), Timings.DIRECT)
+        .knownSkews()
+        .stream()
         .map(Skew::source)
         .toList();
   }
