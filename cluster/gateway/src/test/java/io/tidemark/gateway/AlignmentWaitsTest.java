@@ -2,14 +2,14 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.state.RelationState;
-import io.tidemark.plan.state.ViewError;
+import io.tidemark.plan.state.RelationStatus.Skewed;
+import io.tidemark.types.RelationId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which statements wait while the sources of {@code notes} are apart. */
@@ -28,7 +28,7 @@ class AlignmentWaitsTest extends GatewayFixture {
     // From now on a short one takes the short path.
     client.query(read);
     client.query("COMMIT");
-    skew(RelationState.ALIGNING);
+    skew(Skewed.Aligning::new);
 
     client.message('Q', read).send();
     until(() -> !cluster.alignmentWaits.isEmpty());
@@ -40,26 +40,26 @@ class AlignmentWaitsTest extends GatewayFixture {
 
   @Test
   void itIsRefusedIfTheSkewOutlastsTheWait() throws Exception {
-    skew(RelationState.ALIGNING);
+    skew(Skewed.Aligning::new);
     client.message('Q', POINT_READ).send();
     until(() -> !cluster.alignmentWaits.isEmpty());
-    skew(RelationState.UNALIGNED);
+    skew(Skewed.Unaligned::new);
     cluster.alignmentWaits.getFirst().complete(null);
 
     assertThat(client.untilReady()).contains("ERROR 57P03");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"UNALIGNED", "SOURCE_STOPPED"})
-  void aSkewThatLastsIsNotWaitedFor(RelationState state) throws IOException {
-    skew(state);
+  @ValueSource(booleans = {false, true})
+  void aSkewThatLastsIsNotWaitedFor(boolean hasStopped) throws IOException {
+    skew(hasStopped ? Skewed.SourceStopped::new : Skewed.Unaligned::new);
     assertThat(client.query(POINT_READ)).contains("ERROR 57P03");
     assertThat(cluster.alignmentWaits).isEmpty();
   }
 
   @Test
   void nothingWaitsThatReadsAnotherRelationOrSetsALimit() throws IOException {
-    skew(RelationState.ALIGNING);
+    skew(Skewed.Aligning::new);
     assertThat(client.value("SELECT count(*) FROM numbers")).isEqualTo("5");
 
     cluster.staleness = Duration.ofSeconds(5);
@@ -70,13 +70,13 @@ class AlignmentWaitsTest extends GatewayFixture {
 
   @Test
   void aTransactionThatHasWaitedInVainGoesOnWithoutThatView() throws IOException {
-    skew(RelationState.ALIGNING);
+    skew(Skewed.Aligning::new);
     client.query("BEGIN");
     assertThat(client.value("SELECT count(*) FROM numbers")).isEqualTo("5");
     assertThat(client.query(POINT_READ)).contains("ERROR 57P03");
   }
 
-  private void skew(RelationState state) {
-    cluster.errors = List.of(ViewError.skewed(FakeCluster.NOTES.id(), state, "a is behind b"));
+  private void skew(BiFunction<RelationId, String, Skewed> status) {
+    cluster.errors = List.of(status.apply(FakeCluster.NOTES.id(), "a is behind b"));
   }
 }
