@@ -145,7 +145,8 @@ public interface Cluster {
   CompletableFuture<Void> waitForOffset(String source, int partition, long offset, Duration age);
 
   /**
-   * Completes once none of some views is aligning, for better or worse. Complete it to stop waiting.
+   * Completes once none of some views is aligning, for better or worse. Complete it to stop
+   * waiting.
    */
   default CompletableFuture<Void> awaitAlignment(List<RelationId> views) {
     return new CompletableFuture<>();
