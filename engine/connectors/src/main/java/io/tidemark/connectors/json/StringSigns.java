@@ -19,30 +19,37 @@ public final class StringSigns {
   private StringSigns() {}
 
   /**
-   * Returns whether a quote is followed by a bracket, an escape or a space, or there are two
-   * underscores, as in the names of Debezium's fields and headers. It has no branch, so that the
-   * compiler makes vector instructions of it.
+   * Returns whether a quote may be followed by a bracket, an escape or a space, or there may be two
+   * underscores, as in the names of Debezium's fields and headers. Each loop is short and has no
+   * branch, since only then does the compiler make vector instructions of it.
    */
   public static boolean needCloserLook(byte[] bytes, int from, int end) {
-    int last = Math.min(end, bytes.length - Long.BYTES);
-    long found = 0;
-    int at = from;
-    for (; at < last; at += Long.BYTES) {
-      found |= pairsIn(ByteTests.within(bytes, at), ByteTests.within(bytes, at + 1));
-    }
-    if (at < end) {
-      found |= pairsIn(ByteTests.at(bytes, at), ByteTests.at(bytes, at + 1));
-    }
-    return (found & ByteTests.TOP_BITS) != 0;
+    return end > bytes.length - Long.BYTES
+        || ((openings(bytes, from, end)
+                    | pairs(bytes, from, end, ONES * '"', ONES * ' ')
+                    | pairs(bytes, from, end, ONES * '_', ONES * '_'))
+                & ByteTests.TOP_BITS)
+            != 0;
   }
 
-  private static long pairsIn(long word, long next) {
-    long noQuote = word ^ (ONES * '"');
-    long folded = next | LOWER_CASE;
-    return zeroIn(noQuote | (folded ^ (ONES * '{')))
-        | zeroIn(noQuote | (folded ^ (ONES * '|')))
-        | zeroIn(noQuote | (next ^ LOWER_CASE))
-        | zeroIn((word ^ (ONES * '_')) | (next ^ (ONES * '_')));
+  private static long openings(byte[] bytes, int from, int end) {
+    long found = 0;
+    for (int at = from; at < end; at += Long.BYTES) {
+      // This makes '}' of either opening bracket and of a backslash, and of no letter or comma.
+      long next = ((ByteTests.within(bytes, at + 1) | LOWER_CASE) + ONES) | ONES;
+      found |= zeroIn((ByteTests.within(bytes, at) ^ (ONES * '"')) | (next ^ (ONES * '}')));
+    }
+    return found;
+  }
+
+  private static long pairs(byte[] bytes, int from, int end, long first, long second) {
+    long found = 0;
+    for (int at = from; at < end; at += Long.BYTES) {
+      found |=
+          zeroIn(
+              (ByteTests.within(bytes, at) ^ first) | (ByteTests.within(bytes, at + 1) ^ second));
+    }
+    return found;
   }
 
   private static long zeroIn(long word) {

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.records;
 
 import io.tidemark.connectors.decoding.Ambiguities;
+import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.json.FlattenedEvents;
 import io.tidemark.connectors.json.JsonDecoder;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * covers all formats, keys and elements of arrays.
  */
 public final class ValueProbe {
+  private static final int RECORDS_AT_ONCE = 32;
+
   /**
    * What a source's options leave open.
    *
@@ -94,10 +97,7 @@ public final class ValueProbe {
     if (!risks.isJson || run.size == 0 || !risks.concern(wasCounted)) {
       return true;
     }
-    int end = run.recordEnds[run.size - 1];
-    if (!risks.bytes
-        && !(StringSigns.needCloserLook(bytes, from, end)
-            && StringSigns.mayHoldJson(bytes, from, end, hasTwoUnderscores(bytes, from, end)))) {
+    if (!risks.bytes && !mayHoldJson(bytes, from, run)) {
       return true;
     }
     begin(wasCounted, true);
@@ -105,13 +105,27 @@ public final class ValueProbe {
     return found.reasonToStop() == null;
   }
 
-  private static boolean hasTwoUnderscores(byte[] bytes, int from, int end) {
-    for (int at = from + 1; at < end; at++) {
-      if (bytes[at] == '_' && bytes[at - 1] == '_') {
-        return true;
+  /** The quickest test takes many records at once, and their frames can pass it by chance. */
+  private static boolean mayHoldJson(byte[] bytes, int from, RecordRun run) {
+    for (int first = 0; first < run.size; first += RECORDS_AT_ONCE) {
+      int end = Math.min(run.size, first + RECORDS_AT_ONCE);
+      int start = first == 0 ? from : run.recordEnds[first - 1];
+      if (StringSigns.needCloserLook(bytes, start, run.recordEnds[end - 1])) {
+        for (int i = first; i < end; i++) {
+          if (mayHoldJson(bytes, run.valueStarts[i], run.valueEnds[i], run.recordEnds[i])) {
+            return true;
+          }
+        }
       }
     }
     return false;
+  }
+
+  /** Takes the value of a record that is no upsert. Its headers follow up to the record's end. */
+  private static boolean mayHoldJson(byte[] bytes, int from, int end, int recordEnd) {
+    return StringSigns.needCloserLook(bytes, from, recordEnd)
+        && StringSigns.mayHoldJson(
+            bytes, from, end, BytePairs.occurs(bytes, from, recordEnd, '_', '_'));
   }
 
   /** Returns whether a record, for which its own decoder is ready, has to be probed. */
@@ -128,9 +142,9 @@ public final class ValueProbe {
       int from = record.keyLength < 0 ? record.valueStart : record.keyStart;
       return !isWrapped(record) && StringSigns.mayHoldJson(record.bytes, from, end, true);
     }
-    return (risks.hasPrimaryKey
-            || StringSigns.needCloserLook(record.bytes, record.valueStart, record.at))
-        && StringSigns.mayHoldJson(record.bytes, record.valueStart, end, true);
+    return risks.hasPrimaryKey
+        ? StringSigns.mayHoldJson(record.bytes, record.valueStart, end, true)
+        : mayHoldJson(record.bytes, record.valueStart, end, record.at);
   }
 
   public boolean isReadyFor(RecordCursor record) {

@@ -31,7 +31,7 @@ class StringSignsTest {
         continue;
       }
       String event = "{\"%s\":\"%s\"}".formatted("k".repeat(random.nextInt(9)), spelled(text));
-      byte[] bytes = (event + " ".repeat(random.nextInt(10))).getBytes(UTF_8);
+      byte[] bytes = (event + " ".repeat(random.nextInt(30))).getBytes(UTF_8);
       assertThat(StringSigns.mayHoldJson(bytes, 0, event.length(), true)).as(event).isTrue();
       if ("{[\"".indexOf(text.strip().charAt(0)) >= 0) {
         documents++;

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.kafka.batch;
 
 import io.tidemark.connectors.decoding.ArrayFields;
+import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.types.codec.Hashing;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -111,12 +112,7 @@ public final class RecordCursor {
 
   /** Returns whether the value has these two bytes in a row. */
   public boolean valueHas(int first, int second) {
-    for (int i = valueStart + 1; i < valueStart + valueLength; i++) {
-      if (bytes[i] == second && bytes[i - 1] == first) {
-        return true;
-      }
-    }
-    return false;
+    return BytePairs.occurs(bytes, valueStart, valueStart + valueLength, first, second);
   }
 
   /** The headers lie between the record's value and the next record, after their number. */
