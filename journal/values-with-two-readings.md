@@ -37,6 +37,22 @@ record once more, with a parser that reports to `Ambiguities`. The real decoder 
 
 ## Cost
 
-Not yet measured against release 0.5.0.
+A source without a column of JSON or bytes has no probe. With JSON, `StringSigns` first looks through the bytes, and an event is decoded twice only if some string may hold JSON.
+Avro and Protobuf go by their schemas. One thread cut and decoded uncompressed batches from memory, beside release 0.5.0 on a busy machine, four times. Each figure is a run's median of CPU time, in ns an event.
+
+| Events | 0.5.0, best and worst | With one long loop, best of three | Now, best and worst |
+| --- | --- | --- | --- |
+| Plain, of four fields | 50, 90 | 53 | 53, 53 |
+| Nested, of 190 bytes, read by a path | 219, 394 | 289 | 256, 261 |
+| The same, with the whole document | 617, 1,262 | 743 | 727, 1,111 |
+| Plain upserts | 357, 658 | 379 | 366, 661 |
+| Nested upserts | 1,168, 2,109 | 1,416 | 1,388, 1,455 |
+
+**So nested JSON is about a sixth slower to decode,** unless `json_strings` is set, which removes the probe. Plain JSON is as before.
+
+- **A wrong guess** was that any loop without branches is vectorised. Four tests in one loop took 66 ns for 190 bytes, and a loop with one test takes 6 ns. So there are three short loops.
+- A slice nearly always has a chance match in its records' frames, so the bytes are tested 32 records at a time, and then by value.
+- To test inside the decoder would cost nothing. But the partition's position has moved by then, so the stop would need a rollback, which would take the earlier events of that epoch along.
+- Not timed: a `bytea` column without a mode has every JSON event decoded twice. Debezium's events without a schema are opened twice until both of their options accept.
 
 **Tests.** `two-readings-*.case`, and `StringSignsTest`, which compares the quick tests with the parser.

@@ -157,7 +157,7 @@ class UpsertSourceTest {
             .create(Sql.upsertSource("\"order\"", "sku text PRIMARY KEY, price numeric"))
             .create("CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM \"order\"");
     int partition = 0;
-    for (char kind : epochs.toCharArray()) {
+    for (int kind : epochs.chars().toArray()) {
       if (kind == ' ') {
         strict.commit();
       } else {

@@ -215,7 +215,7 @@ public final class Resumptions {
       Statement.PauseSource resume,
       Relation.Source source,
       @Nullable SourceProgress progress) {
-    return stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED
+    return (stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED)
         ? !KeyOrder.isByRecordTime(source)
         : !resume.skipsGaps() && missesRecords(stop) && !skipsMissingOffsets(source, progress);
   }

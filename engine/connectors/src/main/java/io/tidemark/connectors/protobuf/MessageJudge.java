@@ -149,7 +149,7 @@ public final class MessageJudge {
 
   private static boolean isString(Field field) {
     MessageType message = field.message();
-    return message != null && message.wellKnown == WellKnown.WRAPPER
+    return (message != null && message.wellKnown == WellKnown.WRAPPER)
         ? isString(message.fields[0])
         : field.type() == FieldType.STRING;
   }
