@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +73,9 @@ public record EpochPlan(
         watermarks);
   }
 
-  /** Returns one of the permits that expire. They all do so together. */
-  public Optional<ReadingPermit> expiringPermit() {
-    return feeds.stream().map(Feed::permit).filter(ReadingPermit::expires).findFirst();
+  /** Returns whether the epoch is a step through a backlog, after which the next is due at once. */
+  public boolean isCatchingUp() {
+    return feeds.stream().anyMatch(feed -> feed.pace() == Pace.CATCHING_UP);
   }
 
   /** Returns the positions of the members that have partitions. */
@@ -122,6 +121,18 @@ public record EpochPlan(
         watermarks);
   }
 
+  /** How an epoch's reading of a source ends. */
+  public enum Pace {
+    /** At the barrier, wherever its readers then are. */
+    FREE,
+
+    /** At its ends, which readers go on to even after the barrier. A backlog lies behind them. */
+    CATCHING_UP,
+
+    /** At its ends likewise. It waits there for something that more CPU time would not bring. */
+    WAITING
+  }
+
   /**
    * One source.
    *
@@ -129,12 +140,11 @@ public record EpochPlan(
    *     #NOBODY}
    * @param starts for each partition, the offset to go on from unless the reader is further
    * @param marks those of the starts; partitions past its end have none
-   * @param ends the offsets not to pass while the source is brought level with another, or null;
-   *     partitions past its end stand still
+   * @param ends the offsets not to pass, or null; partitions past its end stand still
    * @param reading false while the source is paused, has failed, or has no view
    * @param reservedEvents how many events a lane may still read once heavier sources have used up
    *     its budget or its room
-   * @param horizonMillis events with later record times wait for a later epoch
+   * @param isCritical whether a critical view waits for its events
    * @param holes those that are known, or null if the reader need not look for any
    * @param listsStoredRejections whether the shards are to report its rejected events
    * @param distinctReplays those of the new views that read this source
@@ -148,14 +158,33 @@ public record EpochPlan(
       long @Nullable [] ends,
       boolean reading,
       int reservedEvents,
-      long horizonMillis,
-      ReadingPermit permit,
+      Pace pace,
+      boolean isCritical,
       NeededRecords deletes,
       @Nullable LogHoles holes,
       boolean listsStoredRejections,
       List<Replay> distinctReplays) {
     /** The reader of a partition that rests on its way from one member to another. */
     public static final int NOBODY = -1;
+
+    /** Returns the same with ends that the epoch has to reach. */
+    public Feed paced(long[] offsets, Pace how, boolean critical) {
+      return new Feed(
+          source,
+          identity,
+          readers,
+          starts,
+          marks,
+          offsets,
+          reading,
+          reservedEvents,
+          how,
+          critical,
+          deletes,
+          holes,
+          listsStoredRejections,
+          distinctReplays);
+    }
 
     /** Returns a replay for each new view. */
     public List<Replay> replays() {

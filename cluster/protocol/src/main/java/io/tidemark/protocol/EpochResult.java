@@ -30,6 +30,7 @@ public record EpochResult(
     List<RelationStatus> errors,
     int mostEvents,
     boolean outOfRoom,
+    ReadingEffort effort,
     long changedBytes,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written,

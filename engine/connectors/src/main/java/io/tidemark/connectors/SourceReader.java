@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * make any call, but {@link #seek}, {@link #unassign} and {@link #close} may not overlap a poll.
  */
 public interface SourceReader extends AutoCloseable {
-  /** Stands for no limit on offsets or times. */
+  /** Stands for no limit on offsets. */
   long UNLIMITED = Long.MAX_VALUE;
+
+  /** Stands for a count or a time that has yet to be found out. */
+  long UNKNOWN = Long.MIN_VALUE;
 
   int NO_MARK = -1;
 
@@ -104,10 +107,9 @@ public interface SourceReader extends AutoCloseable {
 
   /**
    * Delivers up to about {@code maxEvents} events, taking turns among the partitions, and returns
-   * how many. A partition stops before its first event whose record time lies after the horizon,
-   * unless the events that follow show that time to be a stray one.
+   * how many.
    */
-  int poll(int maxEvents, long horizonMillis, Sink sink);
+  int poll(int maxEvents, Sink sink);
 
   /**
    * Returns the offset before which all of the partition's events, and no others, have been
@@ -116,24 +118,12 @@ public interface SourceReader extends AutoCloseable {
    */
   long position(int partition);
 
-  /** Returns how far this reader's partitions are behind their logs, ignoring limits. */
-  Backlog backlog();
-
   /**
-   * Returns a record time up to which no more than about so many events wait. It is {@link
-   * #UNLIMITED} if no more wait at all, and may be so if they come at an even rate.
+   * Returns about how many events the logs have that are not yet delivered, ignoring limits. It is
+   * 0 only if there are none, and {@link #UNKNOWN} while a partition without an {@link #obstacle}
+   * has not answered since its seek.
    */
-  default long millisAfter(long events) {
-    return UNLIMITED;
-  }
-
-  /**
-   * Returns a record time up to which at least about so many events are known to wait, or else
-   * {@link #UNLIMITED}.
-   */
-  default long millisHolding(long events) {
-    return UNLIMITED;
-  }
+  long eventsLeft();
 
   /** Returns why reading has stopped for good: going on would skip or repeat events. */
   Optional<String> failure();
@@ -167,17 +157,6 @@ public interface SourceReader extends AutoCloseable {
 
   @Override
   void close();
-
-  /**
-   * Events that are in the log but not yet delivered.
-   *
-   * @param oldestMillis over all partitions that have such events, the least record time of the
-   *     next one or, until that is fetched, of the last one delivered. It is {@link #UNLIMITED} if
-   *     there are none, and {@link #UNKNOWN} while a partition has not answered since its seek.
-   */
-  record Backlog(long events, long oldestMillis) {
-    public static final long UNKNOWN = Long.MIN_VALUE;
-  }
 
   /**
    * Where an event lies.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceMonitor.Unreachable;
-import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.TailDoubt;
@@ -83,7 +82,7 @@ class KafkaRulesTest {
     topic.seek(0, 12_345);
     topic.readTo(0, 50_000);
     assertThat(topic.numbers()).isEqualTo(range(12_345, 50_000));
-    assertThat(topic.reader.backlog()).isEqualTo(new Backlog(0, SourceReader.UNLIMITED));
+    assertThat(topic.reader.eventsLeft()).isZero();
   }
 
   @Test
@@ -96,7 +95,7 @@ class KafkaRulesTest {
       int to = from + random.nextInt(1000);
       // This seek's fetch is still under way when the next seek comes.
       topic.seek(0, random.nextInt(5000));
-      topic.reader.poll(0, SourceReader.UNLIMITED, topic.received);
+      topic.reader.poll(0, topic.received);
       topic.seek(0, from);
       topic.reader.limit(0, to);
       topic.received.rows.clear();
@@ -182,7 +181,7 @@ class KafkaRulesTest {
 
     topic.seek(0, 0);
     topic.readTo(0, 1);
-    assertThat(topic.reader.backlog().events()).isZero();
+    assertThat(topic.reader.eventsLeft()).isZero();
     assertThat(topic.awaitFound(found -> found.ends()[0] > 0).ends()).containsExactly(1);
     assertThat(topic.awaitFound(found -> found.writtenEnds()[0] == 3).eventsAfter(new long[] {1}))
         .isEqualTo(2);
@@ -342,71 +341,30 @@ class KafkaRulesTest {
     assertThat(topic.reader.failureKind()).isEqualTo(SourceFailure.Kind.RECORDS_GONE);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
-  void aBatchIsNotDatedByAFirstRecordThatIsFarAhead(String codec) {
-    TestTopic topic = create("ahead-" + codec, 1, Map.of("retention.ms", "-1"));
-    var producer = topic.producer(Map.of("compression.type", codec, "linger.ms", 60_000));
-    for (long time : new long[] {3_600_000, 10, 20, 30}) {
-      var _ = producer.send(new ProducerRecord<>(topic.name, 0, time, "", TestTopic.event(1)));
-    }
-    producer.flush();
-    topic.seek(0, 0);
-    topic.reader.limit(0, 0);
-
-    topic.readUntil(() -> topic.reader.backlog().oldestMillis() != Backlog.UNKNOWN);
-
-    assertThat(topic.reader.backlog()).isEqualTo(new Backlog(4, 30));
-  }
-
   @Test
-  void aPartitionStopsBeforeItsFirstEventPastTheHorizon() {
-    TestTopic topic = create("horizon", 1, Map.of("retention.ms", "-1"));
+  void aPartitionStopsAtItsLimitWhateverItsRecordsTimes() {
+    TestTopic topic = create("limited", 1, Map.of("retention.ms", "-1"));
     var producer = topic.producer(Map.of());
-    for (long time : new long[] {10, 20, 40, 15}) {
+    for (long time : new long[] {10, 9000, 40, 15}) {
       var _ =
           producer.send(new ProducerRecord<>(topic.name, 0, time, "", TestTopic.event((int) time)));
     }
     producer.flush();
     topic.seek(0, 0);
-    assertThat(topic.reader.backlog().oldestMillis()).isEqualTo(Backlog.UNKNOWN);
+    assertThat(topic.reader.eventsLeft()).isEqualTo(SourceReader.UNKNOWN);
 
-    topic.horizonMillis = 30;
+    topic.reader.limit(0, 2);
     topic.readTo(0, 2);
-    assertThat(topic.reader.backlog()).isEqualTo(new Backlog(2, 40));
-    assertThat(topic.reader.millisAfter(1)).isEqualTo(40);
-    assertThat(topic.reader.millisAfter(2)).isEqualTo(Long.MAX_VALUE);
+    assertThat(topic.numbers()).containsExactly(10, 9000);
+    assertThat(topic.reader.eventsLeft()).isEqualTo(2);
 
-    topic.horizonMillis = 40;
+    topic.reader.limit(0, 4);
     topic.readTo(0, 4);
-    assertThat(topic.numbers()).containsExactly(10, 20, 40, 15);
+    assertThat(topic.numbers()).containsExactly(10, 9000, 40, 15);
   }
 
   @Test
-  void aStrayTimeIsOutvotedWhetherItsNeighboursShareItsBatchOrNot() {
-    TestTopic topic = create("stray", 2, Map.of("retention.ms", "-1"));
-    var producer = topic.producer(Map.of("linger.ms", 999));
-    for (int partition = 0; partition < 2; partition++) {
-      for (int time : new int[] {10, 9000, 20, 30, 40, 50, 1, 60, 70}) {
-        var _ =
-            producer.send(
-                new ProducerRecord<>(
-                    topic.name, partition, (long) time, "", TestTopic.event(time)));
-        if (partition == 1) {
-          producer.flush();
-        }
-      }
-      topic.received.rows.clear();
-      topic.seek(partition, 0);
-      producer.flush();
-      topic.horizonMillis = 45;
-      topic.readTo(partition, 5);
-      assertThat(topic.numbers()).containsExactly(10, 9000, 20, 30, 40);
-    }
-  }
-
-  @Test
-  void partitionsThatWaitForTheHorizonGiveUpTheirMemoryToOneThatIsDue() {
+  void partitionsThatWaitAtTheirLimitsGiveUpTheirMemoryToOneThatIsDue() {
     int partitions = 60;
     TestTopic topic = create("crowded", partitions, Map.of("retention.ms", "-1"));
     var producer = topic.producer(Map.of());
@@ -419,7 +377,9 @@ class KafkaRulesTest {
     IntStream.range(0, partitions).forEach(partition -> topic.seek(partition, 0));
     for (int time = 10; time <= partitions; time += 10) {
       int due = 3 * time;
-      topic.horizonMillis = time;
+      for (int partition = 0; partition < partitions; partition++) {
+        topic.reader.limit(partition, partitions - partition <= time ? 3 : 0);
+      }
       topic.readUntil(() -> topic.numbers().size() >= due);
       assertThat(topic.numbers()).hasSize(due);
     }
@@ -524,7 +484,7 @@ class KafkaRulesTest {
     producer.flush();
     full.seek(0, 0);
     full.reader.limit(0, 0);
-    full.readUntil(() -> full.reader.backlog().events() > 0);
+    full.readUntil(() -> full.reader.eventsLeft() > 0);
     LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
 
     broker.kill();

@@ -28,7 +28,6 @@ public final class TestTopic implements AutoCloseable {
   final SourceMonitor monitor;
   final SourceReader reader;
   final Received received = new Received(List.of(SqlType.INTEGER));
-  long horizonMillis = SourceReader.UNLIMITED;
 
   private final String brokers;
   private final RealSurroundings surroundings = new RealSurroundings();
@@ -103,7 +102,7 @@ public final class TestTopic implements AutoCloseable {
 
   void readUntil(BooleanSupplier condition) {
     await(() -> {
-      reader.poll(1000, horizonMillis, received);
+      reader.poll(1000, received);
       return condition.getAsBoolean();
     });
   }

@@ -2,7 +2,6 @@ package io.tidemark.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.BrokerFront;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.testkit.KafkaBroker;
@@ -140,7 +139,7 @@ class UnreportedTruncationTest {
     try (TestTopic topic = afterFirstEvent(name)) {
       topic.readUntil(() ->
           topic.reader.failure().isPresent()
-              || (topic.reader.backlog().oldestMillis() != Backlog.UNKNOWN
+              || (topic.reader.eventsLeft() != SourceReader.UNKNOWN
                   && topic.reader.obstacle().isEmpty()));
       assertThat(topic.reader.failure().orElse("it reads on")).contains("truncated to offset 0");
     }

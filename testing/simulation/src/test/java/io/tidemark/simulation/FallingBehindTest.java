@@ -240,6 +240,9 @@ class FallingBehindTest {
     for (int i = 0; i < 40_000; i++) {
       bank.logs.get("wires").append(simulation.random(), nowMillis - 3_600_000 + i);
     }
+    simulation.runFor(Duration.ofSeconds(3));
+    cheques.append(0, nowMillis, 1, 2, 3L);
+    simulation.runFor(Duration.ofMillis(500));
     define("ALTER SOURCE wires RESUME");
     simulation.runFor(Duration.ofMillis(500));
     for (int i = 0; i < 20; i++) {
@@ -248,12 +251,12 @@ class FallingBehindTest {
     simulation.runFor(Duration.ofMillis(700));
 
     boolean tied = priority.equals("critical");
-    assertThat(query("SELECT count = 0 FROM counted")).containsExactly(tied ? "t" : "f");
+    assertThat(query("SELECT count = 1 FROM counted")).containsExactly(tied ? "t" : "f");
     assertThat(query("SELECT state FROM tidemark.relations WHERE name = 'v'"))
-        .containsExactly(tied ? "live" : "behind");
+        .containsExactly("behind");
     simulation.runFor(Duration.ofSeconds(20));
     assertThat(query("SELECT count + (SELECT count(*) FROM tidemark.rejected_events) FROM v"))
-        .containsExactly("40020");
+        .containsExactly("40021");
   }
 
   @ParameterizedTest

@@ -18,7 +18,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -101,14 +100,13 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     }
 
     @Override
-    public int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
+    public int poll(int maxEvents, SourceReader.Sink sink) {
       if (!log.isReachable() || log.stallsReaders() || (sink.isReplay() && log.stallsReplays())) {
         return 0;
       }
       Vector[] columns = Batch.vectorsOf(types);
       places.clear();
-      positions.replaceAll(
-          (partition, position) -> read(partition, position, horizonMillis, columns, sink));
+      positions.replaceAll((partition, position) -> read(partition, position, columns, sink));
       if (columns[0].size > 0 && sink.judgesTimes()) {
         sink.events(new Batch(columns, columns[0].size), places::get);
       } else if (columns[0].size > 0) {
@@ -117,17 +115,13 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
       return columns[0].size;
     }
 
-    private long read(
-        int partition, long from, long horizonMillis, Vector[] columns, SourceReader.Sink sink) {
+    private long read(int partition, long from, Vector[] columns, SourceReader.Sink sink) {
       long end = Math.min(log.ends()[partition], limits.getOrDefault(partition, UNLIMITED));
       long position = from;
       for (int i = 0; i < EVENTS_PER_POLL; i++) {
         EventLog.Event event = log.next(partition, position);
         if (event == null || event.offset() >= end) {
           return Math.max(position, end);
-        }
-        if (event.timeMillis() > horizonMillis) {
-          break;
         }
         sink.claimed(partition, event.offset());
         if (log.rejects(event)) {
@@ -155,35 +149,10 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     }
 
     @Override
-    public Backlog backlog() {
-      List<EventLog.Event> heads =
-          positions.entrySet().stream()
-              .map(at -> log.next(at.getKey(), at.getValue()))
-              .filter(Objects::nonNull)
-              .toList();
-      return new Backlog(
-          heads.size(),
-          heads.stream().mapToLong(EventLog.Event::timeMillis).min().orElse(UNLIMITED));
-    }
-
-    @Override
-    public long millisAfter(long events) {
+    public long eventsLeft() {
       return positions.entrySet().stream()
-          .map(at -> log.next(at.getKey(), at.getValue() + events / positions.size()))
-          .filter(Objects::nonNull)
-          .mapToLong(EventLog.Event::timeMillis)
-          .min()
-          .orElse(UNLIMITED);
-    }
-
-    @Override
-    public long millisHolding(long events) {
-      return positions.entrySet().stream()
-          .map(at -> log.next(at.getKey(), at.getValue() + events))
-          .filter(Objects::nonNull)
-          .mapToLong(EventLog.Event::timeMillis)
-          .min()
-          .orElse(UNLIMITED);
+          .filter(at -> log.next(at.getKey(), at.getValue()) != null)
+          .count();
     }
 
     @Override

@@ -343,6 +343,14 @@ class WatermarksTest {
     IntStream.range(0, 5000)
         .forEach(n -> log.append(n % 2, START.toEpochMilli(), n, 1000 * START.toEpochMilli(), 1L));
     send(0, 2, 2, 100);
+    // Only input that comes after this is stored.
+    cluster.simulation.await(
+        "the view's overload",
+        Duration.ofMinutes(1),
+        () ->
+            cluster.session(0).cluster().newest().errors().stream()
+                .anyMatch(WorkLeft.Overloaded.class::isInstance));
+    cluster.simulation.runFor(Duration.ofMillis(100));
     send(1, 100);
   }
 

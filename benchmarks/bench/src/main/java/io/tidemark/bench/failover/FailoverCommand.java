@@ -28,7 +28,7 @@ public final class FailoverCommand implements Callable<Integer> {
       names = "--fault",
       split = ",",
       description = {
-        "Faults for the local nodes, which are repeated in this order. KILL, TERM, PAUSE or WIPE hits each node in turn, or with @leader, @follower or @worker one of that kind. KILL_ALL kills them all.",
+        "Faults for the local nodes, which are repeated in this order. KILL, TERM, PAUSE or WIPE hits each node in turn, or with @leader, @follower or @worker one of that kind. KILL_ALL kills them all, PAUSE_ALL pauses them all, and PAUSE_SOURCES pauses all sources.",
         "A+B injects B once A has lasted --away, and heals both together. Default: the faults are left to you."
       })
   private List<String> faults = new ArrayList<>();

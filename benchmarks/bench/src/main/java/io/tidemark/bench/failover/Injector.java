@@ -36,7 +36,11 @@ final class Injector {
       int node = choose(injection.target(), victims.keySet());
       victims.put(node, injection.fault());
       Recovery recovery =
-          injection.fault() == Fault.KILL_ALL ? killAll() : hit(injection, node, victims.keySet());
+          switch (injection.fault()) {
+            case KILL_ALL -> stopAll(Fault.KILL_ALL, nodes().boxed().collect(Collectors.toSet()));
+            case PAUSE_ALL, PAUSE_SOURCES -> stopAll(injection.fault(), Set.of());
+            default -> hit(injection, node, victims.keySet());
+          };
       if (victims.size() == injections.size()) {
         recovery.healed(System.currentTimeMillis());
       }
@@ -59,11 +63,11 @@ final class Injector {
     return recovery;
   }
 
-  /** No node can do anything while all are down, so the times count from their start. */
-  private Recovery killAll() throws InterruptedException {
+  /** No event can be read during such a fault, so the times count from its end. */
+  private Recovery stopAll(Fault fault, Set<Integer> victims) throws InterruptedException {
     long startMillis = System.currentTimeMillis() + away.toMillis();
-    Recovery recovery = begin("KILL_ALL", nodes().boxed().collect(Collectors.toSet()), startMillis);
-    cluster.killAll();
+    Recovery recovery = begin(fault.name(), victims, startMillis);
+    fault.begin(cluster, 0);
     Thread.sleep(Math.max(0, -recovery.ageMillis()));
     return recovery;
   }

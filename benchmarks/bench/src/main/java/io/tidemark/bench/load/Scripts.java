@@ -63,8 +63,13 @@ public final class Scripts {
 
   /** Pauses or resumes all of the main job's sources. */
   public static void alterSources(Gateway gateway, String action) throws SQLException {
-    try (Connection connection = gateway.connect(Duration.ofMinutes(1));
-        Statement statement = connection.createStatement()) {
+    try (Connection connection = gateway.connect(Duration.ofMinutes(1))) {
+      alterSources(connection, action);
+    }
+  }
+
+  public static void alterSources(Connection connection, String action) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
       for (EventStream stream : EventStream.values()) {
         statement.execute("ALTER SOURCE " + stream.sqlName() + " " + action);
       }

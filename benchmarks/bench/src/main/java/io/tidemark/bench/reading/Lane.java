@@ -53,7 +53,7 @@ final class Lane implements SourceReader.Sink, AutoCloseable {
     for (events = 0; events < expected; ) {
       long before = events;
       for (Input input : inputs.values()) {
-        input.reader().poll(BATCH_EVENTS, SourceReader.UNLIMITED, this);
+        input.reader().poll(BATCH_EVENTS, this);
         if (input.reader().failure().isPresent()) {
           throw new IllegalStateException(input.reader().failure().get());
         }

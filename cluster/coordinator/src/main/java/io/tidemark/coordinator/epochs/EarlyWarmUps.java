@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.epochs;
 
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.pacing.Backpressure;
 import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
@@ -10,7 +9,6 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.StateFormat;
 import io.tidemark.protocol.ToWorker;
@@ -78,8 +76,8 @@ public final class EarlyWarmUps {
                 null,
                 true,
                 0,
-                SourceReader.UNLIMITED,
-                ReadingPermit.FREE,
+                EpochPlan.Pace.FREE,
+                false,
                 NeededRecords.NONE,
                 null,
                 false,

@@ -57,6 +57,8 @@ import org.jspecify.annotations.Nullable;
  * Each barrier can bring the newest placement's members and leaders into force.
  */
 public final class EpochDriver {
+  /** How many closed epochs of a backlog may be unsealed. More would only delay other sources. */
+  private static final int MOST_QUEUED = 2;
 
   private final Clock clock;
   private final NodeId self;
@@ -134,7 +136,16 @@ public final class EpochDriver {
     this.commits = commits;
     builds = new Backfills(clock, state, watch, pacing.paced(), commits::append);
     planner =
-        new EpochPlanner(clock, state, workers, watch, pacing, readers, builds, commits::append);
+        new EpochPlanner(
+            clock,
+            state,
+            workers,
+            watch,
+            cutTaker.cuts(),
+            pacing,
+            readers,
+            builds,
+            commits::append);
     generation = state.placement().generation();
     proposed = state.history().latest();
     priorVersions = new PriorVersions(proposed, state.history().catalogOf(proposed));
@@ -314,10 +325,18 @@ public final class EpochDriver {
       return false;
     }
     long restNanos = isResting() ? cadence.restNanos(open.openedNanos) : 0;
-    if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())) {
-      return inFlight < Timings.EPOCHS_IN_FLIGHT;
+    // Workers go on to such an epoch's ends after its barrier, and must not idle until the next
+    // plan.
+    boolean isCatchingUp = open.planned.plan().isCatchingUp();
+    if (ageNanos >= Math.max(restNanos, open.opener.length().toNanos())
+        || (isCatchingUp && pacing.mayHurry(ageNanos, timings()))) {
+      return inFlight < Timings.EPOCHS_IN_FLIGHT && (!isCatchingUp || unsealed() <= MOST_QUEUED);
     }
     return inFlight == 0 && isAwaited(open);
+  }
+
+  private long unsealed() {
+    return epochs.stream().filter(epoch -> epoch.results.isEmpty()).count();
   }
 
   /** Returns whether anything has come since the open epoch began that needs epochs. */
@@ -469,6 +488,9 @@ public final class EpochDriver {
     }
     handOn(CutOffWorkers.in(epoch.assignment.members(), epoch.results, proposed, watch));
     commits.commit(proposed.stamp(), next, written);
+    planner
+        .cutPacing()
+        .committed(epoch.planned.plan(), epoch.assignment, epoch.results, proposed, next);
     proposed = next;
     pacing.trailing(next.lagMillis(), timings(), clock.nanos());
     whyRollBack = planner.costs().committed(epoch, next, timings());

@@ -27,6 +27,9 @@ public final class EpochSizer {
   /** A disk takes its own worker's changes, and about twice as many as a replica. */
   private static final int REPLICAS = 3;
 
+  /** An epoch that ends on the furthest cut that fits has at least this share of its budget. */
+  private static final double LEAST_CUT_SHARE = 0.4;
+
   private static final double SHORTER = 0.7;
   private static final double LONGER = 1.1;
   private static final double LEAST_USEFUL_SHARE = 0.1;
@@ -35,6 +38,7 @@ public final class EpochSizer {
   private final WorthwhileSize worthwhile = new WorthwhileSize();
   private final ViewFailures failures = new ViewFailures();
   private final PacedViews paced = new PacedViews();
+  private final ReadingCapacity capacity = new ReadingCapacity();
   private final DiskPacing liveOnDisk = new DiskPacing();
   private final DiskPacing replaysOnDisk = new DiskPacing();
   private int eventsPerLane = 100_000;
@@ -128,6 +132,14 @@ public final class EpochSizer {
     return Duration.ofNanos(Math.max(nanos, timings.epoch().toNanos()));
   }
 
+  /**
+   * Returns whether an epoch of this age that has its ends may close, so that it waits in the
+   * workers' queues. That would delay views without a part in the backlog.
+   */
+  public boolean mayHurry(long ageNanos, Timings timings) {
+    return bystandersNanos.isEmpty() && ageNanos >= LEAST_CUT_SHARE * timings.epoch().toNanos();
+  }
+
   public List<Decision> decisions(Strain worst) {
     return List.of(
         new Decision("events_per_lane", null, eventsPerLane(worst, List.of())),
@@ -138,6 +150,10 @@ public final class EpochSizer {
   /** Returns which views take their input in smaller steps than an epoch. */
   public ViewFailures failures() {
     return failures;
+  }
+
+  public ReadingCapacity capacity() {
+    return capacity;
   }
 
   public PacedViews paced() {
@@ -171,9 +187,9 @@ public final class EpochSizer {
       List<EpochResult> results,
       EpochPlan plan,
       Duration overhead) {
-    int mostEvents = results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0);
-    lastEvents = mostEvents;
-    observeBytes(results, mostEvents, plan);
+    lastEvents = results.stream().mapToInt(EpochResult::mostEvents).max().orElse(0);
+    observeBytes(results, lastEvents, plan);
+    int mostEvents = usedBudget(lastEvents, results, plan);
     boolean full = results.stream().anyMatch(EpochResult::outOfRoom);
     usefulShare = Math.clamp(usefulShare * (full ? SHORTER : LONGER), LEAST_USEFUL_SHARE, 1);
     targetNanos =
@@ -211,6 +227,13 @@ public final class EpochSizer {
     worthwhile.observe(mostEvents, workNanos, aimNanos, ingest, bystandersNanos.isPresent());
     eventsPerLane = Math.max(eventsPerLane, worthwhile.leastEvents());
     return workNanos;
+  }
+
+  /** An epoch that stops at a cut cannot fill its budget, but would be larger with a larger one. */
+  private static int usedBudget(int mostEvents, List<EpochResult> results, EpochPlan plan) {
+    return plan.isCatchingUp() && results.stream().allMatch(result -> result.effort().share() < 1)
+        ? Math.max(mostEvents, (int) Math.min(plan.eventBudget(), mostEvents / LEAST_CUT_SHARE))
+        : mostEvents;
   }
 
   private long eventsAimNanos(Duration overhead) {

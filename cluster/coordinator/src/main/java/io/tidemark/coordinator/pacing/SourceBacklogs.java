@@ -129,7 +129,7 @@ public final class SourceBacklogs {
   }
 
   /** Returns how many events the last epoch read of a source, and has left if that is late. */
-  private long events(RelationId source) {
+  long events(RelationId source) {
     Deque<Sample> samples = late.get(source);
     Advance advance = advances.get(source);
     return (advance == null ? 0 : advance.events)

@@ -146,7 +146,7 @@ final class KeyComparison {
             partition,
             Math.max(now.progress.origins()[partition], now.found.starts()[partition]));
         while (!unseen.isEmpty() && !isAtEnd(reader)) {
-          if (reader.poll(4096, SourceReader.UNLIMITED, unseen) == 0) {
+          if (reader.poll(4096, unseen) == 0) {
             pause();
           }
         }
@@ -167,11 +167,8 @@ final class KeyComparison {
   }
 
   private boolean isAtEnd(SourceReader reader) {
-    // The backlog leaves out a partition with an obstacle, which may come or go meanwhile.
     requireWell(reader);
-    SourceReader.Backlog backlog = reader.backlog();
-    requireWell(reader);
-    return backlog.events() == 0 && backlog.oldestMillis() == SourceReader.UNLIMITED;
+    return reader.eventsLeft() == 0;
   }
 
   private void requireWell(SourceReader reader) {

@@ -1,7 +1,7 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.placement.PlacementLimits;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.types.Stamp;
@@ -35,7 +35,7 @@ public final class LogEnds {
 
   /** The two moments, as {@link io.tidemark.protocol.SourceProgress} defines them. */
   public record Reached(long completeMillis, long currentMillis) {
-    public static final Reached NEVER = new Reached(Backlog.UNKNOWN, Backlog.UNKNOWN);
+    public static final Reached NEVER = new Reached(SourceReader.UNKNOWN, SourceReader.UNKNOWN);
 
     private static final long LONGEST_REST_MILLIS = PlacementLimits.LONGEST_REST_NANOS / 1_000_000;
 
@@ -64,7 +64,7 @@ public final class LogEnds {
     }
 
     private static long earlier(long moment, long byMillis) {
-      return moment == Backlog.UNKNOWN ? moment : moment - byMillis;
+      return moment == SourceReader.UNKNOWN ? moment : moment - byMillis;
     }
   }
 

@@ -28,6 +28,13 @@ public final class Offsets {
         .toArray();
   }
 
+  /** Returns by how much the others lie after the offsets in each partition, or else 0. */
+  public static long[] between(long[] offsets, long[] others) {
+    long[] ways = later(offsets, others);
+    Arrays.setAll(ways, p -> ways[p] - offsets[p]);
+    return ways;
+  }
+
   /** Returns the earlier offset of each partition that both have. */
   public static long[] earlier(long[] offsets, long[] others) {
     return IntStream.range(0, Math.min(offsets.length, others.length))

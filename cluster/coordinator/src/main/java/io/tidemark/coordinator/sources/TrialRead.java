@@ -42,8 +42,8 @@ public final class TrialRead implements SourceReader.Sink, AutoCloseable {
    * of each tried partition that has one before these ends.
    */
   boolean isOver(long[] ends) {
-    boolean answered = reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN;
-    var _ = reader.poll(starts.length, SourceReader.UNLIMITED, this);
+    boolean answered = reader.eventsLeft() != SourceReader.UNKNOWN;
+    var _ = reader.poll(starts.length, this);
     return failure() != null
         || reader.obstacle().isPresent()
         || (answered
@@ -54,11 +54,9 @@ public final class TrialRead implements SourceReader.Sink, AutoCloseable {
 
   /** Returns whether every partition's log has answered a fetch. It decodes no record. */
   boolean hasAnswers() {
-    var _ = reader.poll(0, SourceReader.UNLIMITED, this);
-    // The backlog leaves out a partition with an obstacle, which may come or go meanwhile.
-    return obstacle() == null
-        && reader.backlog().oldestMillis() != SourceReader.Backlog.UNKNOWN
-        && obstacle() == null;
+    var _ = reader.poll(0, this);
+    // The count does not wait for a partition with an obstacle, which may come or go meanwhile.
+    return obstacle() == null && reader.eventsLeft() != SourceReader.UNKNOWN && obstacle() == null;
   }
 
   @Nullable String obstacle() {

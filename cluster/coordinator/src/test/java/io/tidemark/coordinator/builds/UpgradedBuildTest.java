@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.coordinator.cuts.Cuts;
 import io.tidemark.coordinator.epochs.EpochPlanner;
 import io.tidemark.coordinator.pacing.EpochSizer;
 import io.tidemark.coordinator.pacing.PacedViews;
@@ -121,6 +122,7 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
             state,
             new WorkerHeartbeats(clock, null),
             watch,
+            new Cuts(Cuts.Image.EMPTY),
             new EpochSizer(),
             new PartitionAssigner(clock),
             new Backfills(clock, state, watch, new PacedViews(), state::apply),

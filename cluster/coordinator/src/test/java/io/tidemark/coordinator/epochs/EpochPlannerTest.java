@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
-import io.tidemark.connectors.SourceReader.Backlog;
+import io.tidemark.connectors.SourceReader;
 import io.tidemark.coordinator.sources.SettingsWatch;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
@@ -25,7 +25,7 @@ class EpochPlannerTest {
     assertThat(EpochPlanner.beganMillis(500, 700, 600, 1000)).isEqualTo(700);
     assertThat(EpochPlanner.beganMillis(500, 9000, 600, 1000)).isEqualTo(500);
     assertThat(EpochPlanner.beganMillis(9000, 0, 600, 1000)).isLessThanOrEqualTo(600);
-    assertThat(EpochPlanner.beganMillis(9000, 0, Backlog.UNKNOWN, 1000)).isEqualTo(1000);
+    assertThat(EpochPlanner.beganMillis(9000, 0, SourceReader.UNKNOWN, 1000)).isEqualTo(1000);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.Stamp;
@@ -88,6 +89,7 @@ class EpochSizerTest {
                 List.of(),
                 events,
                 false,
+                ReadingEffort.NONE,
                 1,
                 new TreeMap<>(),
                 List.of(),
@@ -111,6 +113,7 @@ class EpochSizerTest {
               List.of(),
               100,
               full,
+              ReadingEffort.NONE,
               1,
               new TreeMap<>(),
               List.of(),

@@ -14,6 +14,7 @@ import io.tidemark.plan.state.ViewCost;
 import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -157,7 +158,16 @@ class PacedSharesTest {
               + costs.values().stream().mapToLong(ViewCost::nanos).sum() / LANES;
       EpochResult result =
           new EpochResult(
-              epoch, List.of(), List.of(), 0, false, 0, new TreeMap<>(), List.of(), costs);
+              epoch,
+              List.of(),
+              List.of(),
+              0,
+              false,
+              ReadingEffort.NONE,
+              0,
+              new TreeMap<>(),
+              List.of(),
+              costs);
       sizer
           .paced()
           .observe(

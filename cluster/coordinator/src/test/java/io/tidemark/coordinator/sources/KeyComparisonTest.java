@@ -189,14 +189,14 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
   }
 
   @Override
-  public int poll(int maxEvents, long horizonMillis, Sink sink) {
+  public int poll(int maxEvents, Sink sink) {
     sink.events(unread.remove().asEvent());
     return 1;
   }
 
   @Override
-  public Backlog backlog() {
-    return new Backlog(unread.size(), UNLIMITED);
+  public long eventsLeft() {
+    return unread.size();
   }
 
   @Override

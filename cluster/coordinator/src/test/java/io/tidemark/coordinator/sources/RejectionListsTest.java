@@ -7,6 +7,7 @@ import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.plan.source.RejectedOffsets.Verdict;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
 import java.util.List;
@@ -38,6 +39,7 @@ class RejectionListsTest {
                     List.of(),
                     0,
                     false,
+                    ReadingEffort.NONE,
                     0,
                     new TreeMap<>(Map.of(SOURCE, list)),
                     List.of(),

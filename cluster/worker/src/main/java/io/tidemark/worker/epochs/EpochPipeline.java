@@ -8,10 +8,10 @@ import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
-import io.tidemark.protocol.Unread;
 import io.tidemark.query.ShardRequests;
 import io.tidemark.storage.Delta;
 import io.tidemark.types.NodeId;
@@ -30,7 +30,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -166,18 +165,11 @@ public final class EpochPipeline {
             : oldest == null
                 ? ToCoordinator.Wait.forDeltas(awaitedLeaders)
                 : awaited(oldest, awaitedLeaders);
-    // The lanes share their sources, but one that has yet to enter the generation knows of none.
-    SortedMap<RelationId, Unread> unread =
-        pumps.stream()
-            .map(SourcePump::unread)
-            .min(Comparator.comparingInt(Map::size))
-            .orElseThrow();
     return new ToCoordinator.Work(
         generation,
         opened,
         List.copyOf(uncommitted),
         waitingFor,
-        unread,
         writes.hasWaiting(),
         open != null && open.resting,
         open == null ? Collections.emptySortedMap() : open.duties.heat().hotShards(),
@@ -399,11 +391,15 @@ public final class EpochPipeline {
 
     @Override
     public void reachedBarrier(
-        WorkerEpoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events) {
+        WorkerEpoch epoch,
+        Dataflow.Output output,
+        List<EpochResult.Reading> readings,
+        ReadingEffort effort) {
       readings.stream()
           .filter(reading -> !reading.offsets().isEmpty() || reading.failure() != null)
           .forEach(epoch.readings::add);
-      epoch.mostEvents = Math.max(epoch.mostEvents, events);
+      epoch.mostEvents = Math.max(epoch.mostEvents, (int) effort.events());
+      epoch.effort = epoch.effort.plus(effort);
       finishLane(epoch, 1, output);
     }
   }

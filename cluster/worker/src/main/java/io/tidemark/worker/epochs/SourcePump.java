@@ -3,12 +3,10 @@ package io.tidemark.worker.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Timings;
-import io.tidemark.protocol.Unread;
+import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.storage.Store;
-import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.context.Lane;
 import io.tidemark.worker.context.Overruns;
@@ -16,15 +14,16 @@ import io.tidemark.worker.context.WorkerContext;
 import io.tidemark.worker.sources.Polling;
 import io.tidemark.worker.sources.WorkerSources;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
-import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs stage 0 on one lane: reads events for the open epoch, in bounded steps, up to its budget. It
- * sleeps until a reader has something.
+ * sleeps until a reader has something. A barrier waits until the paced sources are at their ends.
  */
 final class SourcePump {
   private static final int BUSY_EVENTS = 2048;
@@ -61,6 +60,12 @@ final class SourcePump {
   private final CriticalShare eventShare = new CriticalShare();
   private final CriticalShare byteShare = new CriticalShare();
 
+  /** What the barriers do that have come, oldest first. The first ends the open epoch. */
+  private final Deque<Runnable> barriers = new ArrayDeque<>();
+
+  /** Null unless the open epoch has ends to reach. */
+  private @Nullable ReadingTime readingTime;
+
   private @Nullable WorkerEpoch open;
   private long maxEpochBytes;
   private long flushedBytes;
@@ -70,14 +75,16 @@ final class SourcePump {
   private Duration epochLength = Duration.ZERO;
   private int reservedEvents;
   private long reservedBytes;
-  private volatile long generation = -1;
 
   /** Gets a pump's output, on the control loop. */
   interface Listener {
     void produced(WorkerEpoch epoch, Dataflow.Output output);
 
     void reachedBarrier(
-        WorkerEpoch epoch, Dataflow.Output output, List<EpochResult.Reading> readings, int events);
+        WorkerEpoch epoch,
+        Dataflow.Output output,
+        List<EpochResult.Reading> readings,
+        ReadingEffort effort);
   }
 
   SourcePump(WorkerContext context, int index, Listener listener) {
@@ -93,7 +100,7 @@ final class SourcePump {
   void turn(WorkerEpoch next, Duration length) {
     // Events that wait in a broker for their fetch to fill would miss the barrier, by an epoch.
     long lastCallNanos = context.clock().nanos() + length.minus(LAST_FETCH).toNanos();
-    runOnLane(() -> {
+    atBarrier(() -> {
       WorkerEpoch closing = open;
       readWhatHasArrived();
       lane.workerSources()
@@ -108,13 +115,16 @@ final class SourcePump {
                 workerSources.aimAt(lastCallNanos);
               });
       if (closing == null) {
-        generation = next.stamp().generation();
         lane.workerSources().onArrival(index, this::wake);
       } else {
         finish(closing);
       }
       open = next;
       epochLength = length;
+      readingTime =
+          next.plan.feeds().stream().allMatch(feed -> feed.pace() == EpochPlan.Pace.FREE)
+              ? null
+              : new ReadingTime(next.plan.deadlineNanos(), context.clock().nanos());
       eventsBefore = events;
       events = 0;
       eventShare.turn();
@@ -123,38 +133,67 @@ final class SourcePump {
       reservedBytes = 0;
       flushedBytes = 0;
       maxEpochBytes = roomInMemory(next) * membersPerReader(next);
-      if (index == 0 && next.resting) {
-        next.plan
-            .expiringPermit()
-            .ifPresent(permit -> renewAtRest(next, permit, Timings.LONGEST_REST));
-      }
       wake();
     });
   }
 
-  /** No backlog gathers while this node runs and gets no events, so permits last through a rest. */
-  private void renewAtRest(WorkerEpoch epoch, ReadingPermit permit, Duration left) {
-    Duration step = Duration.ofNanos(permit.validNanos() / 2);
-    context
-        .scope()
-        .runLater(
-            lane.loop(),
-            step,
-            () -> {
-              if (epoch.equals(open) && epoch.resting && left.isPositive()) {
-                lane.workerSources().renew(permit);
-                renewAtRest(epoch, permit, left.minus(step));
-              }
-            });
-  }
-
   /** Ends the open epoch, which is this worker's last as a member. */
   void stop(Stamp next) {
-    runOnLane(() -> {
+    atBarrier(() -> {
       lane.workerSources().turnTo(next, WorkerSources::clear);
       finish(requireNonNull(open));
       open = null;
     });
+  }
+
+  private void atBarrier(Runnable action) {
+    runOnLane(() -> {
+      barriers.add(action);
+      passBarriers();
+    });
+  }
+
+  private void passBarriers() {
+    while (!barriers.isEmpty() && !pollTowardsEnds()) {
+      barriers.remove().run();
+    }
+  }
+
+  /** Polls if the open epoch has ends to reach, and returns whether it has to go on after that. */
+  private boolean pollTowardsEnds() {
+    WorkerEpoch epoch = open;
+    ReadingTime time = readingTime;
+    if (epoch == null || time == null || lane.workerSources().hasEnded(epoch.stamp())) {
+      return false;
+    }
+    long startNanos = context.clock().nanos();
+    var _ = poll();
+    WorkerSources workerSources = lane.workerSources().enter(epoch.stamp());
+    if (workerSources == null) {
+      // All lanes are woken once the turn that is under way has been taken.
+      return true;
+    }
+    long critical;
+    long others;
+    try {
+      critical = workerSources.offsetsToEnds(true);
+      others = workerSources.offsetsToEnds(false);
+    } finally {
+      var _ = lane.workerSources().leave();
+    }
+    time.polled(startNanos, context.clock().nanos(), critical + others);
+    long bytes = usedBytes(epoch);
+    if ((critical > 0 && mayReadCritical(epoch, bytes))
+        || (others > 0 && mayReadOthers(epoch, bytes))) {
+      epoch.spentLanes.remove(index);
+    } else {
+      epoch.spentLanes.add(index);
+    }
+    if (time.isOver() || epoch.spentLanes.size() == context.lanes().size()) {
+      return false;
+    }
+    wakeAfter(epoch.duties.timings().idle());
+    return true;
   }
 
   /**
@@ -170,15 +209,17 @@ final class SourcePump {
   }
 
   private void finish(WorkerEpoch closing) {
+    double roomShare = (double) usedBytes(closing) / Math.max(maxEpochBytes, LEAST_POLL_BYTES);
+    ReadingEffort effort =
+        new ReadingEffort(
+            1, events, Math.max(roomShare, readingTime == null ? 0 : readingTime.share()));
     Dataflow.Output output = closing.program.forSources(index).flush();
     List<EpochResult.Reading> readings = lane.workerSources().takeReadings(closing.stamp());
-    int read = events;
-    context.scope().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, read));
+    context.scope().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, effort));
   }
 
-  /** Safe from any thread. */
-  SortedMap<RelationId, Unread> unread() {
-    return lane.workerSources().unread(generation);
+  private long usedBytes(WorkerEpoch epoch) {
+    return flushedBytes + epoch.program.forSources(index).pendingBytes();
   }
 
   /** The leader's budget follows the pressure too, but only some epochs later. */
@@ -215,7 +256,11 @@ final class SourcePump {
 
   private void step() {
     awake.set(false);
-    var _ = poll();
+    if (barriers.isEmpty()) {
+      var _ = readingTime == null ? poll() : pollTowardsEnds();
+    } else {
+      passBarriers();
+    }
   }
 
   /** Returns whether it has read so many live events that more may be waiting. */
@@ -227,17 +272,17 @@ final class SourcePump {
     }
     int before = events;
     Dataflow dataflow = epoch.program.forSources(index);
-    int read = 0;
+    int read;
     Overruns.Watch watch = lane.overruns().watch();
     Polling polling;
     int busyEvents;
     try {
-      long usedBytes = flushedBytes + dataflow.pendingBytes();
+      long usedBytes = usedBytes(epoch);
       busyEvents =
           Math.min(BUSY_EVENTS, workerSources.smallestBatch(dataflow, roomOfOthers(usedBytes)));
       read = read(workerSources, epoch, dataflow, usedBytes, busyEvents);
     } finally {
-      polling = lane.workerSources().leave(read);
+      polling = lane.workerSources().leave();
     }
     watch.end(dataflow.takeBusiest());
     if (dataflow.pendingBytes() > FLUSH_BYTES) {
@@ -248,7 +293,7 @@ final class SourcePump {
     boolean polled = polling != Polling.NEVER;
     if (read >= (polled ? busyEvents : 1)) {
       wake();
-    } else if (polled && !timerSet && (index == 0 || !epoch.resting)) {
+    } else if (polled && (index == 0 || !epoch.resting)) {
       pollLater(epoch, polling);
     }
     return events - before >= (polling == Polling.BY_RATE ? Math.max(1, busyEvents) : BUSY_EVENTS);
@@ -264,8 +309,24 @@ final class SourcePump {
       }
       pause = Collections.max(List.of(pause, Duration.ofNanos(epochLength.toNanos() / polls)));
     }
-    timerSet = true;
-    context.scope().runLater(lane.loop(), pause, this::onTimer);
+    wakeAfter(pause);
+  }
+
+  private void wakeAfter(Duration pause) {
+    if (!timerSet) {
+      timerSet = true;
+      context.scope().runLater(lane.loop(), pause, this::onTimer);
+    }
+  }
+
+  private boolean mayReadCritical(WorkerEpoch epoch, long bytes) {
+    return bytes <= maxEpochBytes && events < epoch.plan.eventBudget();
+  }
+
+  private boolean mayReadOthers(WorkerEpoch epoch, long bytes) {
+    return mayReadCritical(epoch, bytes)
+        && byteShare.leftForOthers(maxEpochBytes) >= 0
+        && eventShare.leftForOthers(epoch.plan.eventBudget()) > 0;
   }
 
   private int read(
@@ -278,11 +339,12 @@ final class SourcePump {
     int left = budget - events;
     int leftForOthers = (int) Math.min(left, eventShare.leftForOthers(budget));
     boolean outOfRoom = bytes > maxEpochBytes || byteShare.leftForOthers(maxEpochBytes) < 0;
+    boolean othersMayRead = mayReadOthers(epoch, bytes);
     int live = 0;
-    if (bytes <= maxEpochBytes && left > 0) {
+    if (mayReadCritical(epoch, bytes)) {
       live = pollLive(true, workerSources, dataflow, left, roomAfter(bytes));
     }
-    if (!outOfRoom && leftForOthers > 0) {
+    if (othersMayRead) {
       // After a full batch more critical events may wait, and the lane may not have time for both.
       if (live < Math.max(1, busyEvents) || eventShare.owesOthers()) {
         live += pollLive(false, workerSources, dataflow, leftForOthers, roomOfOthers(bytes));

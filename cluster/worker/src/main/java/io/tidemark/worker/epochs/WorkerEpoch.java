@@ -8,6 +8,7 @@ import io.tidemark.plan.state.ViewCost;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -49,6 +50,7 @@ final class WorkerEpoch {
 
   long closedNanos;
   int mostEvents;
+  ReadingEffort effort = ReadingEffort.NONE;
   long changedBytes;
   WriteSequencer.@Nullable Turn writes;
 
@@ -63,6 +65,9 @@ final class WorkerEpoch {
 
   /** Lanes set it. */
   volatile boolean outOfRoom;
+
+  /** The lanes that may read no more towards its ends. Lanes change it. */
+  final Set<Integer> spentLanes = ConcurrentHashMap.newKeySet();
 
   long timeMicros;
   List<SinkProgress> sinks = List.of();
@@ -143,6 +148,7 @@ final class WorkerEpoch {
         writes == null ? errors : Stream.concat(errors.stream(), writes.locks().stream()).toList(),
         mostEvents,
         outOfRoom,
+        effort,
         changedBytes,
         storedRejections,
         writes == null ? List.of() : writes.written(),

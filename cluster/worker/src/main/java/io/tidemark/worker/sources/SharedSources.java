@@ -2,19 +2,13 @@ package io.tidemark.worker.sources;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Unread;
 import io.tidemark.runtime.Clock;
-import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,14 +19,9 @@ import org.jspecify.annotations.Nullable;
  * under way then notes the offsets and opens the next epoch, so no lane ever waits for another.
  */
 public final class SharedSources {
-  private static final long BACKLOG_REFRESH_NANOS = Duration.ofMillis(20).toNanos();
-
   /** What to do once no poll is under way. It opens an epoch, or has no stamp. */
   private record Turn(@Nullable Stamp stamp, Consumer<WorkerSources> action) {}
 
-  private record Backlog(long generation, long nanos, SortedMap<RelationId, Unread> unread) {}
-
-  private final Clock clock;
   private final WorkerSources workerSources;
   private final AtomicReferenceArray<Runnable> wakers;
   private final Deque<Turn> turns = new ArrayDeque<>();
@@ -41,13 +30,7 @@ public final class SharedSources {
   private @Nullable Stamp open;
   private int polls;
 
-  /** Whether events were read, or an epoch opened, since the backlog was noted. */
-  private boolean hasMoved;
-
-  private volatile Backlog backlog = new Backlog(-1, 0, Collections.emptySortedMap());
-
   public SharedSources(Connectors connectors, Clock clock, int lanes) {
-    this.clock = clock;
     wakers = new AtomicReferenceArray<>(lanes);
     workerSources = new WorkerSources(connectors, clock, lanes, this::wakeLanes);
   }
@@ -59,12 +42,21 @@ public final class SharedSources {
 
   /** Has the epoch opened by the action, unless another lane has asked for that already. */
   public synchronized void turnTo(Stamp stamp, Consumer<WorkerSources> opener) {
-    if (stamp.generation() > requested.generation()
-        || (stamp.generation() == requested.generation() && stamp.epoch() > requested.epoch())) {
+    if (isAfter(stamp, requested)) {
       requested = stamp;
       turns.add(new Turn(stamp, opener));
       takeTurns();
     }
+  }
+
+  /** Returns whether some lane has ended the reading for an epoch. */
+  public synchronized boolean hasEnded(Stamp stamp) {
+    return isAfter(requested, stamp);
+  }
+
+  private static boolean isAfter(Stamp one, Stamp other) {
+    return one.generation() > other.generation()
+        || (one.generation() == other.generation() && one.epoch() > other.epoch());
   }
 
   /**
@@ -95,29 +87,10 @@ public final class SharedSources {
   }
 
   /** Ends a poll, and returns when the lane has to poll again even if it is not woken. */
-  public synchronized Polling leave(int events) {
+  public synchronized Polling leave() {
     polls--;
-    hasMoved |= events > 0;
-    if (open != null
-        && ((events == 0 && hasMoved)
-            || backlog.generation != open.generation()
-            || clock.nanos() - backlog.nanos > BACKLOG_REFRESH_NANOS)) {
-      hasMoved = events > 0;
-      backlog = new Backlog(open.generation(), clock.nanos(), workerSources.unread());
-    }
     takeTurns();
     return workerSources.polling();
-  }
-
-  /** Returns each source's backlog as a recent poll of the generation left it. It takes no lock. */
-  public SortedMap<RelationId, Unread> unread(long generation) {
-    Backlog latest = backlog;
-    return latest.generation == generation ? latest.unread : Collections.emptySortedMap();
-  }
-
-  /** Lets the open epoch's permits begin anew, unless this one has expired. */
-  public void renew(ReadingPermit permit) {
-    workerSources.renew(permit);
   }
 
   private void takeTurns() {
@@ -131,7 +104,6 @@ public final class SharedSources {
         readings.clear();
       }
       open = turn.stamp;
-      hasMoved = true;
       turn.action.accept(workerSources);
     }
     wakeLanes();

@@ -13,7 +13,6 @@ import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.plan.source.WantedColumns;
-import io.tidemark.protocol.Unread;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -27,9 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourcePosition implements AutoCloseable {
   final PollPace pace = new PollPace();
-  final Intake intake = new Intake();
 
-  private final Reach reach = new Reach();
   private final Connectors connectors;
   private final Runnable onArrival;
   private Relation.Source source;
@@ -138,6 +135,17 @@ final class SourcePosition implements AutoCloseable {
     }
   }
 
+  /** Returns how many offsets lie before the ends. A reader that has failed will pass none. */
+  synchronized long offsetsToEnds() {
+    long[] offsets = ends;
+    if (offsets == null || failure() != null) {
+      return 0;
+    }
+    return positions().headMap(offsets.length).entrySet().stream()
+        .mapToLong(at -> Math.max(0, offsets[at.getKey()] - at.getValue()))
+        .sum();
+  }
+
   private void limitToEnds(SourceReader open) {
     for (int p : positions.keySet()) {
       open.limit(p, ends == null ? SourceReader.UNLIMITED : p < ends.length ? ends[p] : 0);
@@ -199,7 +207,7 @@ final class SourcePosition implements AutoCloseable {
     return failure != null && failure.kind() == SourceFailure.Kind.HISTORY_GONE;
   }
 
-  int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
+  int poll(int maxEvents, SourceReader.Sink sink) {
     SourceReader open;
     synchronized (this) {
       if (positions.isEmpty()) {
@@ -207,7 +215,7 @@ final class SourcePosition implements AutoCloseable {
       }
       open = reader();
     }
-    return open.poll(maxEvents, horizonMillis, sink);
+    return open.poll(maxEvents, sink);
   }
 
   /** Returns how to find the events that come without a call of the listener. */
@@ -226,23 +234,6 @@ final class SourcePosition implements AutoCloseable {
 
   synchronized void limit(SortedMap<Integer, Long> ends) {
     ends.forEach((partition, end) -> reader().limit(partition, end));
-  }
-
-  synchronized Unread unread() {
-    long events = intake.fewEpochs();
-    Unread guess =
-        new Unread(
-            oldestUnreadMillis(),
-            reader == null ? SourceReader.UNLIMITED : reader.millisAfter(events),
-            reader == null ? SourceReader.UNLIMITED : reader.millisHolding(2 * events));
-    return reach.correct(guess, events, intake.total());
-  }
-
-  synchronized long oldestUnreadMillis() {
-    if (positions.isEmpty()) {
-      return SourceReader.UNLIMITED;
-    }
-    return reader == null ? SourceReader.Backlog.UNKNOWN : reader.backlog().oldestMillis();
   }
 
   synchronized @Nullable SourceFailure failure() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor.Places;
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
@@ -17,8 +16,6 @@ import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Unread;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
@@ -59,7 +56,6 @@ final class SourceReading implements AutoCloseable {
   private static final long BETWEEN_MEETINGS_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Clock clock;
-  private final PlanAge planAge;
 
   private Relation.Source source;
   private final SourcePosition live;
@@ -82,8 +78,7 @@ final class SourceReading implements AutoCloseable {
 
   private boolean reading;
   private int reservedEvents;
-  private long horizonMillis;
-  private ReadingPermit permit = ReadingPermit.FREE;
+  private boolean isPaced;
   private long heldNanos;
 
   SourceReading(
@@ -91,11 +86,9 @@ final class SourceReading implements AutoCloseable {
       Clock clock,
       Relation.Source source,
       Runnable onArrival,
-      PlanAge planAge,
       @Nullable OpeningTime opening) {
     this.opening = opening;
     this.clock = clock;
-    this.planAge = planAge;
     this.source = source;
     live =
         new SourcePosition(
@@ -120,9 +113,7 @@ final class SourceReading implements AutoCloseable {
       int lanes) {
     reading = feed.reading();
     reservedEvents = feed.reservedEvents();
-    horizonMillis = feed.horizonMillis();
-    permit = feed.permit();
-    live.intake.turn();
+    isPaced = feed.pace() != EpochPlan.Pace.FREE;
     chances.incrementAndGet();
     Set<Integer> before = feed.distinctReplays().isEmpty() ? Set.of() : live.positions().keySet();
     source = (Relation.Source) catalog.get(source.id());
@@ -226,16 +217,14 @@ final class SourceReading implements AutoCloseable {
     }
     int events = 0;
     try {
-      long limitMillis = Math.min(horizonMillis, planAge.limitMillis(permit));
-      events = poll(live, sink.maxEvents(maxEvents), limitMillis, sink);
-      live.intake.add(events);
+      events = poll(live, sink.maxEvents(maxEvents), sink);
       return events;
     } finally {
       endLivePoll(events, chance);
     }
   }
 
-  private int poll(SourcePosition cursor, int maxEvents, long horizon, Ingestion sink) {
+  private int poll(SourcePosition cursor, int maxEvents, Ingestion sink) {
     long startNanos = clock.threadCpuNanos();
     int most = Math.min(maxEvents, cursor.pace.events());
     int events =
@@ -244,8 +233,8 @@ final class SourceReading implements AutoCloseable {
                 sink.source().id(),
                 () ->
                     lateness == null
-                        ? cursor.poll(most, horizon, sink)
-                        : lateness.poll(sink, judging -> cursor.poll(most, horizon, judging)));
+                        ? cursor.poll(most, sink)
+                        : lateness.poll(sink, judging -> cursor.poll(most, judging)));
     if (events > 0) {
       // A lane that waits for a CPU gains nothing from smaller batches.
       cursor.pace.observe(events, clock.threadCpuNanos() - startNanos);
@@ -288,12 +277,7 @@ final class SourceReading implements AutoCloseable {
         group.cursor.limit(live.positions());
       }
       Ingestion sink = new Ingestion(dataflow, source, group.views::contains, role, roomBytes);
-      int read =
-          poll(
-              group.cursor,
-              sink.maxEvents(Math.min(maxEvents, allowance)),
-              SourceReader.UNLIMITED,
-              sink);
+      int read = poll(group.cursor, sink.maxEvents(Math.min(maxEvents, allowance)), sink);
       synchronized (this) {
         group.allowance -= read;
         group.unfilled.addAll(group.cursor.takeUnfilled());
@@ -331,16 +315,9 @@ final class SourceReading implements AutoCloseable {
     return reservedEvents;
   }
 
-  long horizonMillis() {
-    return horizonMillis;
-  }
-
-  Unread unread() {
-    return live.unread();
-  }
-
-  long oldestUnreadMillis() {
-    return live.oldestUnreadMillis();
+  /** Returns how many offsets the epoch has yet to pass. */
+  long offsetsToEnds() {
+    return isPaced ? live.offsetsToEnds() : 0;
   }
 
   /** Returns where all cursors stand. */

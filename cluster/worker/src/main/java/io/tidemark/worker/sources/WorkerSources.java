@@ -8,15 +8,11 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
-import io.tidemark.protocol.ReadingPermit;
-import io.tidemark.protocol.Unread;
 import io.tidemark.protocol.WatermarkPlan;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.TimeSlice;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -26,6 +22,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * All that one worker reads. It outlives generations, so that a recovery seeks its readers back
@@ -41,7 +38,6 @@ public final class WorkerSources {
   private final Runnable onArrival;
   private final SortedMap<RelationId, SourceReading> sources = new TreeMap<>();
   private final OpeningTime opening;
-  private final PlanAge planAge;
   private SourceReading[] all = {};
   private Set<RelationId> critical = Set.of();
   private long generation = -1;
@@ -57,7 +53,6 @@ public final class WorkerSources {
     this.connectors = connectors;
     this.clock = clock;
     opening = new OpeningTime(clock);
-    planAge = new PlanAge(clock);
   }
 
   /**
@@ -73,7 +68,6 @@ public final class WorkerSources {
     boolean rewinds = plan.stamp().generation() != generation;
     generation = plan.stamp().generation();
     opening.renew();
-    planAge.open(plan, rewinds);
     retain(plan.feeds().stream().map(EpochPlan.Feed::source).collect(Collectors.toSet()));
     for (EpochPlan.Feed feed : plan.feeds()) {
       int[] partitions =
@@ -89,31 +83,25 @@ public final class WorkerSources {
                       clock,
                       (Relation.Source) catalog.get(id),
                       onArrival,
-                      planAge,
                       catalog.hasPublishedReader(id) ? null : opening));
       WantedColumns columns = columnsRead.apply(feed.source());
       WatermarkPlan watermark = plan.watermarks().get(feed.source());
       reading.open(feed, watermark, catalog, columns, partitions, rewinds, lanes);
     }
     all = sources.values().toArray(SourceReading[]::new);
-    critical = criticalOf(plan.feeds(), catalog);
+    critical =
+        plan.feeds().stream()
+            .filter(EpochPlan.Feed::isCritical)
+            .map(EpochPlan.Feed::source)
+            .collect(Collectors.toSet());
   }
 
-  /** Returns the sources of critical views, and those that a common horizon makes them wait for. */
-  private static Set<RelationId> criticalOf(List<EpochPlan.Feed> feeds, Catalog catalog) {
-    Set<RelationId> critical = new HashSet<>();
-    Set<Long> horizons = new HashSet<>();
-    for (EpochPlan.Feed feed : feeds) {
-      if (catalog.hasCriticalReader(feed.source())) {
-        critical.add(feed.source());
-        horizons.add(feed.horizonMillis());
-      }
-    }
-    horizons.remove(SourceReader.UNLIMITED);
-    feeds.stream()
-        .filter(feed -> horizons.contains(feed.horizonMillis()))
-        .forEach(feed -> critical.add(feed.source()));
-    return critical;
+  /** Returns how many offsets the paced sources, critical or not, have left before their ends. */
+  public long offsetsToEnds(boolean isCritical) {
+    return Stream.of(all)
+        .filter(source -> critical.contains(source.id()) == isCritical)
+        .mapToLong(SourceReading::offsetsToEnds)
+        .sum();
   }
 
   /**
@@ -142,10 +130,7 @@ public final class WorkerSources {
     int batch = Math.min(BATCH_EVENTS, budget);
     int events = 0;
     for (SourceReading source : awake) {
-      SourceReading oldest = oldestBeside(source, awake);
-      int read = oldest.pollLive(batch, share, dataflow);
-      events +=
-          read == 0 && !oldest.equals(source) ? source.pollLive(batch, share, dataflow) : read;
+      events += source.pollLive(batch, share, dataflow);
       TimeSlice.check();
     }
     return events;
@@ -160,19 +145,6 @@ public final class WorkerSources {
       events += left > 0 ? source.pollLive(left, shareOf(roomBytes, awake), dataflow) : 0;
     }
     return events;
-  }
-
-  /**
-   * Sources that are cut at one horizon give their turns to the one that is furthest behind, since
-   * their views are only as fresh as that one.
-   */
-  private static SourceReading oldestBeside(SourceReading source, List<SourceReading> awake) {
-    return source.horizonMillis() == SourceReader.UNLIMITED
-        ? source
-        : awake.stream()
-            .filter(other -> other.horizonMillis() == source.horizonMillis())
-            .min(Comparator.comparingLong(SourceReading::oldestUnreadMillis))
-            .orElseThrow();
   }
 
   /**
@@ -223,16 +195,6 @@ public final class WorkerSources {
 
   Polling polling() {
     return awake().stream().map(SourceReading::polling).reduce(Polling.NEVER, Polling::atLeast);
-  }
-
-  void renew(ReadingPermit permit) {
-    planAge.renew(permit);
-  }
-
-  SortedMap<RelationId, Unread> unread() {
-    SortedMap<RelationId, Unread> unread = new TreeMap<>();
-    sources.forEach((id, source) -> unread.put(id, source.unread()));
-    return unread;
   }
 
   public List<EpochResult.Reading> readings() {

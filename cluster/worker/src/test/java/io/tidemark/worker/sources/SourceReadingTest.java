@@ -9,7 +9,6 @@ import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlType;
@@ -43,15 +42,14 @@ class SourceReadingTest {
             null,
             isRead,
             0,
-            0,
-            ReadingPermit.FREE,
+            EpochPlan.Pace.FREE,
+            false,
             NeededRecords.NONE,
             null,
             false,
             List.of());
     try (SourceReading reading =
-        new SourceReading(
-            null, new ManualClock(), source, () -> {}, new PlanAge(new ManualClock()), null)) {
+        new SourceReading(null, new ManualClock(), source, () -> {}, null)) {
       reading.open(
           feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 

@@ -18,7 +18,6 @@ import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
-import io.tidemark.protocol.ReadingPermit;
 import io.tidemark.types.Batch;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -242,8 +241,8 @@ class WorkerSourcesTest {
                     null,
                     true,
                     0,
-                    SourceReader.UNLIMITED,
-                    ReadingPermit.FREE,
+                    EpochPlan.Pace.FREE,
+                    false,
                     NeededRecords.NONE,
                     null,
                     false,
@@ -286,7 +285,7 @@ class WorkerSourcesTest {
     private long limit = UNLIMITED;
 
     @Override
-    public int poll(int maxEvents, long horizonMillis, SourceReader.Sink sink) {
+    public int poll(int maxEvents, SourceReader.Sink sink) {
       int count = Math.clamp(Math.min(limit, end) - position, 0, maxEvents);
       polls++;
       decoded += count;
@@ -321,8 +320,8 @@ class WorkerSourcesTest {
     }
 
     @Override
-    public SourceReader.Backlog backlog() {
-      return new SourceReader.Backlog(end - position, UNLIMITED);
+    public long eventsLeft() {
+      return end - position;
     }
 
     @Override

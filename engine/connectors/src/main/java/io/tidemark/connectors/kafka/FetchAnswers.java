@@ -299,7 +299,6 @@ final class FetchAnswers {
           data.highWatermark(),
           sent.wallMillis(),
           first);
-      partition.firstTimes.check(fetched.committed());
       synchronized (partitions) {
         if (isCurrent(asked)) {
           partition.append(fetched, data.lastStableOffset(), data.highWatermark(), sent, first);

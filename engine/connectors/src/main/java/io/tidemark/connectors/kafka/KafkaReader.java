@@ -2,7 +2,6 @@ package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
@@ -138,8 +137,8 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
-  public int poll(int maxEvents, long horizonMillis, Sink sink) {
-    if (!partitions.review(horizonMillis)) {
+  public int poll(int maxEvents, Sink sink) {
+    if (!partitions.review()) {
       return 0;
     }
     Slicer slicer =
@@ -203,18 +202,8 @@ final class KafkaReader implements SourceReader {
   }
 
   @Override
-  public Backlog backlog() {
-    return partitions.backlog();
-  }
-
-  @Override
-  public long millisAfter(long events) {
-    return partitions.millisAfter(events);
-  }
-
-  @Override
-  public long millisHolding(long events) {
-    return partitions.millisHolding(events);
+  public long eventsLeft() {
+    return partitions.eventsLeft();
   }
 
   @Override

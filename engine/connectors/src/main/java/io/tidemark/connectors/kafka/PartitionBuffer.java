@@ -1,7 +1,6 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.Marks;
@@ -16,7 +15,6 @@ import io.tidemark.plan.source.GapReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PartitionBuffer {
   private static final long NO_ANSWER = -1;
-  private static final long NOT_BLOCKED = Long.MIN_VALUE;
 
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
   private record Held(DefaultRecordBatch batch, long freedBytes) {}
@@ -74,12 +71,9 @@ public final class PartitionBuffer {
   long trustedBefore;
 
   final Continuity continuity = new Continuity();
-  final FirstTimes firstTimes;
 
-  private final Object lock;
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
-  private final TimeVotes times;
   private final TransactionEnds transactions = new TransactionEnds();
   private @Nullable Unsettled unsettled;
   private long heldBytes;
@@ -88,14 +82,8 @@ public final class PartitionBuffer {
   /** Whether its batches were given up while it was held back. */
   private boolean parked;
 
-  /** When the next record is due, if that was found to lie after a horizon. */
-  private long blockedMillis = NOT_BLOCKED;
-
-  /** Whether too few records had been fetched after that one to judge its time. */
-  private boolean undecided;
-
-  /** The fetch offset at the last vote. Batches that came since may change its outcome. */
-  private long judgedUpTo;
+  /** Whether any batch has been fetched, with its transactions and gaps settled. */
+  private boolean hasFetched;
 
   private long position;
   private long fetchOffset;
@@ -104,15 +92,12 @@ public final class PartitionBuffer {
 
   private int deliveredMark = SourceReader.NO_MARK;
 
-  public PartitionBuffer(Object lock, FetchBudget budget, String identity, int index, long offset) {
-    this.lock = lock;
+  public PartitionBuffer(FetchBudget budget, String identity, int index, long offset) {
     this.budget = budget;
     this.identity = identity;
     this.index = index;
     position = offset;
     fetchOffset = offset;
-    firstTimes = new FirstTimes(budget);
-    times = new TimeVotes(() -> batches.stream().map(Held::batch), firstTimes);
   }
 
   long position() {
@@ -177,23 +162,29 @@ public final class PartitionBuffer {
     deliveredMark = Marks.withTruncation(deliveredMark, false);
   }
 
-  boolean isHeldBack(long horizonMillis) {
-    return position >= limit || blockedMillis > horizonMillis || waiting;
+  boolean isHeldBack() {
+    return position >= limit || waiting;
   }
 
-  boolean isReady(long horizonMillis) {
-    return !busy && !isHeldBack(horizonMillis) && position < fetchOffset;
+  boolean isReady() {
+    return !busy && !isHeldBack() && position < fetchOffset;
   }
 
   /** Returns whether reading cannot go on without a fetch. */
-  boolean isStarved(long horizonMillis) {
-    return undecided || (batches.isEmpty() && !isHeldBack(horizonMillis) && question() == null);
+  boolean isStarved() {
+    return batches.isEmpty() && !isHeldBack() && question() == null;
   }
 
-  boolean wantsMore(long chunkBytes, long horizonMillis) {
+  /**
+   * Returns whether to fetch it now.
+   *
+   * @param looksAhead whether there is room for what lies past its limit
+   */
+  boolean wantsMore(long chunkBytes, boolean looksAhead) {
     return searchOffset() < 0
         && question() == null
-        && (parked ? !isHeldBack(horizonMillis) : heldBytes <= chunkBytes || undecided);
+        && (parked ? !isHeldBack() : heldBytes <= chunkBytes)
+        && (looksAhead || fetchOffset < limit || batches.isEmpty());
   }
 
   /** Returns what the leader has to answer before the next fetch, or null. */
@@ -201,10 +192,8 @@ public final class PartitionBuffer {
     return clearance == null || clearance.offset() != fetchOffset ? null : clearance.question();
   }
 
-  /**
-   * Returns whether it has nothing to deliver until a gap is cleared. It then holds no other back.
-   */
-  boolean waitsAtGap() {
+  /** Returns whether it has nothing to deliver until a gap is cleared. */
+  private boolean waitsAtGap() {
     return clearance != null && !clearance.isOver() && position == clearance.offset();
   }
 
@@ -282,8 +271,7 @@ public final class PartitionBuffer {
     if (!fetched.all().isEmpty()) {
       fetchOffset = Math.max(fetchOffset, fetched.all().getLast().nextOffset());
       continuity.moveTo(Marks.exact(fetched.all().getLast().partitionLeaderEpoch()));
-      blockedMillis = NOT_BLOCKED;
-      undecided = false;
+      hasFetched = true;
       parked = false;
     }
     int count = fetched.committed().size();
@@ -295,33 +283,28 @@ public final class PartitionBuffer {
   }
 
   /** Returns the next slice to cut, or null if there was only a gap to pass. */
-  Slicer.@Nullable Order nextOrder(long horizonMillis) {
+  Slicer.@Nullable Order nextOrder() {
     Held first = batches.peekFirst();
     if (first == null) {
       passGap();
       return null;
     }
-    return new Slicer.Order(this, first.batch, resting, position, limit, horizonMillis);
+    return new Slicer.Order(this, first.batch, resting, position, limit);
   }
 
   /** Moves past a slice that was cut by the order. */
   void pass(Slicer.Order order, Slicer slice) {
     resting = slice.resting;
-    boolean blocked = slice.end == Slicer.End.HORIZON && judgedUpTo == fetchOffset;
-    blockedMillis = blocked ? slice.nextMillis : NOT_BLOCKED;
-    undecided &= blocked;
     waiting = slice.end == Slicer.End.WAIT;
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
       deliveredMark = Marks.exact(order.batch().partitionLeaderEpoch());
-      times.pass(slice, order.horizonMillis(), isCaughtUp());
     } else if (slice.end != Slicer.End.BATCH
         && Math.min(order.limit(), slice.nextOffset) > position) {
       position = Math.min(order.limit(), slice.nextOffset);
       deliveredMark = Marks.atMost(order.batch().partitionLeaderEpoch());
     }
     if (slice.end == Slicer.End.BATCH) {
-      firstTimes.pass(order.batch());
       free(batches.remove().freedBytes);
       if (batches.isEmpty()) {
         passGap();
@@ -344,78 +327,17 @@ public final class PartitionBuffer {
       fetchOffset = position;
       continuity.moveTo(deliveredMark);
     }
-    undecided = false;
     parked = true;
   }
 
-  /** Returns how many offsets the log has past the position. */
+  /** Returns how many offsets the log has past the position. It is 0 only at the log's end. */
   long eventsLeft() {
-    return batches.isEmpty() && isCaughtUp() ? 0 : Math.max(0, stableEnd - position);
+    return batches.isEmpty() && isCaughtUp() ? 0 : Math.max(1, stableEnd - position);
   }
 
-  /** See {@link Backlog#oldestMillis}. */
-  long oldestMillis() {
-    if (stableEnd == NO_ANSWER) {
-      return Backlog.UNKNOWN;
-    }
-    long lastMillis = times.lastMillis();
-    if (blockedMillis != NOT_BLOCKED) {
-      // No more votes come while a gap waits for this very record to be delivered.
-      return undecided && question() == null && lastMillis != Backlog.UNKNOWN
-          ? Math.min(blockedMillis, lastMillis)
-          : blockedMillis;
-    }
-    if (batches.isEmpty()) {
-      return isCaughtUp() ? SourceReader.UNLIMITED : lastMillis;
-    }
-    // A batch's first time may be a stray one, so a backlog is taken to go on from the last.
-    boolean goesOn = resting != null || !isCaughtUp() || batches.size() > TimeVotes.MOST_VOTES;
-    return goesOn && lastMillis != Backlog.UNKNOWN
-        ? lastMillis
-        : Math.min(times.startMillis(), firstTimes.of(batches.getLast().batch));
-  }
-
-  /**
-   * See {@link SourceReader#millisAfter}. Any number may follow the last batch that was fetched.
-   * The first always counts whole, so that late records behind it cannot make reading crawl.
-   */
-  long millisAfter(long events) {
-    if (eventsLeft() <= events) {
-      return SourceReader.UNLIMITED;
-    }
-    if (batches.isEmpty()) {
-      return oldestMillis();
-    }
-    long before =
-        fetchOffset - position <= events
-            ? batches.size()
-            : batches.stream()
-                .takeWhile(held -> held.batch.nextOffset() - position < events)
-                .count();
-    return Math.max(
-        times.endOfFirstMillis(position, oldestMillis()),
-        times.endMillis((int) Math.min(before, batches.size() - 1), batches.size()));
-  }
-
-  /** See {@link TimeVotes#countByEnd}. */
-  void countByEnd(long events, Map<Long, Long> counts) {
-    times.countByEnd(position, oldestMillis(), events, counts);
-  }
-
-  /**
-   * Returns when the next record is due. That is its own time, unless most of what follows is
-   * earlier: one producer's fast clock must not hold back a whole partition. A few late records
-   * have no majority, so they do not pull others ahead either.
-   *
-   * @param later the times of the records that follow in its batch
-   */
-  long dueMillis(long ownMillis, long[] later) {
-    synchronized (lock) {
-      TimeVotes.Due due = times.due(ownMillis, later);
-      judgedUpTo = fetchOffset;
-      undecided = due.lacksVotes() && !isCaughtUp();
-      return due.millis();
-    }
+  /** Returns whether the broker has shown what follows the seek. */
+  boolean hasBegun() {
+    return hasFetched || isCaughtUp() || waitsAtGap();
   }
 
   private void passGap() {

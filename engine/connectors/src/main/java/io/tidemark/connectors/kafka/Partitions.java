@@ -3,7 +3,6 @@ package io.tidemark.connectors.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.SourceReader.Backlog;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.plan.source.GapReport;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * them all, and is never held while bytes are unpacked, decoded or sent.
  */
 final class Partitions {
-  /** A trouble that lasts this long is an obstacle, and its partition holds no other back. */
+  /** A trouble that lasts this long is an obstacle. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final FetchBudget budget;
@@ -33,7 +32,6 @@ final class Partitions {
   private final Runnable wakeFetcher;
   private final Map<Integer, PartitionBuffer> byIndex = new TreeMap<>();
   private final Deque<PartitionBuffer> ready = new ArrayDeque<>();
-  private long horizonMillis = SourceReader.UNLIMITED;
   private boolean anyWaiting;
   private int busy;
   private @Nullable UnreadableLog failure;
@@ -108,12 +106,12 @@ final class Partitions {
     return partition.equals(byIndex.get(partition.index));
   }
 
-  synchronized long horizonMillis() {
-    return horizonMillis;
+  synchronized long heldBytes() {
+    return all().stream().mapToLong(PartitionBuffer::heldBytes).sum();
   }
 
   synchronized void seek(String identity, int index, long offset) {
-    PartitionBuffer buffer = new PartitionBuffer(this, budget, identity, index, offset);
+    PartitionBuffer buffer = new PartitionBuffer(budget, identity, index, offset);
     buffer.limit = byIndex.containsKey(index) ? get(index).limit : SourceReader.UNLIMITED;
     remove(index);
     byIndex.put(index, buffer);
@@ -139,7 +137,7 @@ final class Partitions {
     boolean raised = endOffset > partition.limit;
     partition.limit = endOffset;
     offer(partition);
-    if (raised && partition.isStarved(horizonMillis) && !partition.isCaughtUp()) {
+    if (raised && !partition.isCaughtUp()) {
       offerRoom();
     }
   }
@@ -154,15 +152,15 @@ final class Partitions {
     boolean starved = false;
     for (PartitionBuffer partition : all()) {
       held += partition.heldBytes();
-      heldBack += partition.isHeldBack(horizonMillis) ? partition.heldBytes() : 0;
-      starved |= partition.isStarved(horizonMillis);
+      heldBack += partition.isHeldBack() ? partition.heldBytes() : 0;
+      starved |= partition.isStarved();
     }
     if (held <= room || !starved || heldBack < held) {
       return held <= room;
     }
-    List<PartitionBuffer> latestFirst = new ArrayList<>(all());
-    latestFirst.sort(Comparator.comparingLong(PartitionBuffer::oldestMillis).reversed());
-    for (PartitionBuffer partition : latestFirst) {
+    List<PartitionBuffer> fullestFirst = new ArrayList<>(all());
+    fullestFirst.sort(Comparator.comparingLong(PartitionBuffer::heldBytes).reversed());
+    for (PartitionBuffer partition : fullestFirst) {
       if (held > room / 2 && !partition.busy && partition.heldBytes() > 0) {
         held -= partition.heldBytes();
         partition.park();
@@ -174,7 +172,7 @@ final class Partitions {
   /** What is held back may be waiting for the very reader that has just found no room. */
   synchronized void parkHeldBack() {
     for (PartitionBuffer partition : all()) {
-      if (!partition.busy && partition.heldBytes() > 0 && partition.isHeldBack(horizonMillis)) {
+      if (!partition.busy && partition.heldBytes() > 0 && partition.isHeldBack()) {
         partition.park();
       }
     }
@@ -182,22 +180,17 @@ final class Partitions {
 
   /** Queues the partition if it has something to deliver. */
   synchronized void offer(PartitionBuffer partition) {
-    if (!partition.queued && partition.isReady(horizonMillis)) {
+    if (!partition.queued && partition.isReady()) {
       partition.queued = true;
       ready.add(partition);
     }
   }
 
   /** Begins a poll, and returns whether any partition has something to deliver. */
-  synchronized boolean review(long newHorizonMillis) {
+  synchronized boolean review() {
     if (seeking) {
       seeking = false;
       wakeFetcher.run();
-    }
-    if (newHorizonMillis != horizonMillis) {
-      horizonMillis = newHorizonMillis;
-      all().forEach(this::offer);
-      offerRoom();
     }
     laneWaits |= ready.isEmpty() && busy > 0;
     return !ready.isEmpty();
@@ -221,7 +214,7 @@ final class Partitions {
     while (failure == null && !ready.isEmpty()) {
       PartitionBuffer next = ready.remove();
       next.queued = false;
-      Slicer.Order order = next.isReady(horizonMillis) ? next.nextOrder(horizonMillis) : null;
+      Slicer.Order order = next.isReady() ? next.nextOrder() : null;
       if (order != null) {
         next.busy = true;
         busy++;
@@ -259,7 +252,7 @@ final class Partitions {
     partition.busy = false;
     long heldBytes = partition.heldBytes();
     partition.pass(order, slice);
-    if (partition.heldBytes() < heldBytes || partition.isHeldBack(horizonMillis)) {
+    if (partition.heldBytes() < heldBytes || partition.isHeldBack()) {
       offerRoom();
     }
     partition.stuck =
@@ -271,7 +264,7 @@ final class Partitions {
     if (partition.stuck) {
       decoderObstacle = slice.decoder().obstacle().orElse(decoderObstacle);
     }
-    if (slice.end == Slicer.End.MORE && partition.isReady(horizonMillis)) {
+    if (slice.end == Slicer.End.MORE && partition.isReady()) {
       partition.queued = true;
       ready.addFirst(partition);
     } else {
@@ -318,44 +311,11 @@ final class Partitions {
     all().forEach(partition -> partition.review(cleared, clock.nanos()));
   }
 
-  synchronized Backlog backlog() {
-    long events = 0;
-    long oldestMillis = SourceReader.UNLIMITED;
-    for (PartitionBuffer partition : all()) {
-      events += partition.eventsLeft();
-      if (obstacleOf(partition) == null && !partition.waitsAtGap()) {
-        oldestMillis = Math.min(oldestMillis, partition.oldestMillis());
-      }
-    }
-    return new Backlog(events, oldestMillis);
-  }
-
-  /** See {@link SourceReader#millisAfter}. */
-  synchronized long millisAfter(long events) {
-    List<PartitionBuffer> behind =
-        all().stream().filter(each -> each.eventsLeft() > 0 && obstacleOf(each) == null).toList();
-    return behind.stream()
-        .mapToLong(partition -> partition.millisAfter(Math.ceilDiv(events, behind.size())))
-        .min()
-        .orElse(SourceReader.UNLIMITED);
-  }
-
-  /** See {@link SourceReader#millisHolding}. Only what has been fetched is known. */
-  synchronized long millisHolding(long events) {
-    List<PartitionBuffer> open = all().stream().filter(each -> obstacleOf(each) == null).toList();
-    if (open.stream().mapToLong(each -> each.fetchOffset() - each.position()).sum() < events) {
-      return SourceReader.UNLIMITED;
-    }
-    Map<Long, Long> byEnd = new TreeMap<>();
-    open.forEach(partition -> partition.countByEnd(events, byEnd));
-    long sum = 0;
-    for (Map.Entry<Long, Long> part : byEnd.entrySet()) {
-      sum += part.getValue();
-      if (sum >= events) {
-        return part.getKey();
-      }
-    }
-    return SourceReader.UNLIMITED;
+  /** See {@link SourceReader#eventsLeft}. */
+  synchronized long eventsLeft() {
+    return all().stream().allMatch(each -> each.hasBegun() || obstacleOf(each) != null)
+        ? all().stream().mapToLong(PartitionBuffer::eventsLeft).sum()
+        : SourceReader.UNKNOWN;
   }
 
   synchronized Optional<String> obstacle() {

@@ -40,11 +40,10 @@ public final class Slicer {
   /** Why a slice ends. */
   enum End {
     BATCH,
-    /** The batch has more records, which may be due. */
+    /** The batch has more records. */
     MORE,
     /** The next record lies at or after the limit. */
     LIMIT,
-    HORIZON,
     /** The decoder or the budget is not ready for the next record. */
     WAIT
   }
@@ -60,22 +59,17 @@ public final class Slicer {
       DefaultRecordBatch batch,
       @Nullable OpenBatch resting,
       long position,
-      long limit,
-      long horizonMillis) {}
+      long limit) {}
 
   // What the last cut gave.
   End end = End.BATCH;
   public int count;
   int bytes;
   long lastOffset;
-  long lastMillis;
-  long lastButOneMillis;
   public @Nullable OpenBatch resting;
 
-  /** The offset and the time of the record at which a slice of no records ended. */
+  /** The offset of the record at which a slice of no records ended. */
   long nextOffset;
-
-  long nextMillis;
 
   public final RowPositions positions = new RowPositions();
 
@@ -202,7 +196,7 @@ public final class Slicer {
   /** Leaves the cursor before the first record that the slice does not have. */
   private End cut(Order order, OpenBatch open, int maxEvents) throws IOException, UnreadableLog {
     while (open.remaining > 0) {
-      // The first record stands at the window's start, with as many as possible after it to vote.
+      // The first record stands at the window's start, with as many as possible after it.
       if (record.at > 0) {
         refill(open);
       }
@@ -213,18 +207,8 @@ public final class Slicer {
         continue;
       }
       nextOffset = record.offset;
-      nextMillis = record.timeMillis;
       if (record.offset >= order.limit()) {
         return End.LIMIT;
-      }
-      if (record.timeMillis > order.horizonMillis()) {
-        nextMillis =
-            order
-                .partition()
-                .dueMillis(record.timeMillis, record.timesAfter(size, TimeVotes.MOST_VOTES));
-        if (nextMillis > order.horizonMillis()) {
-          return End.HORIZON;
-        }
       }
       if (size > LARGEST_RECORD_BYTES) {
         int partition = order.partition().index;
@@ -246,7 +230,7 @@ public final class Slicer {
     return End.BATCH;
   }
 
-  /** Takes the first record, which is due, and those after it that plainly are. */
+  /** Takes the first record, and as many after it as may be read. */
   private boolean take(Order order, OpenBatch open, int maxEvents) throws UnreadableLog {
     int most = Math.min(maxEvents, open.remaining);
     if (decoder instanceof RecordDecoder.OfRuns && record.bytes.length == WINDOW_BYTES) {
@@ -255,9 +239,7 @@ public final class Slicer {
     firstByte = record.at;
     int start = record.at;
     while (count < most && bytes < maxBytes && record.next()) {
-      if (record.offset >= order.limit()
-          || (record.timeMillis > order.horizonMillis() && count > 0)
-          || !mayTake(order, start)) {
+      if (record.offset >= order.limit() || !mayTake(order, start)) {
         record.at = start;
         open.remaining -= count;
         return count > 0;
@@ -276,7 +258,7 @@ public final class Slicer {
   private void takeRun(Order order, int most) {
     int partition = order.partition().index;
     Verdict verdict = positions.verdictOn(partition, record.offset);
-    run.find(record, verdict == Verdict.REJECTED ? 0 : most, order.horizonMillis(), maxBytes);
+    run.find(record, verdict == Verdict.REJECTED ? 0 : most, maxBytes);
     int plain = ((RecordDecoder.OfRuns) decoder).countPlain(window, run);
     int alike = 0;
     while (alike < plain
@@ -299,8 +281,6 @@ public final class Slicer {
       count = alike;
       bytes = run.recordEnds[alike - 1] - record.at;
       lastOffset = run.firstOffset + alike - 1;
-      lastButOneMillis = run.timeMillis(record, Math.max(0, alike - 2));
-      lastMillis = run.timeMillis(record, alike - 1);
       record.at += bytes;
     }
   }
@@ -418,8 +398,6 @@ public final class Slicer {
     count++;
     bytes += size;
     lastOffset = record.offset;
-    lastButOneMillis = lastMillis;
-    lastMillis = record.timeMillis;
   }
 
   /** Gives one large record an array of its own, if the budget allows that now. */

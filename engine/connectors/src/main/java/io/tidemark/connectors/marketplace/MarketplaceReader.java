@@ -73,13 +73,13 @@ final class MarketplaceReader implements SourceReader {
   }
 
   @Override
-  public int poll(int maxEvents, long horizonMillis, Sink sink) {
+  public int poll(int maxEvents, Sink sink) {
     Rows rows =
         rowsByLane.computeIfAbsent(
             Thread.currentThread(),
             _ -> new Rows(new ArrayList<>(), Batch.vectorsOf(source.types())));
     int count = 0;
-    List<Claim> claims = claim(maxEvents, Math.min(horizonMillis, clock.wallMillis()), sink);
+    List<Claim> claims = claim(maxEvents, clock.wallMillis(), sink);
     for (Claim claim : claims) {
       for (long offset = claim.from; offset < claim.to; offset++) {
         if (count == rows.events.size()) {
@@ -146,21 +146,12 @@ final class MarketplaceReader implements SourceReader {
   }
 
   @Override
-  public synchronized Backlog backlog() {
+  public synchronized long eventsLeft() {
     long nowMillis = clock.wallMillis();
-    Schedule schedule = source.marketplace().schedule();
-    long waiting = 0;
-    long oldestMillis = UNLIMITED;
-    for (int partition : partitions.keySet()) {
-      long position = position(partition);
-      long behind = source.endOffset(partition, nowMillis) - position;
-      if (behind > 0) {
-        waiting += behind;
-        oldestMillis =
-            Math.min(oldestMillis, schedule.dueMillis(source.stream(), partition, position));
-      }
-    }
-    return new Backlog(waiting, oldestMillis);
+    return partitions.keySet().stream()
+        .mapToLong(
+            partition -> Math.max(0, source.endOffset(partition, nowMillis) - position(partition)))
+        .sum();
   }
 
   @Override

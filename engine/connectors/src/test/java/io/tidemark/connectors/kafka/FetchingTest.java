@@ -64,10 +64,9 @@ class FetchingTest implements SourceReader.Sink {
     try (SourceReader held = reader(forOneBatch);
         SourceReader due = reader(forOneBatch)) {
       held.limit(0, 0);
-      TestTopic.await(
-          () -> held.poll(1, SourceReader.UNLIMITED, this) == 0 && held.backlog().events() > 0);
+      TestTopic.await(() -> held.poll(1, this) == 0 && held.eventsLeft() > 0);
 
-      TestTopic.await(() -> due.poll(1, SourceReader.UNLIMITED, this) > 0);
+      TestTopic.await(() -> due.poll(1, this) > 0);
 
       assertThat(held.position(0)).isZero();
     }
@@ -84,8 +83,8 @@ class FetchingTest implements SourceReader.Sink {
               new SourceOptions(
                   Map.of("format", "json", "topic", "t", "brokers", other.address())));
       try (SourceReader reader = reader(wide, new FetchBudget(new MemoryPool(2L << 30)))) {
-        TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
-        TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
+        TestTopic.await(() -> reader.poll(1, this) > 0);
+        TestTopic.await(() -> reader.poll(1, this) > 0);
       }
     }
     assertThat(decoders).hasValue(2);

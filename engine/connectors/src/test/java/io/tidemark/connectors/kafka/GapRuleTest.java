@@ -239,7 +239,7 @@ class GapRuleTest {
 
   private GapRule.Verdict verdict(Moment caughtUp, Clearance clearance) throws UnreadableLog {
     PartitionBuffer partition =
-        new PartitionBuffer(this, new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
+        new PartitionBuffer(new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
     MemoryRecords later =
         MemoryRecords.withRecords(5, Compression.NONE, new SimpleRecord(new byte[1]));
     return gapRule.judge(

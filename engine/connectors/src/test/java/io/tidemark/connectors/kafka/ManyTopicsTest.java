@@ -105,7 +105,7 @@ class ManyTopicsTest implements SourceReader.Sink {
         assertThat(reader.onArrival(() -> fetching.add(Thread.currentThread()))).isTrue());
 
     for (SourceReader reader : readers) {
-      TestTopic.await(() -> reader.poll(1, SourceReader.UNLIMITED, this) > 0);
+      TestTopic.await(() -> reader.poll(1, this) > 0);
       reader.close();
     }
 

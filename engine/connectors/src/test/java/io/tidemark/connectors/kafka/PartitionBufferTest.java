@@ -2,7 +2,6 @@ package io.tidemark.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
@@ -25,28 +24,28 @@ class PartitionBufferTest {
   private static final long PRODUCER = 7;
 
   private final PartitionBuffer partition =
-      new PartitionBuffer(this, new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
+      new PartitionBuffer(new FetchBudget(new MemoryPool(2 << 20)), "log", 0, 0);
 
   @Test
   void anUnreadTailThatIsLostLeavesNoBacklog() throws UnreadableLog {
     fetch(MemoryRecords.EMPTY, 100);
     fetch(MemoryRecords.EMPTY, 0);
 
-    assertThat(partition.oldestMillis()).isEqualTo(SourceReader.UNLIMITED);
+    assertThat(partition.eventsLeft()).isZero();
   }
 
   @Test
   void anUnlistedTransactionIsLeftOutHoweverFarAwayItsMarkerIs() throws UnreadableLog {
     fetch(event(0), 4);
     partition.searched(event(1).batches(), 4);
-    assertThat(partition.isReady(SourceReader.UNLIMITED)).isFalse();
+    assertThat(partition.isReady()).isFalse();
     assertThat(partition.searchOffset()).isEqualTo(2);
     partition.searched(marker(2, ControlRecordType.ABORT).batches(), 4);
 
     fetch(event(1), 4);
     fetch(marker(2, ControlRecordType.ABORT), 4);
 
-    assertThat(partition.nextOrder(SourceReader.UNLIMITED)).isNull();
+    assertThat(partition.nextOrder()).isNull();
     assertThat(partition.position()).isEqualTo(3);
   }
 
@@ -72,8 +71,8 @@ class PartitionBufferTest {
     fetch(event(0), 2);
     partition.searched(List.of(), 1);
 
-    assertThat(partition.isReady(SourceReader.UNLIMITED)).isFalse();
-    assertThat(partition.wantsMore(1, SourceReader.UNLIMITED)).isTrue();
+    assertThat(partition.isReady()).isFalse();
+    assertThat(partition.wantsMore(1, true)).isTrue();
     assertThat(partition.fetchOffset()).isZero();
   }
 
@@ -86,7 +85,7 @@ class PartitionBufferTest {
     fetch(marker(3, ControlRecordType.ABORT), 4, abortedFrom(2));
 
     assertThat(partition.isCaughtUp()).isTrue();
-    assertThat(partition.nextOrder(SourceReader.UNLIMITED)).isNotNull();
+    assertThat(partition.nextOrder()).isNotNull();
   }
 
   private void fetch(MemoryRecords records, long stableEnd, AbortedTransaction... aborted)

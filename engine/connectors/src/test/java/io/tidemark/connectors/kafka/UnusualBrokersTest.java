@@ -101,8 +101,7 @@ public class UnusualBrokersTest implements SourceReader.Sink {
             .reader(surroundings, new WantedColumns(new BitSet()))) {
       fresh.needs(NeededRecords.events(true, 0, List.of()));
       fresh.seek(identity, 0, 0);
-      TestTopic.await(
-          () -> fresh.poll(1, SourceReader.UNLIMITED, this) > 0 || fresh.failure().isPresent());
+      TestTopic.await(() -> fresh.poll(1, this) > 0 || fresh.failure().isPresent());
       assertThat(fresh.failure().orElse(""))
           .matches(option.equals("stop") ? ".*missing_offsets = 'skip'.*" : "");
     }
@@ -188,7 +187,7 @@ public class UnusualBrokersTest implements SourceReader.Sink {
 
   private void readUntil(BooleanSupplier done) {
     TestTopic.await(() -> {
-      var _ = reader.poll(1000, SourceReader.UNLIMITED, this);
+      var _ = reader.poll(1000, this);
       return reader.failure().isPresent() || done.getAsBoolean();
     });
   }

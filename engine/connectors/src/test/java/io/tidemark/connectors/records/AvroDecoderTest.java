@@ -231,13 +231,12 @@ class AvroDecoderTest {
   /** Returns what a new reader makes of each slice of a batch. */
   private List<String> slices(DefaultRecordBatch batch) throws Exception {
     FetchBudget budget = new FetchBudget(new MemoryPool(2 << 20));
-    PartitionBuffer partition = new PartitionBuffer(this, budget, "log", 0, 0);
+    PartitionBuffer partition = new PartitionBuffer(budget, "log", 0, 0);
     Slicer slicer = new Slicer(budget, this::decoder, new ErrorPolicy(false, Set.of()));
     List<String> results = new ArrayList<>();
     for (long position = 0; position <= batch.lastOffset(); position += slicer.count) {
       Slicer.Order order =
-          new Slicer.Order(
-              partition, batch, slicer.resting, position, Long.MAX_VALUE, Long.MAX_VALUE);
+          new Slicer.Order(partition, batch, slicer.resting, position, Long.MAX_VALUE);
       Received sink = new Received(TYPES);
       slicer.positions.begin(sink);
       slicer.cut(order, 1, Integer.MAX_VALUE);

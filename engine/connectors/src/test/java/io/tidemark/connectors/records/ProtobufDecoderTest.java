@@ -219,13 +219,11 @@ class ProtobufDecoderTest {
     var batch =
         (DefaultRecordBatch) MemoryRecords.withRecords(Compression.NONE, records).firstBatch();
     FetchBudget budget = new FetchBudget(new MemoryPool(2 << 20));
-    PartitionBuffer partition = new PartitionBuffer(this, budget, "log", 0, 0);
+    PartitionBuffer partition = new PartitionBuffer(budget, "log", 0, 0);
     Slicer slicer = new Slicer(budget, decoders::getFirst, new ErrorPolicy(false, Set.of()));
     Received sink = new Received(columns.stream().map(Column::type).toList());
     for (long position = 0; position < records.length; position += slicer.count) {
-      var order =
-          new Slicer.Order(
-              partition, batch, slicer.resting, position, Long.MAX_VALUE, Long.MAX_VALUE);
+      var order = new Slicer.Order(partition, batch, slicer.resting, position, Long.MAX_VALUE);
       slicer.positions.begin(sink);
       slicer.cut(order, 300, Integer.MAX_VALUE);
       slicer.decode(order, LogHoles.NONE, sink);

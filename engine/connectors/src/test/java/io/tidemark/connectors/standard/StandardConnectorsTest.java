@@ -20,7 +20,6 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -57,9 +56,8 @@ class StandardConnectorsTest {
   }
 
   @Test
-  void theGeneratorKeepsToHorizonsAndLimitsAndReplaysTheSameEvents() {
+  void theGeneratorKeepsToLimitsAndReplaysTheSameEvents() {
     Relation.Source source = Sources.source(COLUMNS, GENERATOR + " events=1001");
-    long startMillis = Instant.parse("2020-01-01T00:00:00Z").toEpochMilli();
     try (RealSurroundings surroundings = new RealSurroundings()) {
       Connectors connectors = new StandardConnectors(surroundings);
       Found found = (Found) connectors.monitor(source).latest();
@@ -68,15 +66,16 @@ class StandardConnectorsTest {
       SourceReader reader = connectors.reader(source, Sources.allColumns(source));
       Received first = new Received(source.types());
       reader.seek(found.identity(), 1, 0);
-      assertThat(reader.poll(1000, startMillis + 999, first)).isEqualTo(150);
-      assertThat(reader.backlog()).isEqualTo(new SourceReader.Backlog(350, startMillis + 1003));
+      reader.limit(1, 150);
+      assertThat(reader.poll(1000, first)).isEqualTo(150);
+      assertThat(reader.eventsLeft()).isEqualTo(350);
       assertThat(first.rows.getFirst())
           .matches("\\(2020-01-01 00:00:00.003\\+00, placed, \\d+\\.\\d\\d, 2\\)");
 
       Received again = new Received(source.types());
       reader.seek(found.identity(), 1, 100);
       reader.limit(1, 120);
-      reader.poll(1000, SourceReader.UNLIMITED, again);
+      reader.poll(1000, again);
       assertThat(again.rows).isEqualTo(first.rows.subList(100, 120));
     }
   }
@@ -99,7 +98,7 @@ class StandardConnectorsTest {
       reader.seek(empty.identity(), 1, 0);
       broker.flow(60_000);
       TestTopic.await(() -> {
-        reader.poll(1000, SourceReader.UNLIMITED, received);
+        reader.poll(1000, received);
         return received.rows.size() > 2000;
       });
       assertThat(Set.copyOf(received.rows)).singleElement().asString().contains("made up", "7");

@@ -115,7 +115,7 @@ public final class FetchBudget {
     if (granted == 0 || blocks.tryTake(granted)) {
       return new OpenBatch(batch, buffers, blocks, granted);
     }
-    // One that rests at a horizon may wait for this very batch.
+    // One that rests at its limit may wait for this very batch.
     List<OpenBatch> idle = new ArrayList<>();
     synchronized (this) {
       for (OpenBatch other : resting) {

@@ -96,20 +96,6 @@ public final class RecordCursor {
     return true;
   }
 
-  /** Returns the times of a few records after the next one, which has this size. */
-  public long[] timesAfter(int size, int most) throws UnreadableLog {
-    int start = at;
-    long[] times = new long[most];
-    int count = 0;
-    at = (int) Math.min(end, (long) at + size);
-    while (count < times.length && next()) {
-      times[count++] = timeMillis;
-    }
-    at = start;
-    var _ = peek();
-    return Arrays.copyOf(times, count);
-  }
-
   /** Returns whether the value has these two bytes in a row. */
   public boolean valueHas(int first, int second) {
     return BytePairs.occurs(bytes, valueStart, valueStart + valueLength, first, second);

@@ -33,7 +33,7 @@ public final class RecordRun {
    *
    * @param record has just {@linkplain RecordCursor#peek peeked} at the first
    */
-  public void find(RecordCursor record, int most, long horizonMillis, int enoughBytes) {
+  public void find(RecordCursor record, int most, int enoughBytes) {
     firstOffset = record.offset;
     size = 0;
     while (size < most
@@ -46,11 +46,6 @@ public final class RecordRun {
     while (size > 1 && recordEnds[size - 2] - record.at >= enoughBytes) {
       size--;
     }
-    int due = Math.min(1, size);
-    while (due < size && timeMillis(record, due) <= horizonMillis) {
-      due++;
-    }
-    size = due;
   }
 
   public long timeMillis(RecordCursor record, int index) {

@@ -27,7 +27,7 @@ class RecordRunTest {
     byte[] bytes = recordsOf(batch);
     record.begin(batch, bytes, bytes.length);
     var _ = record.peek();
-    run.find(record, RECORDS, Long.MAX_VALUE, Integer.MAX_VALUE);
+    run.find(record, RECORDS, Integer.MAX_VALUE);
     assertThat(run.size).isEqualTo(RECORDS);
   }
 
@@ -45,13 +45,11 @@ class RecordRunTest {
       var _ = record.peek();
       int most = random.nextInt(RECORDS);
       int enoughBytes = random.nextInt(1, 40_000);
-      long horizonMillis = random.nextBoolean() ? Long.MAX_VALUE : batch.maxTimestamp() - 1;
-      run.find(record, most, horizonMillis, enoughBytes);
+      run.find(record, most, enoughBytes);
       assertThat(run.size).isLessThanOrEqualTo(most);
       for (int i = 0; i < run.size; i++, compared++) {
         assertThat(record.at).isLessThan(enoughBytes);
         assertThat(record.next()).isTrue();
-        assertThat(i == 0 || record.timeMillis <= horizonMillis).isTrue();
         assertThat(
                 new long[] {
                   run.firstOffset + i,

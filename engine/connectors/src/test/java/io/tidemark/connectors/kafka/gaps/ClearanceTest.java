@@ -67,9 +67,9 @@ class ClearanceTest implements SourceReader.Sink {
   }
 
   @Test
-  void aPartitionThatWaitsHoldsNoOtherBack() {
+  void aPartitionThatWaitsHasAnsweredButIsNotAtItsEnd() {
     awaitQuestion(2);
-    assertThat(reader.backlog().oldestMillis()).isEqualTo(SourceReader.UNLIMITED);
+    assertThat(reader.eventsLeft()).isPositive();
   }
 
   @Test
@@ -143,8 +143,7 @@ class ClearanceTest implements SourceReader.Sink {
   }
 
   private void readUntil(BooleanSupplier done) {
-    TestTopic.await(
-        () -> reader.poll(10, SourceReader.UNLIMITED, this) == 0 && done.getAsBoolean());
+    TestTopic.await(() -> reader.poll(10, this) == 0 && done.getAsBoolean());
   }
 
   private void answer(List<GapReport.Question> questions) {

@@ -108,7 +108,7 @@ class SeenDeletesTest implements SourceReader.Sink {
         }
         reader.seek(identity, 0, 0);
         TestTopic.await(() -> {
-          var _ = reader.poll(5000, SourceReader.UNLIMITED, this);
+          var _ = reader.poll(5000, this);
           if (asked.addAll(reader.gaps().questions())) {
             answer(reader);
           }

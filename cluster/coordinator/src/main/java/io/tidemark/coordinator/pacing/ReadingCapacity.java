@@ -1,0 +1,59 @@
+package io.tidemark.coordinator.pacing;
+
+import io.tidemark.coordinator.placement.PlacementLimits;
+import io.tidemark.protocol.ReadingEffort;
+import io.tidemark.types.NodeId;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Knows how many offsets each worker can pass in one epoch, by what the last ones have cost it. It
+ * outlives generations, so that a recovery goes at full speed from its first epoch.
+ */
+public final class ReadingCapacity {
+  /** A first plan that went too far could not be taken back. */
+  private static final Capacity UNTRIED = new Capacity(1, 1, PlacementLimits.TRIVIAL_EVENTS);
+
+  /** An epoch that takes less mostly shows its fixed costs. */
+  private static final double TELLING_SHARE = 0.25;
+
+  /**
+   * Only an epoch that has ends shows what time allows, so none goes far beyond those before it.
+   */
+  private static final double MOST_GROWTH = 8;
+
+  /** A stretch that compaction has emptied says little about the next. */
+  private static final double MOST_OFFSETS_PER_EVENT = 64;
+
+  private final Map<NodeId, Capacity> workers = new HashMap<>();
+
+  /**
+   * One worker's.
+   *
+   * @param mostOffsets how many its room in bytes and its time allow, whatever the budget
+   */
+  private record Capacity(int lanes, double offsetsPerEvent, double mostOffsets) {}
+
+  /** Learns from an epoch in which a worker has passed so many offsets. */
+  void observe(NodeId worker, long offsets, ReadingEffort effort) {
+    if (offsets == 0) {
+      return;
+    }
+    Capacity known = workers.getOrDefault(worker, UNTRIED);
+    double fitting = offsets / Math.max(effort.share(), 1 / MOST_GROWTH);
+    workers.put(
+        worker,
+        new Capacity(
+            effort.lanes(),
+            offsets < PlacementLimits.LEAST_LANE_EVENTS / 2
+                ? known.offsetsPerEvent
+                : Math.clamp((double) offsets / effort.events(), 1, MOST_OFFSETS_PER_EVENT),
+            effort.share() < TELLING_SHARE ? Math.max(known.mostOffsets, fitting) : fitting));
+  }
+
+  /** Returns how many offsets fit into an epoch with this budget of events for each lane. */
+  double offsets(NodeId worker, int eventBudget) {
+    Capacity known = workers.getOrDefault(worker, UNTRIED);
+    return Math.min(known.mostOffsets, known.offsetsPerEvent * known.lanes * eventBudget);
+  }
+}
