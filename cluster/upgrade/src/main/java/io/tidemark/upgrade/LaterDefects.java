@@ -2,7 +2,6 @@ package io.tidemark.upgrade;
 
 import static io.tidemark.upgrade.Release.V0_3;
 import static io.tidemark.upgrade.Release.V0_4;
-import static io.tidemark.upgrade.Release.V0_5;
 
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.PhysicalGraph;
@@ -58,9 +57,8 @@ final class LaterDefects {
 
   private Stream<Defect> inView(Relation.View view) {
     PhysicalGraph graph = graphs.physical(view);
-    // Release 0.5.0 has made the first two comparisons, and its user may have accepted the result.
     return Stream.of(
-            past.last() == V0_5 ? Stream.<Defect>empty() : plans.in(view, graphs).stream(),
+            plans.in(view, graphs).stream(),
             past.last() == V0_4
                 ? WidenedColumns.added(view, catalog, graphs)
                 : Stream.<Defect>empty(),

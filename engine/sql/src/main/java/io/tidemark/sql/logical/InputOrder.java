@@ -112,14 +112,7 @@ public final class InputOrder {
     return switch (node) {
       case LogicalNode.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER -> {
         Rows rows = continued(rank.input(), rank.partition(), rank.order());
-        yield new LogicalNode.Rank(
-            rows.node(),
-            rank.partition(),
-            rows.order(),
-            rank.ranking(),
-            rank.offset(),
-            rank.last(),
-            rank.place());
+        yield rank.sorting(rows.node(), rows.order());
       }
       case LogicalNode.Sort sort
           when sort.dropsRows()

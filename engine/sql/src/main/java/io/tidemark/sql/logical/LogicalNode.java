@@ -55,7 +55,12 @@ public sealed interface LogicalNode {
   /** UNION ALL. */
   record Union(List<Branch> branches, List<ColumnRef> columns) implements LogicalNode {}
 
-  /** The rows whose place in their partition lies in {@code (offset, last]}, with that place. */
+  /**
+   * The rows whose place in their partition lies in {@code (offset, last]}, with that place.
+   *
+   * @param isCall whether it is a window function, whose ties have a stated order. DISTINCT ON and
+   *     LIMIT leave theirs open.
+   */
   record Rank(
       LogicalNode input,
       List<ColumnRef> partition,
@@ -63,7 +68,8 @@ public sealed interface LogicalNode {
       Rel.Ranking ranking,
       long offset,
       long last,
-      ColumnRef place)
+      ColumnRef place,
+      boolean isCall)
       implements LogicalNode {
     public static final long UNBOUNDED = Long.MAX_VALUE;
 
@@ -72,7 +78,15 @@ public sealed interface LogicalNode {
     }
 
     public Rank with(LogicalNode newInput, List<ColumnRef> newPartition) {
-      return new Rank(newInput, newPartition, order, ranking, offset, last, place);
+      return new Rank(newInput, newPartition, order, ranking, offset, last, place, isCall);
+    }
+
+    public Rank sorting(LogicalNode newInput, List<Order> newOrder) {
+      return new Rank(newInput, partition, newOrder, ranking, offset, last, place, isCall);
+    }
+
+    public Rank keeping(long newOffset, long newLast) {
+      return new Rank(input, partition, order, ranking, newOffset, newLast, place, isCall);
     }
   }
 

@@ -50,7 +50,8 @@ public final class Sorts {
         Rel.Ranking.ROW_NUMBER,
         offset,
         last,
-        ids.next(SqlType.BIGINT));
+        ids.next(SqlType.BIGINT),
+        /* isCall= */ false);
   }
 
   /**
@@ -206,15 +207,10 @@ public final class Sorts {
               complete(order, InputOrder.of(input), infallible(input, deciding.apply(input))),
               offset,
               limit);
-      case LogicalNode.Rank rank when rank.ranking() == Rel.Ranking.ROW_NUMBER ->
-          new LogicalNode.Rank(
-              rank.input(),
-              rank.partition(),
-              complete(rank.order(), List.of(), deciding.apply(rank.input())),
-              rank.ranking(),
-              rank.offset(),
-              rank.last(),
-              rank.place());
+      case LogicalNode.Rank rank
+          when rank.ranking() == Rel.Ranking.ROW_NUMBER && !WindowTies.goByValue(rank) ->
+          rank.sorting(
+              rank.input(), complete(rank.order(), List.of(), deciding.apply(rank.input())));
       case LogicalNode.Window window when window.mark().isPresent() -> window;
       case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls) ->
           new LogicalNode.Window(
@@ -322,7 +318,7 @@ public final class Sorts {
   }
 
   /** A computed column settles no tie that its arguments leave, and must not fail for trying. */
-  private static Set<Expr.ColumnRef> infallible(LogicalNode rows, Set<Expr.ColumnRef> columns) {
+  static Set<Expr.ColumnRef> infallible(LogicalNode rows, Set<Expr.ColumnRef> columns) {
     Set<Expr.ColumnRef> safe = new HashSet<>(columns);
     replaceFallible(rows, safe);
     return Sets.intersection(LogicalNodes.columns(rows), safe);

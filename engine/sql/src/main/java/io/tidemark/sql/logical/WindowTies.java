@@ -1,13 +1,18 @@
 package io.tidemark.sql.logical;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.tidemark.plan.Expr.ColumnRef;
+import io.tidemark.plan.Rel;
 import io.tidemark.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,6 +23,9 @@ import java.util.TreeSet;
  * carries.
  */
 public final class WindowTies {
+  private static final Comparator<ColumnRef> AS_IN_RELATIONS =
+      Comparator.comparingInt(ColumnRef::index);
+
   /** A window and its copies are known by the columns of their results. */
   private final SetMultimap<Set<ColumnRef>, ColumnRef> read = HashMultimap.create();
 
@@ -39,9 +47,36 @@ public final class WindowTies {
 
   /** Tells whether an operator is a window whose results depend on how values break its ties. */
   static boolean goByValue(LogicalNode node) {
-    return node instanceof LogicalNode.Window window
-        && window.calls().values().stream().anyMatch(WindowCall::seesTies)
-        && (window.mark().isPresent() || Sorts.readsTable(window));
+    return switch (node) {
+      case LogicalNode.Window window ->
+          window.calls().values().stream().anyMatch(WindowCall::seesTies)
+              && (window.mark().isPresent() || Sorts.readsTable(window));
+      case LogicalNode.Rank rank ->
+          rank.isCall() && rank.ranking() == Rel.Ranking.ROW_NUMBER && Sorts.readsTable(rank);
+      default -> false;
+    };
+  }
+
+  /**
+   * Returns a ranking's order with the fewest further keys that give it the ties of a window. Its
+   * operator breaks the rest by the order in which it carries the columns.
+   */
+  public static List<LogicalNode.Order> orderOf(LogicalNode.Rank rank, List<ColumnRef> carried) {
+    if (!goByValue(rank)) {
+      return rank.order();
+    }
+    List<ColumnRef> rest = new ArrayList<>(carried);
+    rest.removeAll(rank.partition());
+    rank.order().forEach(key -> rest.remove(key.column()));
+    // A key is always computed, and a column that can fail settles no tie that its arguments leave.
+    rest.retainAll(Sorts.infallible(rank.input(), Set.copyOf(rest)));
+    Set<ColumnRef> keys = new LinkedHashSet<>();
+    while (!Comparators.isInOrder(rest, AS_IN_RELATIONS)) {
+      ColumnRef first = Collections.min(rest, AS_IN_RELATIONS);
+      keys.add(first);
+      rest.remove(first);
+    }
+    return Sorts.complete(rank.order(), List.of(), keys);
   }
 
   private static boolean hasAny(LogicalNode node) {
@@ -61,25 +96,42 @@ public final class WindowTies {
         read.putAll(results, window.mark().isPresent() ? Sorts.inputColumns(window, used) : below);
       }
     }
+    if (node instanceof LogicalNode.Rank rank && goByValue(rank) && !isIdle) {
+      copies.add(Set.of(rank.place()));
+      read.putAll(Set.of(rank.place()), below);
+    }
     LogicalNodes.inputs(node).forEach(input -> visit(input, below));
   }
 
   private LogicalNode settled(LogicalNode plan, boolean onlyCopies) {
     LogicalNode node = LogicalNodes.mapInputs(plan, input -> settled(input, onlyCopies));
-    if (!(node
-            instanceof
-            LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls))
-        || copies.count(calls.keySet()) < (onlyCopies ? 2 : 1)) {
-      return node;
-    }
-    Set<ColumnRef> deciding = new TreeSet<>(Comparator.comparingInt(ColumnRef::index));
-    deciding.addAll(Sets.intersection(LogicalNodes.columns(input), read.get(calls.keySet())));
+    int least = onlyCopies ? 2 : 1;
+    return switch (node) {
+      case LogicalNode.Window(var input, var partition, var order, int peerKeys, var calls)
+          when copies.count(calls.keySet()) >= least -> {
+        Set<ColumnRef> deciding = deciding(calls.keySet(), input, partition);
+        yield new LogicalNode.Window(
+            onlyCopies ? Sorts.withoutTies(input, deciding) : input,
+            partition,
+            Sorts.complete(order, List.of(), deciding),
+            peerKeys,
+            calls);
+      }
+      case LogicalNode.Rank rank when copies.count(Set.of(rank.place())) >= least -> {
+        Set<ColumnRef> deciding = deciding(Set.of(rank.place()), rank.input(), rank.partition());
+        yield rank.sorting(
+            onlyCopies ? Sorts.withoutTies(rank.input(), deciding) : rank.input(),
+            Sorts.complete(rank.order(), List.of(), deciding));
+      }
+      default -> node;
+    };
+  }
+
+  private Set<ColumnRef> deciding(
+      Set<ColumnRef> results, LogicalNode input, List<ColumnRef> partition) {
+    Set<ColumnRef> deciding = new TreeSet<>(AS_IN_RELATIONS);
+    deciding.addAll(Sets.intersection(LogicalNodes.columns(input), read.get(results)));
     partition.forEach(deciding::remove);
-    return new LogicalNode.Window(
-        onlyCopies ? Sorts.withoutTies(input, deciding) : input,
-        partition,
-        Sorts.complete(order, List.of(), deciding),
-        peerKeys,
-        calls);
+    return deciding;
   }
 }

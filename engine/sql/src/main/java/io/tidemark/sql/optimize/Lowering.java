@@ -13,6 +13,7 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.LogicalNode;
 import io.tidemark.sql.logical.LogicalNodes;
 import io.tidemark.sql.logical.Sorts;
+import io.tidemark.sql.logical.WindowTies;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -161,18 +162,19 @@ final class Lowering {
     if (!emitsPlace && rank.keepsAll()) {
       return atLeast(rank.input(), needed);
     }
-    PlanLayout input =
-        narrowed(
-            rank.input(),
-            Streams.concat(
+    List<ColumnRef> carried =
+        Streams.concat(
                 needed.stream().filter(column -> !column.equals(rank.place())),
                 rank.partition().stream(),
-                rank.order().stream().map(LogicalNode.Order::column)));
+                rank.order().stream().map(LogicalNode.Order::column))
+            .distinct()
+            .toList();
+    PlanLayout input = narrowed(rank.input(), carried.stream());
     Rel rel =
         new Rel.TopN(
             input.rel(),
             input.positionsOf(rank.partition()),
-            sortKeys(input, rank.order()),
+            sortKeys(input, WindowTies.orderOf(rank, carried)),
             rank.ranking(),
             rank.offset(),
             rank.last() - rank.offset(),

@@ -21,14 +21,7 @@ final class PlaceBounds {
     for (Expr condition : conditions) {
       last = Math.min(last, bound(rank, condition).map(Bound::last).orElse(last));
     }
-    return new LogicalNode.Rank(
-        rank.input(),
-        rank.partition(),
-        rank.order(),
-        rank.ranking(),
-        rank.offset(),
-        Math.max(last, rank.offset()),
-        rank.place());
+    return rank.keeping(rank.offset(), Math.max(last, rank.offset()));
   }
 
   /** Returns whether the tightened ranking says all that the condition does. */

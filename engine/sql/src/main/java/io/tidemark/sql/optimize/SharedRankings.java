@@ -112,14 +112,7 @@ final class SharedRankings {
     // Row numbers leave no ties for further columns to settle.
     Stream<LogicalNode.Order> further =
         upper.order().stream().skip(1).filter(_ -> lower.ranking() != Rel.Ranking.ROW_NUMBER);
-    return new LogicalNode.Rank(
-        upper.input(),
-        upper.partition(),
-        Stream.concat(lower.order().stream(), further).toList(),
-        upper.ranking(),
-        upper.offset(),
-        upper.last(),
-        upper.place());
+    return upper.sorting(upper.input(), Stream.concat(lower.order().stream(), further).toList());
   }
 
   private boolean canPick(LogicalNode.Rank picker) {
@@ -188,8 +181,7 @@ final class SharedRankings {
   }
 
   private static LogicalNode.Rank over(LogicalNode rows, LogicalNode.Rank rank, long last) {
-    return new LogicalNode.Rank(
-        rows, rank.partition(), rank.order(), rank.ranking(), 0, last, rank.place());
+    return rank.with(rows, rank.partition()).keeping(0, last);
   }
 
   /** Rows that tie have one rank, so their partition and order look it up. */

@@ -253,8 +253,7 @@ final class Deferral {
     List<LogicalNode.Order> order =
         errorsFirst(
             rank.order(), Sets.difference(LogicalNodes.columns(rank), Set.copyOf(partition)));
-    rows =
-        new LogicalNode.Rank(rows, partition, order, rank.ranking(), 0, rank.last(), rank.place());
+    rows = rank.with(rows, partition).sorting(rows, order).keeping(0, rank.last());
   }
 
   /** Puts rows with errors first, so that a limit keeps one, and makes their columns fail. */

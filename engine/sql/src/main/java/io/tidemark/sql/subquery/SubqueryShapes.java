@@ -59,7 +59,15 @@ final class SubqueryShapes {
       case LogicalNode.Sort sort -> List.of(orderOf(sort.order()), sort.limit() == null);
       case LogicalNode.Aggregate aggregate ->
           aggregate.calls().values().stream().map(call -> call.map(this::renumber)).toList();
-      case LogicalNode.Rank(_, var partition, var order, var ranking, long offset, long last, _) ->
+      case LogicalNode.Rank(
+              _,
+              var partition,
+              var order,
+              var ranking,
+              long offset,
+              long last,
+              _,
+              _) ->
           List.of(renumber(partition), orderOf(order), ranking, offset, last);
       case LogicalNode.Window(_, var partition, var order, int peerKeys, var calls) ->
           List.of(

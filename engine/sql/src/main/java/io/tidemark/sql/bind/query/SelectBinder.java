@@ -219,7 +219,8 @@ final class SelectBinder {
             Rel.Ranking.ROW_NUMBER,
             0,
             1,
-            binding.ids().next(SqlType.BIGINT));
+            binding.ids().next(SqlType.BIGINT),
+            /* isCall= */ false);
     node = inputOrder().keptBy(first);
     LogicalNodes.checkSize(node);
   }

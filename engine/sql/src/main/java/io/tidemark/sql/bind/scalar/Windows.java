@@ -134,7 +134,14 @@ public final class Windows {
       node =
           given.keptBy(
               new LogicalNode.Rank(
-                  node, partition, order, ranking, 0, LogicalNode.Rank.UNBOUNDED, call.getKey()));
+                  node,
+                  partition,
+                  order,
+                  ranking,
+                  0,
+                  LogicalNode.Rank.UNBOUNDED,
+                  call.getKey(),
+                  /* isCall= */ true));
     }
     return node;
   }
