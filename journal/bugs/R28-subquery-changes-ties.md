@@ -24,3 +24,19 @@ gave `55000` and would have needed its history. Its rows were as right as Postgr
 
 **Why no other fix is left.** The upgrade could accept the old order without a mark. But such a view would go on choosing by the unread column while its own query no longer did,
 and today the two agree. It cannot be repaired in place either: a ranking over events has dropped the rows that lost a tie. So any other order marks right views or parts them from their queries.
+
+## Fixed after all
+
+Since old state is [marked by its definitions](../marking-by-definition.md), a marked view costs one statement, and the manual's rule can hold for `row_number` too. `DISTINCT ON` and `LIMIT` have no such rule, and keep their plans.
+
+`WindowTies` now settles the copies of a `row_number` as it does a window's. A lone one gets sort keys only where its plan carries the columns in another order than their relations have them.
+
+| Option | Verdict |
+| --- | --- |
+| Sort the columns that a ranking carries | No stored plan would differ in a way that the upgrade sees, so old views would part from their queries unmarked. |
+| Always add all columns as keys | Every stored `row_number` would be marked unless keys rule its ties out, and no replacement could drop a column from one without its history. |
+| Add the fewest keys that give the right order | Chosen. Only the views that really chose otherwise are marked. |
+
+**Where the rule cannot be kept,** and the page now says so. A ranking over events has dropped the rows that lost a tie, so a replacement that keeps it, and reads fewer columns, keeps that choice. And a shared `WITH` query is settled before its uses are bound, so all its outputs count as read, as they do for other windows.
+
+**Test.** `row-number-ties.case`.

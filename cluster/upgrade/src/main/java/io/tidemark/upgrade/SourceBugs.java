@@ -97,6 +97,12 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
                 column -> past.mayInclude(V0_5) && hasFormat("avro") && added.contains(column),
                 "release 0.5.0 left an added column's default in older rows if their records had its field by a former name"),
             when(
+                !read.keysChecked()
+                    && read.deletesGoneMillis() > 0
+                    && (read.hasMetCompaction() || predates(V0_3, source.id())),
+                whole(
+                    "releases before 0.5.0 kept a deleted key if delete.retention.ms was lowered for a moment while they trailed")),
+            when(
                 partitionsRead() > 1,
                 whole(
                     "releases before 0.6.0 could keep a key's older row if the key ever changed its partition, as when partitions are added")))

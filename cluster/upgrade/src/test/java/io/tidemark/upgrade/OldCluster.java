@@ -41,6 +41,7 @@ final class OldCluster {
   private int release = 1;
   private int partitions = 1;
   private boolean isRestored;
+  private boolean isCompacted;
 
   /** Goes on as release 0.{@code minor}.0. */
   OldCluster under(int minor) {
@@ -51,6 +52,11 @@ final class OldCluster {
   /** Has later sources read from so many partitions. */
   OldCluster withPartitions(int count) {
     partitions = count;
+    return this;
+  }
+
+  OldCluster compacted() {
+    isCompacted = true;
     return this;
   }
 
@@ -168,7 +174,7 @@ final class OldCluster {
             0,
             0,
             release == 1 ? 0 : 1000,
-            0,
+            isCompacted ? 1 : 0,
             new TreeMap<>(),
             0,
             rejected,

@@ -141,6 +141,20 @@ class SourceBugsTest {
   }
 
   @Test
+  void aCompactedTopicMarksASourceThatMayHavePassedAGapWithoutComparingItsKeys() {
+    String columns = "id int PRIMARY KEY, n int";
+    OldCluster cluster =
+        new OldCluster()
+            .compacted()
+            .under(2)
+            .run(UPSERTS.formatted("unnoted", columns, JSON + ", envelope = 'upsert'"))
+            .under(3)
+            .run(UPSERTS.formatted("gapless", columns, JSON + ", envelope = 'upsert'"));
+
+    assertThat(cluster.doubted()).containsExactly("unnoted");
+  }
+
+  @Test
   void anAddedColumnOfAvroUpsertsIsMarked() {
     OldCluster cluster =
         new OldCluster()

@@ -109,6 +109,21 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
     assertThat(doubtAboutEnd(sink, "tidemark-revived-0")).contains("at offset 2 in partition 0");
   }
 
+  /**
+   * No name leads to the other writer's progress topic. It is a sink of another cluster that shares
+   * the topic, or this one's successor in commits that the cluster does not know it has lost.
+   */
+  @Test
+  void aRunningSinkGoesOnBehindAWriterWhosePositionsItCannotFind() {
+    KafkaSink sink = newSink("neighboured");
+    send(sink, "tidemark-neighboured-0", 1, "own");
+    send(sink(kafka.address(), sink.topic, "another"), "tidemark-untagged-0", 1, "later");
+
+    assertThat(opened(sink, "tidemark-neighboured-0").foundPositions()).doesNotContainValue("later");
+    send(sink, "tidemark-neighboured-0", 1, "next");
+    assertThat(positionOf(sink, "tidemark-neighboured-0")).contains("next");
+  }
+
   @Test
   void onlyMarkersAbortedRecordsAndItsOwnOpenTransactionMayFollowASinksLastRecord()
       throws Exception {

@@ -174,6 +174,10 @@ class KafkaTruncationTest extends TwoBrokers {
     site.await("TABLE " + name + "_sum", hasMore ? "1101" : "1001");
   }
 
+  /**
+   * A quiet topic that had expired gets a new leader. That is also all that shows if its log then
+   * lost its tail, grew back and expired to the same offset within the outage.
+   */
   @Test
   void eitherAloneDoesNot() throws Exception {
     sumOneEvent("expired_first");
