@@ -119,7 +119,8 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
     send(sink, "tidemark-neighboured-0", 1, "own");
     send(sink(kafka.address(), sink.topic, "another"), "tidemark-untagged-0", 1, "later");
 
-    assertThat(opened(sink, "tidemark-neighboured-0").foundPositions()).doesNotContainValue("later");
+    assertThat(opened(sink, "tidemark-neighboured-0").foundPositions())
+        .doesNotContainValue("later");
     send(sink, "tidemark-neighboured-0", 1, "next");
     assertThat(positionOf(sink, "tidemark-neighboured-0")).contains("next");
   }
