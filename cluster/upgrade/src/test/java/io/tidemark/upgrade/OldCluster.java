@@ -114,10 +114,16 @@ final class OldCluster {
 
   /** Creates a view whose WITH query is planned anew for each use, as 0.1.0 did. */
   OldCluster withUses(String name, String best, String query) {
+    return plannedAs(
+        name, "WITH best AS (" + best + ") " + query, query.replace("best", "(" + best + ") b"));
+  }
+
+  /** Creates a view with one query's text and another's plan. */
+  OldCluster plannedAs(String name, String text, String planned) {
     String create = "CREATE MATERIALIZED VIEW " + name + " AS ";
-    run(create + query.replace("best", "(" + best + ") b"));
+    run(create + planned);
     Relation.View view = (Relation.View) catalog.get(idOf(name));
-    String sql = create + "WITH best AS (" + best + ") " + query;
+    String sql = create + text;
     catalog =
         catalog.updating(
             aged(

@@ -11,6 +11,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.sql.optimize.PlanMeaning;
 import io.tidemark.types.SqlType;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +29,22 @@ class OutdatedPlansTest {
             .run("CREATE OR REPLACE VIEW base AS SELECT 2::bigint AS n");
 
     assertThat(OutdatedPlans.withOtherCalls(cluster.backup().catalog())).isEmpty();
+  }
+
+  @Test
+  void aRowNumberIsMarkedOnlyIfItsPlanBreaksTiesInAnotherOrderThanItsTableHas() {
+    OldCluster cluster =
+        new OldCluster().under(5).run("CREATE TABLE t (k int, price int, shop int, ts int)");
+    Map.of("swapped", "shop, price", "straight", "price, shop")
+        .forEach((name, columns) ->
+            // Release 0.5.0 planned both of these alike.
+            cluster.plannedAs(
+                name,
+                "SELECT %s FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY ts) AS n FROM t) r WHERE n = 1"
+                    .formatted(columns),
+                "SELECT DISTINCT ON (k) %s FROM t ORDER BY k, ts".formatted(columns)));
+
+    assertThat(cluster.doubted()).containsExactly("swapped");
   }
 
   @Test
