@@ -183,7 +183,6 @@ public final class CutPacing {
             new Standing(
                 Math.max(reached(source), Math.min(first - 1, cuts.lastNumber())),
                 Math.min(cuts.holding(source, own), cuts.lastNumber() + 1),
-                hasUnread,
                 unfinished.contains(source) || (hasUnread && own.completeMillis() < recentMillis),
                 isHeld,
                 lastEnds.containsKey(source)));

@@ -44,15 +44,13 @@ final class SourceAlignment {
    *
    * @param reached the last cut that it has read whole
    * @param holding the first cut that has all that it has read
-   * @param hasUnread whether its log may have more
-   * @param isBehind whether that has waited for longer than in a healthy cluster
+   * @param isBehind whether its log has more, which has waited for longer than in a healthy cluster
    * @param isHeld whether it waits for a view or for disk space
    * @param wasPaced whether the last plan gave it ends
    */
   record Standing(
       long reached,
       long holding,
-      boolean hasUnread,
       boolean isBehind,
       boolean isHeld,
       boolean wasPaced) {}
@@ -114,8 +112,7 @@ final class SourceAlignment {
           sources.removeAll(kept);
         }
         if (group.containsAll(sources)
-            && Collections.disjoint(sources, kept)
-            && sources.stream().anyMatch(id -> released.contains(id) || of(id).hasUnread)) {
+            && Collections.disjoint(sources, kept)) {
           free.addAll(sources);
         }
       }
