@@ -48,12 +48,7 @@ final class SourceAlignment {
    * @param isHeld whether it waits for a view or for disk space
    * @param wasPaced whether the last plan gave it ends
    */
-  record Standing(
-      long reached,
-      long holding,
-      boolean isBehind,
-      boolean isHeld,
-      boolean wasPaced) {}
+  record Standing(long reached, long holding, boolean isBehind, boolean isHeld, boolean wasPaced) {}
 
   SourceAlignment(SourceBacklogs backlogs) {
     this.backlogs = backlogs;
@@ -111,8 +106,7 @@ final class SourceAlignment {
         if (allowsSkew(view)) {
           sources.removeAll(kept);
         }
-        if (group.containsAll(sources)
-            && Collections.disjoint(sources, kept)) {
+        if (group.containsAll(sources) && Collections.disjoint(sources, kept)) {
           free.addAll(sources);
         }
       }
