@@ -1,5 +1,6 @@
 package io.tidemark.upgrade;
 
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Optimization;
@@ -62,13 +63,13 @@ final class Provenance {
   private static Release traceIn(Relation relation, ViewGraphs graphs) {
     return switch (relation) {
       case Relation.Source source ->
-          switch (source.options().get("key_version")) {
-            case null -> Release.V0_1;
-            case "3" -> Release.V0_3;
-            case "4" -> Release.V0_4;
-            case "5" -> Release.V0_5;
-            default -> Release.V0_2;
-          };
+          switch (DecodingVersion.of(source.options())) {
+case V1 -> source.options().containsKey(DecodingVersion.OPTION) ? Release.V0_2 : Release.V0_1;
+case V2 -> Release.V0_2;
+case V3 -> Release.V0_3;
+case V4 -> Release.V0_4;
+case V5, V6 -> Release.V0_5;
+};
       case Relation.Table table -> table.givenKeyName() == null ? Release.V0_1 : Release.V0_3;
       case Relation.View view -> traceInView(view, graphs);
       case Relation.SqlFunction _ -> Release.V0_4;

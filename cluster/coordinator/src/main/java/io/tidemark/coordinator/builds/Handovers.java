@@ -2,6 +2,7 @@ package io.tidemark.coordinator.builds;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -215,8 +216,8 @@ final class Handovers {
           "compaction has removed records before source %s could read them, which source %s may have read"
               .formatted(source.name(), old));
     }
-    // Sources have noted their holes since the release that brought the third version of keys.
-    boolean notesHoles = Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 3;
+    
+    boolean notesHoles = DecodingVersion.of(source.options()).notesHoles();
     SourceMonitor.Found log = watch.found(move.to());
     return notesHoles || (log != null && !log.cleanup().compacts())
         ? Optional.empty()

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.builds;
 
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.ReadingChanges;
 import io.tidemark.plan.Expr;
@@ -81,7 +82,7 @@ final class SourceDefinitions {
   /** Returns whether a difference is harmless, or is judged for each column or event. */
   private boolean isAllowed(String option) {
     return switch (option) {
-      case "key_version", "key_format" -> true;
+      case DecodingVersion.OPTION, "key_format" -> true;
       case "aliases" -> aliasesOf(fresh).containsAll(aliasesOf(old));
       default ->
           HARMLESS.matcher(option).matches()
@@ -164,7 +165,7 @@ final class SourceDefinitions {
       if (differIn("key_format")) {
         return "key_format";
       } else if (keyRuleOf(old, before) != keyRuleOf(fresh, before)) {
-        return "key_version";
+        return DecodingVersion.OPTION;
       }
     }
     return Objects.equals(defaultOf(old, before), defaultOf(fresh, after)) ? null : "default";
@@ -179,17 +180,17 @@ final class SourceDefinitions {
         && !Offsets.behind(old.from(), change.offsets()).isEmpty();
   }
 
-  /** Returns the version that reads a key's column as this source does, or 0 for today's way. */
-  private static int keyRuleOf(SourceUse use, Column key) {
-    int version = Integer.parseInt(use.source().options().getOrDefault("key_version", "1"));
+  /** Returns the version that reads a key's column as this source does. */
+private static DecodingVersion keyRuleOf(SourceUse use, Column key) {
+    DecodingVersion version = DecodingVersion.of(use.source().options());
     boolean isBinary = key.type().equals(SqlType.BYTEA);
     boolean differs =
         switch (version) {
-          case 1 -> isBinary || !use.keyColumns().contains(key.name());
-          case 2 -> isBinary && "avro".equals(valueOf("format", use));
-          default -> false;
+          case V1 -> isBinary || !use.keyColumns().contains(key.name());
+          case V2 -> isBinary && "avro".equals(valueOf("format", use));
+case V3, V4, V5, V6 -> false;
         };
-    return differs ? version : 0;
+    return differs ? version : DecodingVersion.NEWEST;
   }
 
   /** Returns its text, without the zeros that only a number's scale adds. */

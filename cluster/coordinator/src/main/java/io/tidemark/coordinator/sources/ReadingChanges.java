@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.sources;
 
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ColumnUses;
@@ -48,7 +49,7 @@ public final class ReadingChanges {
     return option == ReadingOption.TIMESTAMP_UNIT
         && option.wasOnlyUnsetFor(column, source.options())
         && !notes.readNumberAsDate()
-        && Integer.parseInt(source.options().getOrDefault("key_version", "1")) >= 5;
+        && DecodingVersion.of(source.options()).hasWholeNotes();
   }
 
   /** Returns why a view must not read a source from some offsets on. */

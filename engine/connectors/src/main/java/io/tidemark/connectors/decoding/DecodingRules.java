@@ -1,5 +1,6 @@
 package io.tidemark.connectors.decoding;
 
+import io.tidemark.plan.source.DecodingVersion;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.plan.catalog.ColumnDefault;
@@ -85,7 +86,7 @@ public record DecodingRules(
       Relation.Source source,
       Set<String> keyColumns,
       boolean debezium,
-      int keyVersion) {
+      DecodingVersion version) {
     boolean upserts = Upserts.feed(source);
     return new DecodingRules(
         source.name(),
@@ -94,7 +95,7 @@ public record DecodingRules(
         BinaryText.formerOf(options),
         debezium ? JsonStrings.PARSE : JsonStrings.of(options),
         debezium,
-        keyVersion >= 4,
+        version.rejectsAmbiguous(),
         OnDoubt.of(ON_DEFAULT, options),
         upserts ? OnDoubt.of(ON_NULL_ARRAY, options) : OnDoubt.ACCEPT,
         // Accepting reads such topics at all. It is off because a row can then go back or lack
@@ -114,7 +115,7 @@ public record DecodingRules(
             .map(Column::name)
             .collect(Collectors.toSet()),
         options.text("format").equals("protobuf"),
-        keyVersion >= 5);
+        version.opensNamesakes());
   }
 
   /**

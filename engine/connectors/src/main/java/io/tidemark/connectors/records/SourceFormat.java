@@ -2,6 +2,7 @@ package io.tidemark.connectors.records;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
@@ -147,8 +148,9 @@ public final class SourceFormat {
             .skip(columns.size() - source.addedValues().size())
             .map(Column::name)
             .collect(Collectors.toSet());
-    int keyVersion = Integer.parseInt(options.choice("key_version", "1", "2", "3", "4", "5", "6"));
-    knowsAllRenames = keyVersion >= 5;
+    var _ = options.choice(DecodingVersion.OPTION, DecodingVersion.numbers());
+DecodingVersion version = DecodingVersion.of(source.options());
+    knowsAllRenames = version.knowsAllRenames();
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");
     keyColumn =
@@ -162,9 +164,9 @@ public final class SourceFormat {
     if (keyColumn != null) {
       keyColumns.add(keyColumn.name());
     }
-    DecodingRules rules = DecodingRules.of(options, source, keyColumns, debezium, keyVersion);
+    DecodingRules rules = DecodingRules.of(options, source, keyColumns, debezium, version);
     // A source of an earlier release goes on reading the events that it has always read.
-    parser = new ValueParser(rules, defaults, added, decimalsAreText, keyVersion >= 3);
+    parser = new ValueParser(rules, defaults, added, decimalsAreText, version.knowsAnyEnvelope());
     registry = format.equals("json") ? null : new SchemaRegistry(options, rules.rejectsAmbiguous());
     aliases = registry == null ? ColumnAliases.NONE : ColumnAliases.of(source, options);
     // Release 0.4.0 followed Protobuf's renames without listing them, but not into added columns.
@@ -176,8 +178,8 @@ public final class SourceFormat {
             column ->
                 !primaryKey.isEmpty()
                     && (knowsAllRenames || !isProtobuf || added.contains(column)));
-    firstKeyVersion = keyVersion == 1;
-    keysHaveLengths = keyVersion < 3;
+    firstKeyVersion = version.takesKeysVerbatim();
+    keysHaveLengths = version.expectsKeyLengths();
     boolean framedKeys =
         registry != null && options.choice("key_format", format, "text").equals(format);
     framedPrimaryKey = framedKeys && !primaryKey.isEmpty();

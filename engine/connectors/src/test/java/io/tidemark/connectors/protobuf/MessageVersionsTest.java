@@ -2,6 +2,7 @@ package io.tidemark.connectors.protobuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.source.DecodingVersion;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.Sources;
@@ -111,7 +112,7 @@ class MessageVersionsTest {
         Stream.of(names.split(" ")).map(name -> new Column(name, SqlType.BIGINT)).toList();
     Relation.Source source = Sources.source(columns, "format=protobuf");
     DecodingRules rules =
-        DecodingRules.of(new SourceOptions(source.options()), source, Set.of(), false, 5);
+        DecodingRules.of(new SourceOptions(source.options()), source, Set.of(), false, DecodingVersion.V5);
 
     String reason =
         new LateRenames(columns, rules, ColumnAliases.NONE, _ -> false)

@@ -82,7 +82,7 @@ public enum ReadingOption {
 
   /** Returns whether a source has always stopped at a key that this option would read otherwise. */
   public boolean hasGuardedKeys(Map<String, String> options) {
-    return stopsIn(options) && Integer.parseInt(options.getOrDefault("key_version", "1")) >= 6;
+    return stopsIn(options) && DecodingVersion.of(options).guardsKeys();
   }
 
   /** Returns whether it has a say in how a type's values are read. */

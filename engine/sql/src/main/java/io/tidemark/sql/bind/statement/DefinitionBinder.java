@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.QualifiedName;
@@ -163,7 +164,7 @@ final class DefinitionBinder {
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     if ("kafka".equals(options.get("connector"))) {
       // A stored source that lacks this option reads keys and envelopes as version 1 did.
-      options.putIfAbsent("key_version", "6");
+      options.putIfAbsent(DecodingVersion.OPTION, DecodingVersion.NEWEST.number());
     }
     return new Relation.Source(
             UNASSIGNED,
