@@ -149,7 +149,7 @@ final class FakeCluster implements Cluster {
       return CompletableFuture.failedFuture(
           new SqlException(SqlState.INSUFFICIENT_RESOURCES, "too many pins"));
     }
-    pins.put(snapshot.epoch(), snapshot);
+    pins.put(snapshot.epoch(), snapshot.underPin());
     pinCount.incrementAndGet();
     return pinOutcome.thenRunAsync(() -> {});
   }
@@ -237,7 +237,8 @@ final class FakeCluster implements Cluster {
   private final class Epoch implements Snapshot {
     private final long number;
     private final Catalog definitions;
-    private final List<RelationStatus> failures = errors;
+    private List<RelationStatus> failures = errors;
+    private boolean isPinned;
 
     Epoch(long number, Catalog definitions) {
       this.number = number;
@@ -262,6 +263,19 @@ final class FakeCluster implements Cluster {
     @Override
     public List<RelationStatus> errors() {
       return failures;
+    }
+
+    @Override
+    public boolean isPinned() {
+      return isPinned;
+    }
+
+    @Override
+    public Snapshot underPin() {
+      Epoch pinned = new Epoch(number, definitions);
+      pinned.failures = failures;
+      pinned.isPinned = true;
+      return pinned;
     }
 
     @Override

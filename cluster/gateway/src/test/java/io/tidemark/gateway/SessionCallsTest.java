@@ -82,6 +82,16 @@ class SessionCallsTest extends GatewayFixture {
   }
 
   @Test
+  void whatALaterEpochWouldEndIsNotWorthARetryUnderAPin() throws IOException {
+    cluster.errors = List.of(new RelationStatus.AheadOfTime(FakeCluster.NOTES.id(), "it is early"));
+    assertThat(client.query("SELECT * FROM notes")).contains("ERROR 57P03");
+
+    client.query("SET read_epoch = " + client.value("SELECT pin_epoch()"));
+    assertThat(client.query("SELECT * FROM notes")).contains("ERROR 55000");
+    assertThat(client.query("SELECT * FROM notes WHERE n = 1")).contains("ERROR 55000");
+  }
+
+  @Test
   void aWaitUnderAPinThatLacksTheEventFails() throws IOException {
     client.query("SET read_epoch = " + client.value("SELECT pin_epoch()"));
     client.query("SET statement_timeout = '5s'");

@@ -8,6 +8,7 @@ import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Footprint;
 import io.tidemark.plan.catalog.KeptState;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
@@ -62,7 +63,7 @@ class StoredCatalogTest {
   void aHeaderKeepsItsSchemaAndOwner() {
     RelationHeader header =
         new RelationHeader(new QualifiedName("sales", "orders"), new Principal("ann", 7));
-    Relation table = relation("Table", Map.of("name", "t")).withHeader(header);
+    Relation table = relation("Table", Map.of("name", "t")).under(header);
 
     assertThat(read(table, Relation.class).header()).isEqualTo(header);
   }
@@ -99,7 +100,7 @@ class StoredCatalogTest {
       targets.put(name, new RelationId(targets.size()));
     }
     Statement.Ddl drop =
-        new Statement.Drop(Statement.ObjectKind.TABLE, List.copyOf(targets.keySet()), false, false);
+        new Statement.Drop(ObjectKind.TABLE, List.copyOf(targets.keySet()), false, false);
     Statement.Step step = new Statement.Step(drop, 0, 0, null, targets);
 
     assertThat(targets).hasSize(5);

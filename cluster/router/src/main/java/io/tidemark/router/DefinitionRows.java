@@ -3,9 +3,9 @@ package io.tidemark.router;
 import static io.tidemark.router.SystemRows.row;
 
 import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationStates;
-import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.ViewPriority;
 import io.tidemark.plan.rights.User;
@@ -38,7 +38,7 @@ final class DefinitionRows {
           rows.add(
               row(
                   relation.name(),
-                  Statement.ObjectKind.of(relation).noun(),
+                  ObjectKind.of(relation).noun(),
                   states.of(relation.id()).filter(RelationStatus::trailsItsSources).isPresent()
                       ? null
                       : staleness(relation, snapshot),
@@ -58,7 +58,7 @@ final class DefinitionRows {
                   input -> rows.add(row(relation.name(), snapshot.catalog().get(input).name()))));
     } else if (table.equals(SystemRelations.MARKS)) {
       for (Relation relation : published) {
-        String kind = Statement.ObjectKind.of(relation).noun();
+        String kind = ObjectKind.of(relation).noun();
         Defect.causesIn(relation)
             .forEach(
                 cause -> rows.add(row(relation.name(), kind, cause, Defect.remedyFor(relation))));

@@ -1,6 +1,5 @@
 package io.tidemark.upgrade;
 
-import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.graph.Optimization;
@@ -8,6 +7,7 @@ import io.tidemark.dataflow.graph.PhysicalGraph;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeptState;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
@@ -64,12 +64,13 @@ final class Provenance {
     return switch (relation) {
       case Relation.Source source ->
           switch (DecodingVersion.of(source.options())) {
-case V1 -> source.options().containsKey(DecodingVersion.OPTION) ? Release.V0_2 : Release.V0_1;
-case V2 -> Release.V0_2;
-case V3 -> Release.V0_3;
-case V4 -> Release.V0_4;
-case V5, V6 -> Release.V0_5;
-};
+            case V1 ->
+                source.options().containsKey(DecodingVersion.OPTION) ? Release.V0_2 : Release.V0_1;
+            case V2 -> Release.V0_2;
+            case V3 -> Release.V0_3;
+            case V4 -> Release.V0_4;
+            case V5, V6 -> Release.V0_5;
+          };
       case Relation.Table table -> table.givenKeyName() == null ? Release.V0_1 : Release.V0_3;
       case Relation.View view -> traceInView(view, graphs);
       case Relation.SqlFunction _ -> Release.V0_4;

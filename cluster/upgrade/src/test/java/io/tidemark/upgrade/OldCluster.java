@@ -78,7 +78,7 @@ final class OldCluster {
         Transactions.applyAtOnce(
                 catalog,
                 StateReuse.plan(
-                    ddl, upgraded().rewriting(each -> each.withDefects(List.of())), 2, List.of()),
+                    ddl, upgraded().rewriting(each -> each.marked(List.of())), 2, List.of()),
                 List.of())
             .rewriting(relation -> relation.id().value() < firstId ? relation : aged(relation));
     return this;
@@ -106,9 +106,9 @@ final class OldCluster {
    */
   OldCluster runWithout(String function, String sql) {
     RelationId hidden = idOf(function);
-    catalog = catalog.updating(catalog.get(hidden).withBuilding(true));
+    catalog = catalog.updating(catalog.get(hidden).hidden(true));
     run(sql);
-    catalog = catalog.updating(catalog.get(hidden).withBuilding(false));
+    catalog = catalog.updating(catalog.get(hidden).hidden(false));
     return this;
   }
 

@@ -87,7 +87,7 @@ class UpgradeTest {
             .backup()
             .catalog();
     Relation sink = catalog.find("out").orElseThrow();
-    Catalog marked = catalog.updating(sink.withDefects(List.of(new Defect("it lost", 0, null))));
+    Catalog marked = catalog.updating(sink.marked(List.of(new Defect("it lost", 0, null))));
 
     Catalog replaced =
         OldCluster.after(
@@ -135,7 +135,7 @@ class UpgradeTest {
 
   @Test
   void aBackupWithAcceptedStateIsNotJudgedAgain() {
-    Catalog accepted = cluster.upgraded().rewriting(relation -> relation.withDefects(List.of()));
+    Catalog accepted = cluster.upgraded().rewriting(relation -> relation.marked(List.of()));
     RestorePoint backup = new RestorePoint(2, cluster.backup().epoch(), accepted).restored();
     assertThat(OldCluster.spoiledIn(new Upgrade().begin(backup).catalog())).isEmpty();
   }

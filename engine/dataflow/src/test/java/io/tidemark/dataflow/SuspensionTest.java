@@ -317,7 +317,7 @@ class SuspensionTest {
             .create(input)
             .create("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t a, t b WHERE a.k <> b.k")
             .commit();
-    return shop.adopt(shop.catalog().updating(shop.relation("v").withBuilding(false)));
+    return shop.adopt(shop.catalog().updating(shop.relation("v").hidden(false)));
   }
 
   private static Engine insertTooMany(Engine shop) {

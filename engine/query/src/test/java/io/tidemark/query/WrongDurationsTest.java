@@ -32,8 +32,7 @@ class WrongDurationsTest {
   WrongDurationsTest() {
     for (String name : List.of("old", "latest")) {
       Defect defect = new Defect("of the durations in column took", 0, "took");
-      database.define(
-          database.catalog().updating(database.relation(name).withDefects(List.of(defect))));
+      database.define(database.catalog().updating(database.relation(name).marked(List.of(defect))));
     }
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -101,7 +102,7 @@ class StatementTest {
             Map.entry(
                 "drop materialized view if exists a, public.b cascade",
                 new Statement.Drop(
-                    Statement.ObjectKind.MATERIALIZED_VIEW,
+                    ObjectKind.MATERIALIZED_VIEW,
                     List.of(QualifiedName.inPublic("a"), QualifiedName.inPublic("b")),
                     true,
                     true)),

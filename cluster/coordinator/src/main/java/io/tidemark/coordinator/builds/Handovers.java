@@ -2,7 +2,6 @@ package io.tidemark.coordinator.builds;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -15,6 +14,7 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
@@ -216,7 +216,7 @@ final class Handovers {
           "compaction has removed records before source %s could read them, which source %s may have read"
               .formatted(source.name(), old));
     }
-    
+
     boolean notesHoles = DecodingVersion.of(source.options()).notesHoles();
     SourceMonitor.Found log = watch.found(move.to());
     return notesHoles || (log != null && !log.cleanup().compacts())

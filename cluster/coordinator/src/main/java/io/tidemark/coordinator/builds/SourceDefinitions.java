@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.builds;
 
-import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.ReadingChanges;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.protocol.ReadingChange;
 import io.tidemark.types.Column;
@@ -181,14 +181,14 @@ final class SourceDefinitions {
   }
 
   /** Returns the version that reads a key's column as this source does. */
-private static DecodingVersion keyRuleOf(SourceUse use, Column key) {
+  private static DecodingVersion keyRuleOf(SourceUse use, Column key) {
     DecodingVersion version = DecodingVersion.of(use.source().options());
     boolean isBinary = key.type().equals(SqlType.BYTEA);
     boolean differs =
         switch (version) {
           case V1 -> isBinary || !use.keyColumns().contains(key.name());
           case V2 -> isBinary && "avro".equals(valueOf("format", use));
-case V3, V4, V5, V6 -> false;
+          case V3, V4, V5, V6 -> false;
         };
     return differs ? version : DecodingVersion.NEWEST;
   }

@@ -3,8 +3,8 @@ package io.tidemark.coordinator.pacing;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.BlockedInputs;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Breakage;
@@ -53,7 +53,7 @@ final class BlockedViews {
         effect ->
             "%s \"%s\" cannot take its input, %s: %s; %s"
                 .formatted(
-                    Statement.ObjectKind.of(view).noun(),
+                    ObjectKind.of(view).noun(),
                     view.name(),
                     effect,
                     reason,

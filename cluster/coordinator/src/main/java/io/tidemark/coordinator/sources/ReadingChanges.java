@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ColumnUses;
@@ -8,6 +7,7 @@ import io.tidemark.plan.catalog.LateEvents;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.source.DecodingNotes;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.protocol.ReadingChange;
 import io.tidemark.protocol.SourceProgress;

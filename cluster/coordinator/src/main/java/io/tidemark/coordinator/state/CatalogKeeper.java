@@ -117,7 +117,7 @@ final class CatalogKeeper {
                 && hasNeverRead(relation.id(), before);
     return after.sources().stream().noneMatch(isMoot)
         ? after
-        : after.rewriting(each -> isMoot.test(each) ? each.withDefects(List.of()) : each);
+        : after.rewriting(each -> isMoot.test(each) ? each.marked(List.of()) : each);
   }
 
   /** While it has a view, an epoch that is still open may have read it. */

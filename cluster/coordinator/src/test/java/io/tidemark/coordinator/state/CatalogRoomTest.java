@@ -7,6 +7,7 @@ import static io.tidemark.coordinator.state.LoggedDdl.view;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.StoredGraph;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -46,7 +47,7 @@ class CatalogRoomTest {
     assertThat(failureOf(300, view("more", "t"))).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
     assertThat(log.catalog().builds()).hasSize(1);
 
-    log.define(drop(Statement.ObjectKind.MATERIALIZED_VIEW, "v0"));
+    log.define(drop(ObjectKind.MATERIALIZED_VIEW, "v0"));
     assertThat(failureOf(300, view("more", "t"))).isNull();
   }
 
@@ -84,14 +85,13 @@ class CatalogRoomTest {
           log.failureOf(
               log.submit(
                   new Statement.Rename(
-                      Statement.ObjectKind.MATERIALIZED_VIEW,
+                      ObjectKind.MATERIALIZED_VIEW,
                       QualifiedName.inPublic("large" + name),
                       false,
                       "large" + (name + 1))));
     }
     assertThat(failure).isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
-    assertThat(log.failureOf(log.start(drop(Statement.ObjectKind.MATERIALIZED_VIEW, "v0"))))
-        .isNull();
+    assertThat(log.failureOf(log.start(drop(ObjectKind.MATERIALIZED_VIEW, "v0")))).isNull();
   }
 
   private SqlState failureOf(int tables, LoggedDdl.Text statement) {

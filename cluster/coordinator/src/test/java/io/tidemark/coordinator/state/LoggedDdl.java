@@ -1,11 +1,12 @@
 package io.tidemark.coordinator.state;
 
-import static io.tidemark.plan.catalog.Statement.ObjectKind.TABLE;
+import static io.tidemark.plan.catalog.ObjectKind.TABLE;
 
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
@@ -187,7 +188,7 @@ public class LoggedDdl {
     return _ -> new Statement.Rename(TABLE, QualifiedName.inPublic(from), false, to);
   }
 
-  public static Text drop(Statement.ObjectKind kind, String... names) {
+  public static Text drop(ObjectKind kind, String... names) {
     return _ ->
         new Statement.Drop(
             kind, Stream.of(names).map(QualifiedName::inPublic).toList(), false, false);

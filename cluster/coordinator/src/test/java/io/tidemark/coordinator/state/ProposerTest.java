@@ -2,7 +2,7 @@ package io.tidemark.coordinator.state;
 
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.table;
-import static io.tidemark.plan.catalog.Statement.ObjectKind.TABLE;
+import static io.tidemark.plan.catalog.ObjectKind.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Command;

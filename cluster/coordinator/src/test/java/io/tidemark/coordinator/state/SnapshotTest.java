@@ -4,7 +4,7 @@ import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.table;
 import static io.tidemark.coordinator.state.LoggedDdl.view;
-import static io.tidemark.plan.catalog.Statement.ObjectKind.TABLE;
+import static io.tidemark.plan.catalog.ObjectKind.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Catalog;

@@ -2,6 +2,7 @@ package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Statement;
 
 /** Runs CREATE, ALTER and DROP. Among other statements, they are put off until the commit. */
@@ -28,10 +29,9 @@ final class Definitions {
 
   private static String tag(Statement.Ddl ddl) {
     return switch (ddl) {
-      case Statement.Create create ->
-          "CREATE " + Statement.ObjectKind.of(create.relation()).keywords();
+      case Statement.Create create -> "CREATE " + ObjectKind.of(create.relation()).keywords();
       case Statement.Replace replace ->
-          "CREATE " + Statement.ObjectKind.of(replace.versions().getFirst()).keywords();
+          "CREATE " + ObjectKind.of(replace.versions().getFirst()).keywords();
       case Statement.Drop drop -> "DROP " + drop.kind().keywords();
       case Statement.PauseSource _, Statement.ReconnectSource _, Statement.WidenColumns _ ->
           "ALTER SOURCE";
@@ -40,8 +40,7 @@ final class Definitions {
       case Statement.ChangeBackup change -> change.verb() + " BACKUP";
       case Statement.AcceptState accept -> "ALTER " + accept.kind().keywords();
       case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
-      case Statement.AddColumns change ->
-          "ALTER " + Statement.ObjectKind.of(change.widened()).keywords();
+      case Statement.AddColumns change -> "ALTER " + ObjectKind.of(change.widened()).keywords();
       case Statement.AcceptAllState _, Statement.FinalizeUpgrade _, Statement.ResetTime _ ->
           "ALTER CLUSTER";
       case Statement.Steps steps -> tag(steps.parts().getFirst());

@@ -3,6 +3,7 @@ package io.tidemark.gateway.execution;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.postgres.CatalogRows;
@@ -103,8 +104,7 @@ public record Restriction(String user, Catalog newest, Plan plan) {
     if (!mayRead(relation, then)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied for %s %s"
-              .formatted(Statement.ObjectKind.of(relation).noun(), relation.name()));
+          "permission denied for %s %s".formatted(ObjectKind.of(relation).noun(), relation.name()));
     }
   }
 

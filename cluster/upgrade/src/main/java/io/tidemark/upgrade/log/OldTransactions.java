@@ -138,7 +138,7 @@ final class OldTransactions {
         nextId,
         Stream.concat(
                 catalog.userRelations().stream(),
-                added.stream().map(relation -> relation.withBuilding(true)))
+                added.stream().map(relation -> relation.hidden(true)))
             .toList(),
         Stream.concat(catalog.builds().stream(), Stream.of(buildOf(staged, added))).toList());
   }
@@ -329,7 +329,7 @@ final class OldTransactions {
   }
 
   private static Relation published(Relation built, String name, Catalog done) {
-    Relation relation = OldAlterations.fitted(built, done).withBuilding(false);
+    Relation relation = OldAlterations.fitted(built, done).hidden(false);
     return relation.name().equals(name) ? relation : relation.renamed(QualifiedName.inPublic(name));
   }
 

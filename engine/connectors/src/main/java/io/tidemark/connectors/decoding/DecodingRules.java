@@ -1,11 +1,11 @@
 package io.tidemark.connectors.decoding;
 
-import io.tidemark.plan.source.DecodingVersion;
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.plan.source.WayOn;
 import io.tidemark.types.Column;

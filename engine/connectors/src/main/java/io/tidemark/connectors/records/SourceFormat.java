@@ -2,7 +2,6 @@ package io.tidemark.connectors.records;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
@@ -33,6 +32,7 @@ import io.tidemark.plan.catalog.FormerLengths;
 import io.tidemark.plan.catalog.KeyOrder;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.DecodingNotes;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
@@ -149,7 +149,7 @@ public final class SourceFormat {
             .map(Column::name)
             .collect(Collectors.toSet());
     var _ = options.choice(DecodingVersion.OPTION, DecodingVersion.numbers());
-DecodingVersion version = DecodingVersion.of(source.options());
+    DecodingVersion version = DecodingVersion.of(source.options());
     knowsAllRenames = version.knowsAllRenames();
     boolean decimalsAreText =
         debezium && options.choice("decimal_handling_mode", "unknown", "string").equals("string");

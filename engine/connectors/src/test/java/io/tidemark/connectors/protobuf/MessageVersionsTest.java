@@ -2,7 +2,6 @@ package io.tidemark.connectors.protobuf;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.source.DecodingVersion;
 import com.squareup.wire.schema.internal.parser.MessageElement;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.Sources;
@@ -11,6 +10,7 @@ import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.FieldHistory;
 import io.tidemark.connectors.registry.LateRenames;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -112,7 +112,8 @@ class MessageVersionsTest {
         Stream.of(names.split(" ")).map(name -> new Column(name, SqlType.BIGINT)).toList();
     Relation.Source source = Sources.source(columns, "format=protobuf");
     DecodingRules rules =
-        DecodingRules.of(new SourceOptions(source.options()), source, Set.of(), false, DecodingVersion.V5);
+        DecodingRules.of(
+            new SourceOptions(source.options()), source, Set.of(), false, DecodingVersion.V5);
 
     String reason =
         new LateRenames(columns, rules, ColumnAliases.NONE, _ -> false)

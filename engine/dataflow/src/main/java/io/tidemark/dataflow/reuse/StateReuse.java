@@ -202,8 +202,7 @@ public final class StateReuse {
   /** Puts the build's relations back into the statement, under the ids that they had there. */
   private static Statement.Ddl withVersions(Statement.Ddl ddl, Catalog catalog, Build build) {
     if (ddl instanceof Statement.Replace replace) {
-      return replace.with(
-          build.adds().stream().map(id -> catalog.get(id).withBuilding(false)).toList());
+      return replace.with(build.adds().stream().map(id -> catalog.get(id).hidden(false)).toList());
     }
     Statement.Steps transaction = (Statement.Steps) ddl;
     Map<RelationId, RelationId> real = requireNonNull(build.transaction()).ids();

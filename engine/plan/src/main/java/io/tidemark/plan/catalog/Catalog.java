@@ -254,7 +254,7 @@ public record Catalog(
         throw lostInput(relation);
       }
       ids.put(relation.id(), new RelationId(nextId + ids.size()));
-      all.add(relation.renumbered(id -> ids.getOrDefault(id, id)).withBuilding(true));
+      all.add(relation.renumbered(id -> ids.getOrDefault(id, id)).hidden(true));
     }
     Build build = new Build(List.copyOf(ids.values()), replaces, discards, null);
     Catalog added =
@@ -283,7 +283,7 @@ public record Catalog(
             userRelations.stream()
                 .filter(relation -> !build.replaces().contains(relation.id()))
                 .map(relation ->
-                    build.adds().contains(relation.id()) ? relation.withBuilding(false) : relation)
+                    build.adds().contains(relation.id()) ? relation.hidden(false) : relation)
                 .toList())
         .builds(builds.stream().filter(other -> !other.equals(build)).toList())
         .forgetting(build.replaces(), successors(build))

@@ -91,7 +91,7 @@ public record Defect(
   /** Returns the same version of a catalog, in which some relations have more defects. */
   public static Catalog addAll(Function<RelationId, Stream<Defect>> defects, Catalog catalog) {
     return catalog.rewriting(relation ->
-        relation.withDefects(
+        relation.marked(
             Stream.concat(relation.defects().stream(), defects.apply(relation.id()))
                 .distinct()
                 .toList()));
@@ -100,7 +100,7 @@ public record Defect(
   /** Returns the same version of a catalog, in which each suspicion is confirmed or gone. */
   public static Catalog settleAll(List<RelationStatus> evidence, Catalog catalog) {
     return catalog.rewriting(relation ->
-        relation.withDefects(
+        relation.marked(
             relation.defects().stream()
                 .filter(each -> each.standsBy(evidence, relation))
                 .map(each -> new Defect(each.cause, each.operator, each.column, each.coversNulls))
@@ -144,7 +144,7 @@ public record Defect(
 
   /** Returns the ways on. */
   public static String remedyFor(Relation holder) {
-    Statement.ObjectKind kind = Statement.ObjectKind.of(holder);
+    ObjectKind kind = ObjectKind.of(holder);
     String repair =
         switch (kind) {
           case SOURCE, TABLE ->
@@ -154,7 +154,7 @@ public record Defect(
           case MATERIALIZED_VIEW, VIEW, FUNCTION -> "run its CREATE OR REPLACE again";
         };
     String subject =
-        kind == Statement.ObjectKind.FUNCTION
+        kind == ObjectKind.FUNCTION
             ? "CLUSTER"
             : "%s \"%s\"".formatted(kind.keywords(), holder.name().replace("\"", "\"\""));
     return "If that cannot have happened, run ALTER %s ACCEPT STATE. Otherwise %s"
@@ -163,6 +163,6 @@ public record Defect(
 
   /** Returns the next version of a catalog, without any defects. */
   public static Catalog acceptAll(Catalog catalog) {
-    return catalog.rewriting(relation -> relation.withDefects(List.of())).next().build();
+    return catalog.rewriting(relation -> relation.marked(List.of())).next().build();
   }
 }

@@ -10,7 +10,6 @@ import io.tidemark.plan.StoredGraph;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
-import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.TypeNames;
 import java.util.List;
@@ -81,23 +80,27 @@ public sealed interface Relation {
     return List.of();
   }
 
-  /** Returns the relation with other defects. A table has none. */
-  default Relation withDefects(List<Defect> others) {
-    return this;
+  /** Returns it with other defects. A table has none. */
+  default Relation marked(List<Defect> others) {
+    return RelationCopies.marked(this, others);
   }
 
-  Relation withHeader(RelationHeader other);
+  default Relation under(RelationHeader other) {
+    return RelationCopies.under(this, other);
+  }
 
   default Relation renamed(QualifiedName other) {
-    return withHeader(header().withName(other));
+    return RelationCopies.renamed(this, other);
   }
 
   /** Returns the relation with other ids, for itself and for what it depends on. */
-  Relation renumbered(UnaryOperator<RelationId> ids);
+  default Relation renumbered(UnaryOperator<RelationId> ids) {
+    return RelationCopies.renumbered(this, ids);
+  }
 
-  /** Returns the relation hidden or published. A virtual one stays as it is. */
-  default Relation withBuilding(boolean hidden) {
-    return this;
+  /** Returns it hidden in a build, or published. A virtual one stays as it is. */
+  default Relation hidden(boolean building) {
+    return RelationCopies.hidden(this, building);
   }
 
   /**
@@ -146,39 +149,12 @@ public sealed interface Relation {
           SchemaReview.NONE);
     }
 
-    @Override
-    public Source renumbered(UnaryOperator<RelationId> ids) {
-      return withId(ids.apply(id));
-    }
-
-    @Override
-    public Source withBuilding(boolean hidden) {
-      return with().building(hidden).build();
-    }
-
-    @Override
-    public Source withHeader(RelationHeader other) {
-      return with().header(other).build();
-    }
-
-    @Override
-    public Source renamed(QualifiedName other) {
-      return withHeader(header.withName(other))
-          .withFormerNames(
-              Stream.concat(formerNames.stream(), Stream.of(name())).distinct().toList());
-    }
-
     public Source widened(List<Column> all, List<ColumnDefault> allDefaults) {
       return withColumns(all).withDefaults(allDefaults);
     }
 
     public Source with(Map<String, String> newOptions, boolean nowPaused) {
       return withOptions(newOptions).withPaused(nowPaused);
-    }
-
-    @Override
-    public Source withDefects(List<Defect> others) {
-      return with().defects(others).build();
     }
 
     public Source skipping(SourceGaps more) {
@@ -228,21 +204,6 @@ public sealed interface Relation {
      */
     public String keyName() {
       return givenKeyName == null ? keyNameOf(header.name().name()) : givenKeyName;
-    }
-
-    @Override
-    public Table withBuilding(boolean hidden) {
-      return with().building(hidden).build();
-    }
-
-    @Override
-    public Table withHeader(RelationHeader other) {
-      return with().header(other).build();
-    }
-
-    @Override
-    public Table renumbered(UnaryOperator<RelationId> ids) {
-      return withId(ids.apply(id));
     }
   }
 
@@ -383,18 +344,7 @@ public sealed interface Relation {
 
     @Override
     public View renumbered(UnaryOperator<RelationId> ids) {
-      return with()
-          .id(ids.apply(id))
-          .definition(definition.renumbered(ids))
-          .plan(Rels.rescanned(plan, ids))
-          .inheritance(inheritance == null ? null : inheritance.renumbered(ids))
-          .graph(graph == null ? null : graph.renumbered(ids))
-          .build();
-    }
-
-    @Override
-    public View withBuilding(boolean hidden) {
-      return with().building(hidden).build();
+      return (View) Derived.super.renumbered(ids);
     }
 
     public View startingAt(Map<RelationId, List<Long>> offsets) {
@@ -407,16 +357,6 @@ public sealed interface Relation {
      */
     public View inheriting(Rel fitted, int layout, @Nullable KeptState state) {
       return with().plan(fitted).layoutVersion(layout).inheritance(state).graph(null).build();
-    }
-
-    @Override
-    public View withHeader(RelationHeader other) {
-      return with().header(other).build();
-    }
-
-    @Override
-    public View withDefects(List<Defect> others) {
-      return with().defects(others).build();
     }
 
     public View widened(List<Column> all, Rel scan, List<ColumnDefault> added) {
@@ -472,26 +412,6 @@ public sealed interface Relation {
         boolean building) {
       this(id, header, columns, definition, building, List.of());
     }
-
-    @Override
-    public PlainView withDefects(List<Defect> others) {
-      return with().defects(others).build();
-    }
-
-    @Override
-    public PlainView renumbered(UnaryOperator<RelationId> ids) {
-      return withId(ids.apply(id)).withDefinition(definition.renumbered(ids));
-    }
-
-    @Override
-    public PlainView withHeader(RelationHeader other) {
-      return with().header(other).build();
-    }
-
-    @Override
-    public PlainView withBuilding(boolean hidden) {
-      return with().building(hidden).build();
-    }
   }
 
   /**
@@ -522,11 +442,6 @@ public sealed interface Relation {
       this(id, header, columns, result, definition, building, List.of());
     }
 
-    @Override
-    public SqlFunction withDefects(List<Defect> others) {
-      return with().defects(others).build();
-    }
-
     public static QualifiedName signature(QualifiedName bare, List<Column> parameters) {
       return bare.sibling(
           parameters.stream()
@@ -538,44 +453,10 @@ public sealed interface Relation {
       String signature = header.name().name();
       return signature.substring(0, signature.lastIndexOf('('));
     }
-
-    @Override
-    public SqlFunction renumbered(UnaryOperator<RelationId> ids) {
-      return withId(ids.apply(id)).withDefinition(definition.renumbered(ids));
-    }
-
-    @Override
-    public SqlFunction withHeader(RelationHeader other) {
-      return with().header(other).build();
-    }
-
-    @Override
-    public SqlFunction renamed(QualifiedName other) {
-      if (!other.equals(header.name())) {
-        throw SqlException.unsupported("renaming a function");
-      }
-      return this;
-    }
-
-    @Override
-    public SqlFunction withBuilding(boolean hidden) {
-      return with().building(hidden).build();
-    }
   }
 
   /** A system table that is not stored in shards. The gateway supplies its rows. */
   @RecordBuilder
   record Virtual(RelationId id, @JsonProperty("name") RelationHeader header, List<Column> columns)
-      implements Relation, RelationVirtualBuilder.With {
-
-    @Override
-    public Virtual withHeader(RelationHeader other) {
-      return with().header(other).build();
-    }
-
-    @Override
-    public Virtual renumbered(UnaryOperator<RelationId> ids) {
-      return withId(ids.apply(id));
-    }
-  }
+      implements Relation, RelationVirtualBuilder.With {}
 }

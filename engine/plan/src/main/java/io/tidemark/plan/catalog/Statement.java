@@ -15,7 +15,6 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -50,52 +49,12 @@ public sealed interface Statement {
 
     /** Returns the names of the existing relations that it acts on. */
     default List<QualifiedName> targetNames() {
-      return switch (this) {
-        case Drop drop -> drop.names();
-        case Rename rename -> List.of(rename.name());
-        case AcceptState accept -> List.of(accept.name());
-        case AlterView change -> List.of(change.name());
-        case PauseSource pause -> List.of(pause.name());
-        case AlterSink alter -> List.of(alter.name());
-        case AddColumns change -> List.of(change.widened().qualifiedName());
-        case WidenColumns change -> List.of(change.source().qualifiedName());
-        case ReconnectSource change -> List.of(change.source().qualifiedName());
-        case ChangeRights change -> change.relations();
-        case Create _,
-            Replace _,
-            ChangeUser _,
-            ChangeBackup _,
-            AcceptAllState _,
-            FinalizeUpgrade _,
-            ResetTime _,
-            Steps _ ->
-            List.of();
-      };
+      return DdlTargets.relations(this);
     }
 
     /** Returns the names of the users that it acts on. */
     default List<String> userNames() {
-      return switch (this) {
-        case ChangeRights change -> change.grantees().stream().map(Grantee::user).toList();
-        case ChangeUser change -> List.of(change.name());
-        case Create _,
-            Replace _,
-            Drop _,
-            Rename _,
-            AddColumns _,
-            WidenColumns _,
-            ReconnectSource _,
-            PauseSource _,
-            AlterSink _,
-            AcceptState _,
-            AcceptAllState _,
-            AlterView _,
-            ChangeBackup _,
-            FinalizeUpgrade _,
-            ResetTime _,
-            Steps _ ->
-            List.of();
-      };
+      return DdlTargets.users(this);
     }
 
     /** Returns the relations that it adds, unless it finds nothing to do. */
@@ -249,49 +208,6 @@ public sealed interface Statement {
     }
   }
 
-  /** What statements call a relation. */
-  enum ObjectKind {
-    SOURCE,
-    TABLE,
-    MATERIALIZED_VIEW,
-    VIEW,
-    INDEX,
-    SINK,
-    FUNCTION;
-
-    public static ObjectKind of(Relation relation) {
-      return switch (relation) {
-        case Relation.Source _ -> SOURCE;
-        case Relation.Table _, Relation.Virtual _ -> TABLE;
-        case Relation.View view ->
-            switch (view.purpose()) {
-              case ViewPurpose.Materialized _ -> MATERIALIZED_VIEW;
-              case ViewPurpose.Index _ -> INDEX;
-              case ViewPurpose.Sending _ -> SINK;
-            };
-        case Relation.PlainView _ -> VIEW;
-        case Relation.SqlFunction _ -> FUNCTION;
-      };
-    }
-
-    public String keywords() {
-      return name().replace('_', ' ');
-    }
-
-    public String noun() {
-      return keywords().toLowerCase(Locale.ROOT);
-    }
-
-    /** Fails unless the relation is of this kind. */
-    public void require(Relation relation) {
-      if (of(relation) != this) {
-        throw new SqlException(
-            SqlState.WRONG_OBJECT_TYPE,
-            "\"%s\" is not %s %s".formatted(relation.name(), this == INDEX ? "an" : "a", noun()));
-      }
-    }
-  }
-
   /** Removes relations. */
   record Drop(ObjectKind kind, List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements Ddl {}
@@ -440,7 +356,10 @@ public sealed interface Statement {
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
       return new WidenColumns(
-          source.renumbered(ids), earlier, readers.stream().map(ids).toList(), recounted);
+          source.withId(ids.apply(source.id())),
+          earlier,
+          readers.stream().map(ids).toList(),
+          recounted);
     }
   }
 
@@ -453,7 +372,7 @@ public sealed interface Statement {
   record ReconnectSource(Relation.Source source, Relation.@Nullable Source earlier) implements Ddl {
     @Override
     public Ddl renumbered(UnaryOperator<RelationId> ids) {
-      return new ReconnectSource(source.renumbered(ids), earlier);
+      return new ReconnectSource(source.withId(ids.apply(source.id())), earlier);
     }
   }
 

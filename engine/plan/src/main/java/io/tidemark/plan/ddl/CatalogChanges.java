@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.catalog.Statement.ObjectKind;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.state.RelationStatus;
@@ -45,7 +45,7 @@ public final class CatalogChanges {
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.WidenColumns change -> Alterations.widenColumns(catalog, change);
       case Statement.AcceptState(ObjectKind kind, QualifiedName name) ->
-          catalog.updating(require(catalog, name, kind).withDefects(List.of()));
+          catalog.updating(require(catalog, name, kind).marked(List.of()));
       case Statement.AcceptAllState _ -> Defect.acceptAll(catalog);
       case Statement.AlterView change -> alterView(catalog, change);
       case Statement.FinalizeUpgrade _ ->
@@ -155,7 +155,7 @@ public final class CatalogChanges {
   private static List<Relation> succeeding(List<Relation> old, List<Relation> versions) {
     List<Relation> kept = new ArrayList<>(versions);
     for (int i = 0; i < kept.size(); i++) {
-      kept.set(i, kept.get(i).withHeader(old.get(i).header()));
+      kept.set(i, kept.get(i).under(old.get(i).header()));
       if (kept.get(i) instanceof Relation.View view) {
         Map<String, String> options = new TreeMap<>(alterableOf(old.get(i)));
         options.putAll(view.options());
@@ -172,7 +172,7 @@ public final class CatalogChanges {
             old.get(i).isSink()
                 ? versions
                     .get(i)
-                    .withDefects(
+                    .marked(
                         old.get(i).defects().stream().filter(each -> each.operator() == 0).toList())
                 : versions.get(i))
         .toList();

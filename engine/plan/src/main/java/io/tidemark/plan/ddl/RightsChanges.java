@@ -1,10 +1,10 @@
 package io.tidemark.plan.ddl;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement.ChangeRights;
-import io.tidemark.plan.catalog.Statement.ObjectKind;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;

@@ -3,6 +3,7 @@ package io.tidemark.plan.ddl;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.Statement;
@@ -14,7 +15,7 @@ final class SinkChanges {
 
   static Catalog alter(Catalog catalog, Statement.AlterSink alter) {
     Relation.View view =
-        (Relation.View) CatalogChanges.require(catalog, alter.name(), Statement.ObjectKind.SINK);
+        (Relation.View) CatalogChanges.require(catalog, alter.name(), ObjectKind.SINK);
     CatalogChanges.refuseIfBeingReplaced(catalog, List.of(view.id()));
     Sink sink = Sink.of(view);
     return catalog.updating(

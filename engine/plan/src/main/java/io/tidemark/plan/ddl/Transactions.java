@@ -149,7 +149,7 @@ public final class Transactions {
         nextId,
         Stream.concat(
                 catalog.userRelations().stream(),
-                added.stream().map(relation -> relation.withBuilding(true)))
+                added.stream().map(relation -> relation.hidden(true)))
             .toList(),
         Stream.concat(catalog.builds().stream(), Stream.of(buildOf(staged, added))).toList());
   }
@@ -335,7 +335,7 @@ public final class Transactions {
   }
 
   private static Relation published(Relation built, QualifiedName name, Catalog done) {
-    Relation relation = Alterations.fitted(built, done).withBuilding(false);
+    Relation relation = Alterations.fitted(built, done).hidden(false);
     return relation.qualifiedName().equals(name) ? relation : relation.renamed(name);
   }
 

@@ -30,12 +30,11 @@ public enum DecodingVersion {
     return Stream.of(values())
         .filter(version -> version.number().equals(given))
         .findAny()
-        .orElseThrow(
-            () ->
-                new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "option \"%s\" has an invalid value: expected 1 to %s"
-                        .formatted(OPTION, NEWEST.number())));
+        .orElseThrow(() ->
+            new SqlException(
+                SqlState.INVALID_PARAMETER_VALUE,
+                "option \"%s\" has an invalid value: expected 1 to %s"
+                    .formatted(OPTION, NEWEST.number())));
   }
 
   /** Returns the option's values, with the default first. */

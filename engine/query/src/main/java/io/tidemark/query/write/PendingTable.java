@@ -325,7 +325,7 @@ final class PendingTable {
   }
 
   void writeTo(WireWriter out, RelationId target) {
-    writes(table.renumbered(_ -> target)).writeTo(out);
+    writes(table.withId(target)).writeTo(out);
   }
 
   private TableWrites writes(Relation.Table target) {

@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 final class AlterBinder {
   private AlterBinder() {}
 
-  static Statement bind(AddColumnsContext alter, Statement.ObjectKind kind, Binding binding) {
+  static Statement bind(AddColumnsContext alter, ObjectKind kind, Binding binding) {
     Statement nothing = new Statement.Nothing("ALTER " + kind.keywords());
     QualifiedName name = DefinitionBinder.userName(alter.qualifiedName());
     if (alter.exists != null && binding.catalog().find(name).isEmpty()) {

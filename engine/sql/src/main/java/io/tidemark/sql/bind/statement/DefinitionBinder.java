@@ -1,14 +1,15 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.postgres.ClassEntry;
+import io.tidemark.plan.source.DecodingVersion;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.sql.bind.Binding;
@@ -200,7 +201,7 @@ final class DefinitionBinder {
             .find(name)
             .orElseThrow(
                 () -> Errors.of(SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist", name));
-    Statement.ObjectKind.SOURCE.require(found);
+    ObjectKind.SOURCE.require(found);
     Relation.Source source = (Relation.Source) found;
     Map<String, String> options = new LinkedHashMap<>(source.options());
     Map<String, String> given = Options.of(alter.option());
@@ -275,14 +276,14 @@ final class DefinitionBinder {
     }
   }
 
-  private static Statement.ObjectKind kindOf(Token keyword) {
+  private static ObjectKind kindOf(Token keyword) {
     return switch (keyword.getText()) {
-      case "source" -> Statement.ObjectKind.SOURCE;
-      case "table" -> Statement.ObjectKind.TABLE;
-      case "view" -> Statement.ObjectKind.VIEW;
-      case "sink" -> Statement.ObjectKind.SINK;
-      case "index" -> Statement.ObjectKind.INDEX;
-      default -> Statement.ObjectKind.MATERIALIZED_VIEW;
+      case "source" -> ObjectKind.SOURCE;
+      case "table" -> ObjectKind.TABLE;
+      case "view" -> ObjectKind.VIEW;
+      case "sink" -> ObjectKind.SINK;
+      case "index" -> ObjectKind.INDEX;
+      default -> ObjectKind.MATERIALIZED_VIEW;
     };
   }
 

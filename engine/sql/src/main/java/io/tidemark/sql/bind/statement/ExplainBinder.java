@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
@@ -22,7 +23,7 @@ final class ExplainBinder {
     }
     if (explain.qualifiedName() != null) {
       Relation relation = binding.relation(explain.qualifiedName());
-      Statement.ObjectKind.MATERIALIZED_VIEW.require(relation);
+      ObjectKind.MATERIALIZED_VIEW.require(relation);
       return new Statement.ExplainView((Relation.View) relation);
     }
     if (subject instanceof CreateViewContext create) {

@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Relation.SqlFunction;
@@ -86,7 +87,7 @@ final class FunctionBinder {
     List<QualifiedName> names =
         drop.signature().stream().map(each -> nameOf(each, catalog)).distinct().toList();
     return new Statement.Drop(
-        Statement.ObjectKind.FUNCTION, names, drop.exists != null, drop.cascade != null);
+        ObjectKind.FUNCTION, names, drop.exists != null, drop.cascade != null);
   }
 
   private static QualifiedName nameOf(SignatureContext written, Catalog catalog) {

@@ -8,6 +8,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -51,7 +52,7 @@ final class Replacements {
     if (old == null) {
       return new Statement.Create(version, false, true);
     }
-    Statement.ObjectKind.of(version).require(old);
+    ObjectKind.of(version).require(old);
     if (old instanceof Relation.PlainView) {
       requireOnlyAddedColumns(old, version);
     }
@@ -144,7 +145,7 @@ final class Replacements {
             .orElseThrow(() ->
                 Errors.of(
                     SqlState.UNDEFINED_TABLE, "materialized view \"%s\" does not exist", name));
-    Statement.ObjectKind.MATERIALIZED_VIEW.require(old);
+    ObjectKind.MATERIALIZED_VIEW.require(old);
     Statement.Replace same =
         (Statement.Replace)
             of(
@@ -320,7 +321,7 @@ final class Replacements {
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot replace \"%s\" because %s \"%s\" would no longer fit: %s",
           cause.name(),
-          Statement.ObjectKind.of(dependent).noun(),
+          ObjectKind.of(dependent).noun(),
           dependent.name(),
           e.getMessage());
     }

@@ -4,6 +4,7 @@ import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
@@ -63,7 +64,7 @@ final class SinkBinder {
             .find(name)
             .orElseThrow(
                 () -> Errors.of(SqlState.UNDEFINED_TABLE, "sink \"%s\" does not exist", name));
-    Statement.ObjectKind.SINK.require(found);
+    ObjectKind.SINK.require(found);
     for (String option : changes.keySet()) {
       if (!ALTERABLE_OPTION.matcher(option).matches()) {
         throw SqlException.unsupported("changing the option " + option + " of a sink");

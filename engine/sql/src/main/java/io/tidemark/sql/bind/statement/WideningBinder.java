@@ -2,6 +2,7 @@ package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
@@ -32,7 +33,7 @@ final class WideningBinder {
       return nothing;
     }
     Relation relation = binding.relation(alter.qualifiedName());
-    Statement.ObjectKind.SOURCE.require(relation);
+    ObjectKind.SOURCE.require(relation);
     Relation.Source source = (Relation.Source) relation;
     List<Column> columns = new ArrayList<>(source.columns());
     alter.newType().forEach(change -> widen(columns, change, name.toString()));
