@@ -139,9 +139,10 @@ public record CommittedEpoch(
     return new RelationStates(
         catalog,
         readErrors(catalog).stream()
-            .filter(error ->
-                !(TableLock.priorOf(error) instanceof PriorVersion prior
-                    && prior.epoch() == epoch()))
+            .filter(error -> {
+              PriorVersion prior = TableLock.priorOf(error);
+              return prior == null || prior.epoch() != epoch();
+            })
             .toList());
   }
 

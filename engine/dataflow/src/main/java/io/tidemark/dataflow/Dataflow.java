@@ -156,7 +156,7 @@ public interface Dataflow {
     LOADING,
     /**
      * It gets any contents that were too many for one epoch, and the changes of those that it has.
-     * See {@link RelationStatus#unfinishedLoads}.
+     * See {@link io.tidemark.plan.state.WorkLeft.Loading}.
      */
     CONTINUING,
     /** It gets the shard's changes. */

@@ -165,7 +165,7 @@ public sealed interface RelationStatus {
   }
 
   @Formerly
-  private static RelationStatus of(FormerError stored) {
+  static RelationStatus of(FormerError stored) {
     return stored.status();
   }
 

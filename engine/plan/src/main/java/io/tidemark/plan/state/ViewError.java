@@ -31,7 +31,7 @@ public record ViewError(
   }
 
   @Formerly
-  private static ViewError of(FormerError stored) {
+  static ViewError of(FormerError stored) {
     return stored.failingRows();
   }
 
