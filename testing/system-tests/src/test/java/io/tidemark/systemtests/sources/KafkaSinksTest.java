@@ -84,7 +84,9 @@ class KafkaSinksTest {
     all.run(
         "CREATE SINK %1$s_out FROM %1$s WITH (%2$s, key = 'id, name', parallelism = 2)"
             .formatted(name, options));
-    readBack(name + "_back", COLUMNS + ", PRIMARY KEY (id, name)", options);
+    // Without a schema, the string "7" in an upsert could also be the document 7.
+    String strings = name.equals("json_upsert") ? ", json_strings = 'keep'" : "";
+    readBack(name + "_back", COLUMNS + ", PRIMARY KEY (id, name)", options + strings);
     all.await("TABLE " + name + "_back", all.query("TABLE " + name));
 
     if (envelope.equals("upsert")) {
