@@ -19,8 +19,8 @@ record Fit(List<Job> fitting, Map<Job, String> leftOut) {
   private static final double USABLE_SHARE = 0.7;
 
   /**
-   * If the time is too short for all, it goes to the checks of the code, and then to the cheapest
-   * jobs, so that as many tests run as can.
+   * If the time is too short for all, it goes to the jobs with the tag {@code essential}, and then
+   * to those with the cheapest tests, so that as many run as can.
    */
   static Fit of(List<Job> jobs, Machine machine, Optional<Duration> time) {
     double cpuSecondsLeft =
@@ -30,7 +30,7 @@ record Fit(List<Job> fitting, Map<Job, String> leftOut) {
     Map<Job, String> leftOut = new LinkedHashMap<>();
     Comparator<Job> order =
         Comparator.comparing((Job job) -> !job.hasTag("essential"))
-            .thenComparingDouble(Fit::cpuSecondsHeld);
+            .thenComparingDouble(job -> cpuSecondsHeld(job) / job.methods().size());
     for (Job job : jobs.stream().sorted(order).toList()) {
       Optional<String> lack = lackOf(job, machine);
       if (lack.isPresent()) {

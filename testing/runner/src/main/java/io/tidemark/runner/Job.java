@@ -20,6 +20,19 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
 
   private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
 
+  /**
+   * The simulation has its own clock, so pauses do not matter to it. It inlines as little as nodes
+   * do. These save it up to a third of its CPU time.
+   */
+  private static final List<String> SIMULATION_OPTIONS =
+      List.of(
+          "-XX:+UseParallelGC",
+          "-Xmn2g",
+          "-XX:+UseCompactObjectHeaders",
+          "-XX:MaxInlineLevel=6",
+          "-XX:InlineSmallCode=600",
+          "-XX:FreqInlineSize=150");
+
   private static final int TIMED_CPUS = 4;
   private static final int UNDER_LOAD_CPUS = 16;
 
@@ -85,7 +98,10 @@ record Job(String name, List<TestClass> classes, Cost expected, int ownCpus) {
    * Gives the job's nodes and brokers only the quick compiler. They end before the other would have
    * paid for itself. Tests of faults and of times run them as users do.
    */
-  void chooseCompilers(ProcessBuilder jvm) {
+  void chooseJvmOptions(ProcessBuilder jvm) {
+    if (classes.getFirst().module().endsWith("simulation")) {
+      jvm.command().addAll(1, SIMULATION_OPTIONS);
+    }
     if (ownCpus == 0 && !hasTag("full-compiler")) {
       for (String name : List.of("TIDEMARK_JAVA_OPTS", "TIDEMARK_BROKER_JAVA_OPTS")) {
         jvm.environment().merge(name, QUICK_COMPILER, (given, quick) -> quick + " " + given);

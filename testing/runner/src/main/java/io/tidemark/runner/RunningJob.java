@@ -35,7 +35,7 @@ final class RunningJob {
             job.methods().stream().map(TestMethod::id).toList());
     ProcessBuilder call =
         checkout.junit(job.classes().getFirst().module(), "run", methods, outcomesFile);
-    job.chooseCompilers(call);
+    job.chooseJvmOptions(call);
     call.command().addAll(0, prefix);
     jvm = call.redirectErrorStream(true).redirectOutput(log.toFile()).start();
     jvm.getOutputStream().close();

@@ -53,6 +53,18 @@ class FitTest {
     assertThat(fit.leftOut()).containsOnly(entry(DEAR, "needs more time"));
   }
 
+  @Test
+  void manyCheapTestsInOneJobComeBeforeOneThatCostsLessThanAllOfThem() {
+    List<TestMethod> methods =
+        IntStream.range(0, 100).mapToObj(n -> new TestMethod("Many#m" + n, List.of())).toList();
+    List<TestClass> classes = List.of(new TestClass(Path.of("module"), "Many", methods));
+    Job many = new Job("Many", classes, new Cost(200, 600, 500), 0);
+
+    Fit fit = Fit.of(List.of(DEAR, many), machine(2, 8000), Optional.of(Duration.ofMinutes(10)));
+
+    assertThat(fit.fitting()).containsExactly(many);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, INCOMPLETE", "true, FAILED"})
   void theReportNamesWhatWasLeftOut(boolean mustRunAll, String verdict, @TempDir Path results)

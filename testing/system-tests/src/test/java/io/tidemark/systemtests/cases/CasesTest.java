@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * {@code cases} names another folder, and {@code case} picks files by a glob. The README beside the
  * cases describes their steps.
  */
+@Tag("essential")
 class CasesTest {
   @TempDir static Path dir;
   private static CaseCluster cluster;
