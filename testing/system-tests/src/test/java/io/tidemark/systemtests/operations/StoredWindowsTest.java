@@ -221,14 +221,12 @@ class StoredWindowsTest {
                 new StringSerializer())) {
       // The first column has the rows sorted in the order of their events.
       String orders =
-          "SELECT 10000 + id, id %% 2, jsonb_build_object('id', id, 'country', country, 'buyer', buyer, 'kind', kind, 'price', price, 'ts', ts) FROM (%s) AS e";
+          "SELECT 10000 + id, id %% 2, jsonb_build_object('id', id, 'country', country, 'buyer', buyer, 'kind', kind, 'price', price, 'ts', ts) FROM (%s) AS e"
+              .formatted(ORDERS.formatted(from, to));
       String rates =
-          "SELECT ts, 0, jsonb_build_object('country', country, 'rate', rate, 'ts', ts) FROM (%s) AS e";
-      Map<String, String> topics =
-          Map.of(
-              "orders", orders.formatted(ORDERS.formatted(from, to)),
-              "rates", rates.formatted(RATES.formatted(from, to)));
-      for (var topic : topics.entrySet()) {
+          "SELECT ts, 0, jsonb_build_object('country', country, 'rate', rate, 'ts', ts) FROM (%s) AS e"
+              .formatted(RATES.formatted(from, to));
+      for (var topic : Map.of("orders", orders, "rates", rates).entrySet()) {
         for (String row : Rows.of(sql, topic.getValue())) {
           String[] parts = row.split("\\|", 3);
           var _ =
