@@ -129,6 +129,9 @@ class KafkaTruncationTest extends TwoBrokers {
     truncateLog(name, 0);
     put(name, "b", 10);
     put(name, "b", 100);
+    if (!inAnOutage) {
+      await(() -> site.query("SELECT wait_for_offset('%s', 0, 0)".formatted(name)), "error 55000");
+    }
     compactUntilOnlyOneIsLeft(name, "b");
     move(name, 1);
     if (inAnOutage) {
