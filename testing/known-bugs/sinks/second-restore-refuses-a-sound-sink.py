@@ -15,7 +15,7 @@ def check(rig):
         return c, c.session()
     c = rig.cluster().up(*small); s = c.session(); rig.producer().create("out")
     for n, row in ("a", 1), ("b", 100):
-        for q in f"CREATE TABLE t{n} (id int PRIMARY KEY)", sink(rig, n, "t" + n, key="id", topic="out", parallelism=1), f"INSERT INTO t{n} VALUES ({row})": s.read(q)
+        for q in f"CREATE TABLE t{n} (id int PRIMARY KEY)", sink(rig, n, "t" + n, key="id", topic="out", parallelism=1, shared_topic="true"), f"INSERT INTO t{n} VALUES ({row})": s.read(q)
         drained(s, n)
     c, s = restored(c, s, "one")
     for q in "ALTER SINK a RESUME", "ALTER SINK b RESUME", "INSERT INTO tb VALUES (101)", *["INSERT INTO ta VALUES (2)"] * bool(os.environ.get("CONTROL")): s.read(q)
