@@ -4,6 +4,7 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.pacing.Backpressure;
 import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.BlockedInputs;
@@ -33,7 +34,8 @@ record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats wo
       case SourceMonitor.Unreachable(String reason, _) ->
           new SourceReport(source.name(), "unreachable", null, reason);
       case SourceMonitor.Found found -> {
-        long lag = found.eventsAfter(progress == null ? found.starts() : progress.offsets());
+        long lag =
+            found.eventsAfter(progress == null ? History.of(found).starts() : progress.offsets());
         String obstacle = source.paused() ? null : watch.obstacle(source.id());
         yield obstacle != null
             ? new SourceReport(source.name(), "unreachable", lag, obstacle)

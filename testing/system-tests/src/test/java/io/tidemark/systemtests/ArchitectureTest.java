@@ -15,6 +15,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.server.node.Roles;
 import io.tidemark.testkit.Commands;
 import java.io.IOException;
@@ -136,6 +138,18 @@ class ArchitectureTest {
     assertThat(Maps.filterValues(lines, count -> count > MOST_LINES_IN_A_PACKAGE))
         .as("split these packages by their jobs")
         .isEmpty();
+  }
+
+  @Test
+  void onlyHistoryAsksWhereALogStarts() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidemark.coordinator..")
+        .and()
+        .doNotBelongToAnyOf(History.class)
+        .should()
+        .callMethod(SourceMonitor.Found.class, "starts")
+        .check(CODE);
   }
 
   @Test

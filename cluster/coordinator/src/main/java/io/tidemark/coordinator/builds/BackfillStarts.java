@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.coordinator.builds.Coverage.Count;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.CommittedEpoch;
@@ -70,18 +70,6 @@ public final class BackfillStarts {
     build.views(catalog).forEach(this::plan);
   }
 
-  /**
-   * Returns where a source begins that has read nothing yet. An upsert source needs every key's
-   * last record. Compaction never moves a log's start, so whatever has moved it took keys at
-   * random, whichever policy the topic has today.
-   */
-  public static long[] originsOf(Relation source, Found log) {
-    if (log.chosen() != null) {
-      return log.chosen().offsets();
-    }
-    return Upserts.feed(source) ? new long[log.starts().length] : log.starts();
-  }
-
   /** Returns where a view of the build starts in the sources that it has to read for itself. */
   SortedMap<RelationId, long[]> of(Relation.View view) {
     return requireNonNull(starts.get(view.id()));
@@ -101,8 +89,7 @@ public final class BackfillStarts {
         .allMatch(view ->
             of(view).keySet().stream()
                 .allMatch(source ->
-                    judged.isCurrent(
-                        view, source, progress(source).origins(), logs.apply(source))));
+                    judged.isCurrent(view, source, progress(source).origins(), history(source))));
   }
 
   /** Returns those of a view's starts that do not go without saying. */
@@ -202,10 +189,9 @@ public final class BackfillStarts {
   private long[] replayStart(Relation.View view, RelationId source, Set<Count> counted) {
     SourceProgress progress = progress(source);
     if (needsNoHistory(catalog, build, view)) {
-      Found log = logs.apply(source);
-      return log == null || catalog.hasPublishedReader(source)
+      return catalog.hasPublishedReader(source)
           ? progress.offsets()
-          : Offsets.later(progress.offsets(), log.starts());
+          : history(source).readableFrom(progress.offsets());
     }
     // A source that is added beside those of the old version takes the place of none.
     Set<RelationId> stillRead = Coverage.sourcesUnder(catalog, view.id());
@@ -220,7 +206,7 @@ public final class BackfillStarts {
         earliest(direct.isEmpty() ? ofLog : direct)
             .map(offsets -> Offsets.later(origins, offsets))
             .orElse(origins);
-    long[] start = withinLog(view, source, needed);
+    long[] start = withinHistory(view, source, needed);
     long[] known = judged.countsFrom(view, source, origins);
     if (acceptsLoss(view)) {
       return Offsets.later(start, known);
@@ -296,9 +282,9 @@ public final class BackfillStarts {
     long[] needed =
         known.past(
             log != null && log.chosen() == null && unread
-                ? originsOf(catalog.get(source), log)
+                ? History.originsOf(catalog.get(source), log)
                 : progress.offsets());
-    long[] start = withinLog(view, source, needed);
+    long[] start = withinHistory(view, source, needed);
     List<SourceGaps.Gap> lost = Offsets.gaps(needed, start);
     if (!lost.isEmpty()) {
       gaps.put(source, new SourceGaps(lost, known.acceptedMillis(), List.of()));
@@ -327,20 +313,16 @@ public final class BackfillStarts {
         && (build.predecessorOf(view.id()).isPresent() || !Sink.of(view).hasSnapshot());
   }
 
-  private long[] withinLog(Relation.View view, RelationId source, long[] needed) {
-    Found log = logs.apply(source);
-    if (log == null) {
-      // A reader that finds its offsets gone fails the build.
-      return needed;
-    }
-    List<Integer> gone = Offsets.behind(needed, log.starts());
+  private long[] withinHistory(Relation.View view, RelationId source, long[] needed) {
+    History history = history(source);
+    List<Integer> gone = history.partitionsLacking(needed);
     if (!gone.isEmpty() && !acceptsLoss(view)) {
       lack(
           view,
           "the history of source %s is gone from partitions %s".formatted(name(source), gone));
       return needed;
     }
-    return Offsets.later(needed, log.starts());
+    return history.readableFrom(needed);
   }
 
   /** Returns a relation with the starts or gaps that the build is going to record for it. */
@@ -359,6 +341,10 @@ public final class BackfillStarts {
   private void lack(Relation.View view, String cause) {
     lacking.add(view.id());
     causes.add(cause);
+  }
+
+  private History history(RelationId source) {
+    return History.of(logs.apply(source));
   }
 
   private SourceProgress progress(RelationId source) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.coordinator.pacing.InputQuota;
 import io.tidemark.coordinator.pacing.PacedViews;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.RejectionLists;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -13,7 +14,6 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.KeptState;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.BackfillProgress;
@@ -449,8 +449,7 @@ public final class Backfills {
     return all;
   }
 
-  /** New views load an upsert source's stored rows, as they do a table's. */
   static boolean isReplayed(Catalog catalog, RelationId input) {
-    return catalog.get(input) instanceof Relation.Source source && !Upserts.feed(source);
+    return History.placeOf(catalog.get(input)) == History.Place.LOG;
   }
 }

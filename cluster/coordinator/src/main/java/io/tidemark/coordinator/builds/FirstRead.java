@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.builds;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.plan.catalog.Catalog;
@@ -45,7 +46,7 @@ final class FirstRead {
           return false;
         }
         goals.put(source, found.ends());
-        lastRound += Offsets.total(found.ends()) - Offsets.total(found.starts());
+        lastRound += History.of(found).size();
       }
     }
     for (Map.Entry<RelationId, long[]> goal : goals.entrySet()) {

@@ -1,6 +1,6 @@
 package io.tidemark.coordinator.builds;
 
-import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.LateEvents;
@@ -19,23 +19,21 @@ import org.jspecify.annotations.Nullable;
 /** In which part of each source's log a replay finds the same events late, as of one commit. */
 record JudgedHistory(Catalog catalog, CommittedEpoch epoch) {
   /** Returns the offsets before which events or their verdicts are gone by now. */
-  long[] replayableFrom(RelationId source, int partitions, SourceMonitor.@Nullable Found log) {
+  long[] replayableFrom(RelationId source, int partitions, History history) {
     WatermarkProgress progress = epoch.watermarkOf(source);
     SourceProgress read = epoch.sources().get(source);
     long[] known =
         Offsets.later(
             Offsets.later(new long[partitions], progress.lookback().readFrom()),
             progress.verdicts().forgottenBefore());
-    return log != null && (read == null || log.identity().equals(read.identity()))
-        ? Offsets.later(known, log.starts())
-        : known;
+    return (read == null ? history : history.ofLog(read.identity())).readableFrom(known);
   }
 
   /** Returns whether the commit allows for all that is gone, which a view's start waits for. */
-  boolean isCurrent(
-      Relation.View view, RelationId source, long[] origins, SourceMonitor.@Nullable Found log) {
+  boolean isCurrent(Relation.View view, RelationId source, long[] origins, History history) {
     return !judges(view, source)
-        || Offsets.behind(readFrom(source, origins), replayableFrom(source, origins.length, log))
+        || Offsets.behind(
+                readFrom(source, origins), replayableFrom(source, origins.length, history))
             .isEmpty();
   }
 

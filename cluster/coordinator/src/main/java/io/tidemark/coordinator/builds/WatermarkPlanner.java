@@ -68,7 +68,7 @@ public final class WatermarkPlanner {
                 feed.replays().isEmpty() ? committed.withoutVerdicts() : committed,
                 views,
                 new JudgedHistory(catalog, state.history().latest())
-                    .replayableFrom(source, feed.starts().length, watch.found(source)),
+                    .replayableFrom(source, feed.starts().length, watch.history(source)),
                 firstOffsets));
       }
     }

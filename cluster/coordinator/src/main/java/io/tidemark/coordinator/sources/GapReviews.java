@@ -89,7 +89,7 @@ public final class GapReviews implements AutoCloseable {
       if (progress == null
           || found == null
           || !found.identity().equals(progress.identity())
-          || found.starts().length < progress.offsets().length
+          || found.ends().length < progress.offsets().length
           || !isRead(source)) {
         continue;
       }
@@ -182,7 +182,9 @@ public final class GapReviews implements AutoCloseable {
    * so do a loss that a user has accepted and a change of how keys are read.
    */
   private static boolean mustHaveAllKeys(Relation.Source source, Latest latest, int partition) {
-    return latest.found().starts()[partition] <= latest.progress().origins()[partition]
+    return !History.of(latest.found())
+            .partitionsLacking(latest.progress().origins())
+            .contains(partition)
         && source.gaps().acceptedMillis() == 0
         && latest.progress().readingChange() == null;
   }

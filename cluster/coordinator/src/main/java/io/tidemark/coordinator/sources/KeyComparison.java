@@ -144,7 +144,7 @@ final class KeyComparison {
         reader.seek(
             now.progress.identity(),
             partition,
-            Math.max(now.progress.origins()[partition], now.found.starts()[partition]));
+            History.of(now.found).readableFrom(now.progress.origins())[partition]);
         while (!unseen.isEmpty() && !isAtEnd(reader)) {
           if (reader.poll(4096, unseen) == 0) {
             pause();

@@ -192,7 +192,7 @@ public final class Resumptions {
       return GO_ON;
     }
     long[] offsets = source.gaps().past(progress.offsets());
-    List<Integer> gone = Offsets.behind(offsets, found.starts());
+    List<Integer> gone = History.of(found).partitionsLacking(offsets);
     SourceFailure stopped = state.failureOf(source.id());
     // No gap lets a source pass a bad event.
     if (resume.skipsGaps() && (stopped == null || stopped.event() == null || !gone.isEmpty())) {
@@ -246,12 +246,12 @@ public final class Resumptions {
     long[] offsets = source.gaps().past(progress.offsets());
     SourceGaps gaps =
         new SourceGaps(
-            Offsets.gaps(offsets, found.starts()),
+            History.of(found).goneAfter(offsets),
             // A loss that the trial has not reached is not accepted, so the source stops there.
             compacted ? clock.wallMillis() : source.gaps().acceptedMillis(),
             Stream.concat(
                     compacted
-                        ? Offsets.gaps(Offsets.later(offsets, found.starts()), found.ends())
+                        ? Offsets.gaps(History.of(found).readableFrom(offsets), found.ends())
                             .stream()
                         : Stream.empty(),
                     unprovenRecords(source, progress, found))
@@ -272,7 +272,7 @@ public final class Resumptions {
         .map(each ->
             new SourceGaps.Gap(
                 each.getKey(), each.getValue().offset() - 1, each.getValue().offset()))
-        .filter(gap -> found.starts()[gap.partition()] == gap.to());
+        .filter(gap -> History.of(found).starts()[gap.partition()] == gap.to());
   }
 
   /** Returns whether the source's option may take it past a gap, which a trial then shows. */

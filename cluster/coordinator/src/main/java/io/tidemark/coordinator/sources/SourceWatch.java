@@ -147,6 +147,10 @@ public final class SourceWatch implements AutoCloseable {
     return finding(source) instanceof SourceMonitor.Found found ? found : null;
   }
 
+  public History history(RelationId source) {
+    return History.of(found(source));
+  }
+
   public SourceMonitor.@Nullable Sighting sighting(RelationId source) {
     Watched entry = watched.get(source);
     return entry == null ? null : entry.monitor.sighting();

@@ -97,8 +97,8 @@ public record WatermarkSummary(
             .plus(
                 verdicts,
                 p -> live[p] + rule.delayMicros(),
-                log != null && isOwnLog(log) && feed.replays().isEmpty()
-                    ? log.starts()
+                feed.replays().isEmpty()
+                    ? History.of(log).ofLog(feed.identity()).starts()
                     : new long[0]),
         before.lookback().after(lookbacks, plan.replayableFrom(), offsets),
         lateEvents);

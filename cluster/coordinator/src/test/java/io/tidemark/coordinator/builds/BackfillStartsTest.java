@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -48,7 +49,7 @@ class BackfillStartsTest {
     RelationId late = upserts("b", "earliest", 40);
 
     assertThat(replace(keyed, false, late).refusal()).contains("\"b\" lacks the early history");
-    assertThat(BackfillStarts.originsOf(catalog.get(late), log)).containsExactly(0);
+    assertThat(History.originsOf(catalog.get(late), log)).containsExactly(0);
   }
 
   @Test
