@@ -153,6 +153,22 @@ class ArchitectureTest {
   }
 
   @Test
+  void decodersKnowNoBroker() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            packages(
+                "connectors.records connectors.decoding connectors.json connectors.avro connectors.protobuf connectors.registry"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "io.tidemark.connectors.kafka..",
+            "org.apache.kafka.clients..",
+            "org.apache.kafka.common.record..")
+        .check(CODE);
+  }
+
+  @Test
   void simulatedModulesReachTheWorldOnlyThroughThePlatform() {
     noClasses()
         .that()

@@ -82,7 +82,7 @@ public final class Slicer {
   private final RecordCursor record = new RecordCursor();
 
   /** The first records of the slice, if the decoder takes them all at once. */
-  private final RecordRun run = new RecordRun();
+  private final RecordRun run = new RecordRun(record);
 
   private boolean runWasCounted;
   private @Nullable BufferSupplier spareBuffers;
@@ -161,7 +161,7 @@ public final class Slicer {
       }
     } else if (count > 0) {
       if (run.size > 0) {
-        positions.addAll(partition, run, record);
+        positions.addAll(partition, run);
         ((RecordDecoder.OfRuns) decoder).addAll(partition, window, run, runWasCounted, sink);
       }
       record.at = firstByte;
@@ -258,7 +258,7 @@ public final class Slicer {
   private void takeRun(Order order, int most) {
     int partition = order.partition().index;
     Verdict verdict = positions.verdictOn(partition, record.offset);
-    run.find(record, verdict == Verdict.REJECTED ? 0 : most, maxBytes);
+    run.find(verdict == Verdict.REJECTED ? 0 : most, maxBytes);
     int plain = ((RecordDecoder.OfRuns) decoder).countPlain(window, run);
     int alike = 0;
     while (alike < plain

@@ -5,7 +5,6 @@ import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.avro.SchemaDoubts;
 import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.JsonDecoder;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.registry.Framed;
 import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.registry.UnreadableRecord;
@@ -38,12 +37,12 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   }
 
   @Override
-  int weigh(RecordCursor record, Framed part) throws UnreadableRecord {
+  int weigh(RawRecord record, Framed part) throws UnreadableRecord {
     return text.weigh(schemas.of(part).root(), record.bytes, part.from, part.end);
   }
 
   @Override
-  public @Nullable String reasonToStop(RecordCursor record) {
+  public @Nullable String reasonToStop(RawRecord record) {
     Framed value = valueOf(record);
     if (value == null) {
       return null;
@@ -67,7 +66,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   }
 
   @Override
-  public boolean hasDoubtedStrings(RecordCursor record) {
+  public boolean hasDoubtedStrings(RawRecord record) {
     Framed value = valueOf(record);
     try {
       return value != null && text.doubtsAbout(schemas.of(value).root()).hasDoubtedStrings();
@@ -76,7 +75,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
     }
   }
 
-  private @Nullable String readReasonToStop(RecordCursor record) throws UnreadableRecord {
+  private @Nullable String readReasonToStop(RawRecord record) throws UnreadableRecord {
     try {
       rewritten.valueStart = text.size();
       rewritten.valueLength = rewriteValue(record);
@@ -103,7 +102,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   }
 
   @Override
-  void writeKey(RecordCursor record, Framed key) throws UnreadableRecord {
+  void writeKey(RawRecord record, Framed key) throws UnreadableRecord {
     Schema schema = schemas.of(key).root();
     if (schema.getType() == Schema.Type.BYTES
         && !(keysHaveLengths && AvroToJson.startsWithLength(record.bytes, key.from, key.end))) {
@@ -118,7 +117,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   }
 
   @Override
-  void writeValue(RecordCursor record, Framed value) throws UnreadableRecord {
+  void writeValue(RawRecord record, Framed value) throws UnreadableRecord {
     Schema schema = schemas.of(value).root();
     text.add(schema, record.bytes, value.from, value.end, null);
     schemas.noteRead(value, schemas.of(value).typeOf(record.bytes, value));

@@ -2,7 +2,6 @@ package io.tidemark.connectors.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.Utf8;
@@ -22,7 +21,7 @@ final class HeadersJson {
   private HeadersJson() {}
 
   /** Throws a {@link SqlException} if the headers are damaged or too large. */
-  static String of(RecordCursor record) {
+  static String of(RawRecord record) {
     Map<String, @Nullable String> headers = new HashMap<>();
     if (record.headerBytes() > MAX_BYTES
         || !record.forEachHeader(

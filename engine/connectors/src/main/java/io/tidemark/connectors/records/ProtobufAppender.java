@@ -3,8 +3,6 @@ package io.tidemark.connectors.records;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
-import io.tidemark.connectors.kafka.batch.RecordRun;
 import io.tidemark.connectors.protobuf.Message;
 import io.tidemark.connectors.protobuf.MessageJudge;
 import io.tidemark.connectors.protobuf.MessageRows;
@@ -56,7 +54,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   }
 
   @Override
-  public boolean isReadyFor(RecordCursor record) {
+  public boolean isReadyFor(RawRecord record) {
     forgetOutdatedType();
     Framed value = isLikeLast(record) ? null : RewritingDecoder.valueOf(record);
     return value == null || schemas.isSettled(value);
@@ -75,7 +73,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   }
 
   @Override
-  public @Nullable String reasonToStop(RecordCursor record) {
+  public @Nullable String reasonToStop(RawRecord record) {
     try {
       return isLikeLast(record) ? null : judge.reasonToStop(messageOf(record));
     } catch (UnreadableRecord _) {
@@ -85,7 +83,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   }
 
   @Override
-  public boolean hasDoubtedStrings(RecordCursor record) {
+  public boolean hasDoubtedStrings(RawRecord record) {
     try {
       return !isLikeLast(record) && judge.hasDoubtedStrings(messageOf(record));
     } catch (UnreadableRecord _) {
@@ -99,7 +97,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   }
 
   @Override
-  public int spelledBytes(RecordCursor record) {
+  public int spelledBytes(RawRecord record) {
     try {
       return rows.weigh(messageOf(record), record.bytes);
     } catch (UnreadableRecord _) {
@@ -108,7 +106,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   }
 
   @Override
-  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+  public void add(int partition, RawRecord record, SourceReader.Sink sink) {
     try {
       Message message = messageOf(record);
       rows.add(message, record.bytes, record.wasCounted);
@@ -125,7 +123,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
   }
 
   @Override
-  public int countPlain(byte[] bytes, RecordRun run) {
+  public int countPlain(byte[] bytes, ValueRun run) {
     forgetOutdatedType();
     ofRun = last;
     notingRun = notingLast;
@@ -133,7 +131,8 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     int most = last != null && last.suitsRuns() ? run.size : 0;
     int count = 0;
     while (count < most
-        && isLikeLast(bytes, run.valueStarts[count], run.valueEnds[count], run.recordEnds[count])) {
+        && beginsLikeLast(bytes, run.valueStarts[count], run.valueEnds[count])
+        && !run.mayHaveHeader(bytes, count, RewritingDecoder.VALUE_HEADER)) {
       count++;
     }
     return count;
@@ -141,7 +140,7 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
 
   @Override
   public void addAll(
-      int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
+      int partition, byte[] bytes, ValueRun run, boolean wereCounted, SourceReader.Sink sink) {
     notingRun.run();
     for (int from = 0; from < run.size; from += MessageRows.RUN_SIZE) {
       Message like = requireNonNull(ofRun);
@@ -173,30 +172,19 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
     rows.flush(receiver);
   }
 
-  private boolean isLikeLast(RecordCursor record) {
-    return isLikeLast(
-        record.bytes, record.valueStart, record.valueStart + record.valueLength, record.at);
+  private boolean isLikeLast(RawRecord record) {
+    return beginsLikeLast(record.bytes, record.valueStart, record.valueStart + record.valueLength)
+        && !record.mayHaveHeader(RewritingDecoder.VALUE_HEADER);
   }
 
-  private boolean isLikeLast(byte[] bytes, int start, int end, int recordEnd) {
+  private boolean beginsLikeLast(byte[] bytes, int start, int end) {
     int length = lastPrefix.length;
     return last != null
         && end - start >= length
-        && Arrays.equals(lastPrefix, 0, length, bytes, start, start + length)
-        && !mayNameSchema(bytes, end, recordEnd);
+        && Arrays.equals(lastPrefix, 0, length, bytes, start, start + length);
   }
 
-  /** Looks among a record's headers for the doubled length and the first letter of that one. */
-  private static boolean mayNameSchema(byte[] bytes, int from, int end) {
-    for (int at = from + 1; at < end; at++) {
-      if (bytes[at] == '_' && bytes[at - 1] == 2 * RewritingDecoder.VALUE_HEADER.remaining()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private Message messageOf(RecordCursor record) throws UnreadableRecord {
+  private Message messageOf(RawRecord record) throws UnreadableRecord {
     if (isLikeLast(record)) {
       return requireNonNull(last)
           .at(record.valueStart + lastPrefix.length, record.valueStart + record.valueLength);

@@ -1,7 +1,6 @@
 package io.tidemark.connectors.records;
 
 import io.tidemark.connectors.decoding.ArrayFields;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.protobuf.Message;
 import io.tidemark.connectors.protobuf.MessageJudge;
 import io.tidemark.connectors.protobuf.ProtoSchema;
@@ -38,7 +37,7 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
   }
 
   @Override
-  void writeKey(RecordCursor record, Framed key) throws UnreadableRecord {
+  void writeKey(RawRecord record, Framed key) throws UnreadableRecord {
     text.addKey(Message.of(schemas.of(key), record.bytes, key, null), record.bytes);
   }
 
@@ -49,7 +48,7 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
   }
 
   @Override
-  public @Nullable String reasonToStop(RecordCursor record) {
+  public @Nullable String reasonToStop(RawRecord record) {
     Message message = messageOf(record);
     String reason = message == null ? null : judge.reasonToStop(message);
     if (message == null
@@ -69,13 +68,13 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
   }
 
   @Override
-  public boolean hasDoubtedStrings(RecordCursor record) {
+  public boolean hasDoubtedStrings(RawRecord record) {
     Message message = messageOf(record);
     return message != null && judge.hasDoubtedStrings(message);
   }
 
   /** Returns null if the record has no value, or is rejected when it is added. */
-  private @Nullable Message messageOf(RecordCursor record) {
+  private @Nullable Message messageOf(RawRecord record) {
     Framed value = valueOf(record);
     try {
       return value == null ? null : Message.of(schemas.of(value), record.bytes, value, messageName);
@@ -85,7 +84,7 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
   }
 
   @Override
-  void writeValue(RecordCursor record, Framed value) throws UnreadableRecord {
+  void writeValue(RawRecord record, Framed value) throws UnreadableRecord {
     Message message = Message.of(schemas.of(value), record.bytes, value, messageName);
     int start = text.size();
     text.addValue(message, record.bytes, record.keyLength >= 0);
@@ -99,7 +98,7 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
   }
 
   @Override
-  int weigh(RecordCursor record, Framed part) throws UnreadableRecord {
+  int weigh(RawRecord record, Framed part) throws UnreadableRecord {
     return text.weigh(Message.of(schemas.of(part), record.bytes, part, null), record.bytes);
   }
 }

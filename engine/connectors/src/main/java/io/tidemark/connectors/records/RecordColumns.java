@@ -8,7 +8,6 @@ import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -123,17 +122,17 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public boolean isReadyFor(RecordCursor record) {
+  public boolean isReadyFor(RawRecord record) {
     return fields.isReadyFor(record);
   }
 
   @Override
-  public int spelledBytes(RecordCursor record) {
+  public int spelledBytes(RawRecord record) {
     return fields.spelledBytes(record);
   }
 
   @Override
-  public void addUnread(int partition, RecordCursor record) {
+  public void addUnread(int partition, RawRecord record) {
     if (upserts) {
       if (keyColumn != null) {
         var _ = keys.add(record.bytes, 0, -1, false);
@@ -152,17 +151,17 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public @Nullable String reasonToStop(RecordCursor record) {
+  public @Nullable String reasonToStop(RawRecord record) {
     return fields.reasonToStop(record);
   }
 
   @Override
-  public boolean mayStopAtChange(RecordCursor record, ArrayFields arrays, boolean hasAddedFields) {
+  public boolean mayStopAtChange(RawRecord record, ArrayFields arrays, boolean hasAddedFields) {
     return fields.mayStopAtChange(record, arrays, hasAddedFields);
   }
 
   @Override
-  public boolean hasDoubtedStrings(RecordCursor record) {
+  public boolean hasDoubtedStrings(RawRecord record) {
     return fields.hasDoubtedStrings(record);
   }
 
@@ -172,7 +171,7 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+  public void add(int partition, RawRecord record, SourceReader.Sink sink) {
     String problem = addKeyAndHeaders(record);
     if (problem != null) {
       settle(partition, record, sink);
@@ -185,7 +184,7 @@ final class RecordColumns implements RecordDecoder {
   }
 
   /** Returns null, or adds nothing and returns why some part of the record cannot be read. */
-  private @Nullable String addKeyAndHeaders(RecordCursor record) {
+  private @Nullable String addKeyAndHeaders(RawRecord record) {
     if (times != null && record.timeMillis > END_OF_9999_MILLIS) {
       return "the record's time of %d ms lies after the year 9999".formatted(record.timeMillis);
     }
@@ -201,7 +200,7 @@ final class RecordColumns implements RecordDecoder {
     return problem;
   }
 
-  private void addPlace(int partition, RecordCursor record) {
+  private void addPlace(int partition, RawRecord record) {
     partitions.add(partition);
     offsets.add(record.offset);
     if (times != null && record.timeMillis >= 0 && record.timeMillis <= END_OF_9999_MILLIS) {
@@ -212,7 +211,7 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
+  public void settle(int partition, RawRecord record, SourceReader.Sink sink) {
     fields.settle(partition, record, new Noting(sink));
   }
 
@@ -230,7 +229,7 @@ final class RecordColumns implements RecordDecoder {
   }
 
   /** Adds a record's key and returns null, or returns why it cannot be read. */
-  static @Nullable String addKey(RecordCursor record, KeyDecoder keys) {
+  static @Nullable String addKey(RawRecord record, KeyDecoder keys) {
     int valueEnd = record.valueStart + record.valueLength;
     boolean bareValue =
         record.valueLength >= 0

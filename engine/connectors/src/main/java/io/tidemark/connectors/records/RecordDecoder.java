@@ -5,8 +5,6 @@ import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.Events;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
-import io.tidemark.connectors.kafka.batch.RecordRun;
 import io.tidemark.types.Batch;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Collects records as rows. A record is added whole or not at all. */
 public interface RecordDecoder {
   /** Returns whether the record can be added now. If not, its partition waits, and asks again. */
-  default boolean isReadyFor(RecordCursor record) {
+  default boolean isReadyFor(RawRecord record) {
     return true;
   }
 
@@ -28,7 +26,7 @@ public interface RecordDecoder {
    * Returns why the source must stop before a record that is ready, or else null. The reason
    * completes "the event at offset 7 …".
    */
-  default @Nullable String reasonToStop(RecordCursor record) {
+  default @Nullable String reasonToStop(RawRecord record) {
     return null;
   }
 
@@ -43,30 +41,30 @@ public interface RecordDecoder {
    * @param arrays those of its schema
    * @param hasAddedFields whether that has fields named as those are that Debezium adds to a row
    */
-  default boolean mayStopAtChange(RecordCursor record, ArrayFields arrays, boolean hasAddedFields) {
+  default boolean mayStopAtChange(RawRecord record, ArrayFields arrays, boolean hasAddedFields) {
     return false;
   }
 
   /** Returns whether a record's schema has strings that a {@link ValueProbe} must look at. */
-  default boolean hasDoubtedStrings(RecordCursor record) {
+  default boolean hasDoubtedStrings(RawRecord record) {
     return false;
   }
 
   /**
    * Returns how many bytes a record that is ready takes once it is spelled out, if that is more.
    */
-  default int spelledBytes(RecordCursor record) {
+  default int spelledBytes(RawRecord record) {
     return 0;
   }
 
   /** Takes note of the key of a record that the caller has rejected. */
-  default void addUnread(int partition, RecordCursor record) {}
+  default void addUnread(int partition, RawRecord record) {}
 
   /** Adds or rejects the record, at the latest in the next {@link #settle}. */
-  void add(int partition, RecordCursor record, SourceReader.Sink sink);
+  void add(int partition, RawRecord record, SourceReader.Sink sink);
 
   /** Finishes with the records that were added, before their batch is given up. */
-  default void settle(int partition, RecordCursor record, SourceReader.Sink sink) {}
+  default void settle(int partition, RawRecord record, SourceReader.Sink sink) {}
 
   /** Lends out the rows, if there are any, and then forgets them. */
   void flush(Consumer<Batch> receiver);
@@ -77,11 +75,11 @@ public interface RecordDecoder {
      * Returns how many of a run's records, from the first, it can take so. None of them waits or
      * stops the source.
      */
-    int countPlain(byte[] bytes, RecordRun run);
+    int countPlain(byte[] bytes, ValueRun run);
 
     /** Adds or rejects the records of the run that was counted last, which has only plain ones. */
     void addAll(
-        int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink);
+        int partition, byte[] bytes, ValueRun run, boolean wereCounted, SourceReader.Sink sink);
   }
 
   /** Makes a row of each record's value. */
@@ -95,13 +93,13 @@ public interface RecordDecoder {
     }
 
     @Override
-    public @Nullable String reasonToStop(RecordCursor record) {
+    public @Nullable String reasonToStop(RawRecord record) {
       return values.reasonToStop(
           record.bytes, record.valueStart, record.valueStart + record.valueLength);
     }
 
     @Override
-    public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+    public void add(int partition, RawRecord record, SourceReader.Sink sink) {
       if (record.valueLength < 0) {
         settle(partition, record, sink);
         sink.rejected(partition, record.offset, "the record has no value", new byte[0]);
@@ -116,13 +114,13 @@ public interface RecordDecoder {
     }
 
     @Override
-    public int countPlain(byte[] bytes, RecordRun run) {
+    public int countPlain(byte[] bytes, ValueRun run) {
       return JsonDecoder.countPlain(bytes, run.valueStarts, run.valueEnds, run.size);
     }
 
     @Override
     public void addAll(
-        int partition, byte[] bytes, RecordRun run, boolean wereCounted, SourceReader.Sink sink) {
+        int partition, byte[] bytes, ValueRun run, boolean wereCounted, SourceReader.Sink sink) {
       for (int from = 0; from < run.size; from += Events.CAPACITY) {
         long firstOffset = run.firstOffset + from;
         waiting.set(
@@ -139,7 +137,7 @@ public interface RecordDecoder {
     }
 
     @Override
-    public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
+    public void settle(int partition, RawRecord record, SourceReader.Sink sink) {
       values.addAll(
           waiting.in(record.bytes),
           (event, reason) ->

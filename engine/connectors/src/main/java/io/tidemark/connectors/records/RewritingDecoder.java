@@ -3,7 +3,6 @@ package io.tidemark.connectors.records;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.connectors.registry.Framed;
 import io.tidemark.connectors.registry.JsonTexts;
 import io.tidemark.connectors.registry.Schemas;
@@ -27,7 +26,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
 
   final Schemas<S> schemas;
   final RecordDecoder json;
-  final RecordCursor rewritten = new RecordCursor();
+  final RawRecord rewritten = new RawRecord();
 
   /** The type of the column that a key of one value feeds. */
   final @Nullable SqlType keyType;
@@ -48,12 +47,12 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
     this.json = json;
   }
 
-  abstract void writeKey(RecordCursor record, Framed key) throws UnreadableRecord;
+  abstract void writeKey(RawRecord record, Framed key) throws UnreadableRecord;
 
-  abstract void writeValue(RecordCursor record, Framed value) throws UnreadableRecord;
+  abstract void writeValue(RawRecord record, Framed value) throws UnreadableRecord;
 
   /** Returns about how many bytes a key or a value has as JSON. */
-  abstract int weigh(RecordCursor record, Framed part) throws UnreadableRecord;
+  abstract int weigh(RawRecord record, Framed part) throws UnreadableRecord;
 
   /** Returns why the value that was written last is rejected although it can be read, or null. */
   @Nullable String ambiguity() {
@@ -66,7 +65,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   @Override
-  public boolean isReadyFor(RecordCursor record) {
+  public boolean isReadyFor(RawRecord record) {
     Framed value = valueOf(record);
     Framed key = keyOf(record);
     return (value == null || schemas.isSettled(value)) && (key == null || schemas.isSettled(key));
@@ -78,11 +77,11 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   @Override
-  public int spelledBytes(RecordCursor record) {
+  public int spelledBytes(RawRecord record) {
     return measure(record, valueOf(record)) + measure(record, keyOf(record));
   }
 
-  private int measure(RecordCursor record, @Nullable Framed part) {
+  private int measure(RawRecord record, @Nullable Framed part) {
     try {
       return part == null ? 0 : weigh(record, part);
     } catch (UnreadableRecord e) {
@@ -91,7 +90,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   @Override
-  public void addUnread(int partition, RecordCursor record) {
+  public void addUnread(int partition, RawRecord record) {
     rewritten.keyLength = -1;
     rewritten.valueLength = -1;
     try {
@@ -109,7 +108,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
     json.addUnread(partition, standIn(record));
   }
 
-  final RecordCursor standIn(RecordCursor record) {
+  final RawRecord standIn(RawRecord record) {
     rewritten.bytes = text.bytes();
     rewritten.original = record;
     rewritten.offset = record.offset;
@@ -120,7 +119,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   @Override
-  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+  public void add(int partition, RawRecord record, SourceReader.Sink sink) {
     boolean isInKey = true;
     try {
       rewritten.keyStart = text.size();
@@ -149,14 +148,14 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   private void reject(
-      int partition, RecordCursor record, String reason, byte[] payload, SourceReader.Sink sink) {
+      int partition, RawRecord record, String reason, byte[] payload, SourceReader.Sink sink) {
     settle(partition, record, sink);
     sink.rejected(partition, record.offset, reason, payload);
     addUnread(partition, record);
   }
 
   @Override
-  public void settle(int partition, RecordCursor record, SourceReader.Sink sink) {
+  public void settle(int partition, RawRecord record, SourceReader.Sink sink) {
     json.settle(partition, rewritten, sink);
     text.clear();
   }
@@ -167,7 +166,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
     json.flush(receiver);
   }
 
-  static @Nullable Framed valueOf(RecordCursor record) {
+  static @Nullable Framed valueOf(RawRecord record) {
     return record.valueLength < 0
         ? null
         : Framed.of(
@@ -182,7 +181,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
    * Returns the key if it has the source's format. One that names no schema is text, unless it may
    * be any bytes.
    */
-  private @Nullable Framed keyOf(RecordCursor record) {
+  private @Nullable Framed keyOf(RawRecord record) {
     if (!framedKeys || record.keyLength < 0) {
       return null;
     }
@@ -197,7 +196,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   /** Returns the new length, which is negative if the record has no key, or a null. */
-  private int rewriteKey(RecordCursor record) throws UnreadableRecord {
+  private int rewriteKey(RawRecord record) throws UnreadableRecord {
     Framed key = keyOf(record);
     if (key == null) {
       text.addAsItIs(record.bytes, record.keyStart, Math.max(0, record.keyLength));
@@ -209,7 +208,7 @@ public abstract class RewritingDecoder<S> implements RecordDecoder {
   }
 
   /** Returns the new length, which stays negative if the record has no value. */
-  final int rewriteValue(RecordCursor record) throws UnreadableRecord {
+  final int rewriteValue(RawRecord record) throws UnreadableRecord {
     Framed value = valueOf(record);
     if (value == null) {
       return record.valueLength;

@@ -3,8 +3,6 @@ package io.tidemark.connectors.records;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
-import io.tidemark.connectors.kafka.batch.RecordRun;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.types.Batch;
 import java.util.Arrays;
@@ -43,14 +41,14 @@ public final class RowPositions implements SourceReader.Sink {
     offsets[size++] = offset;
   }
 
-  public void addAll(int partition, RecordRun run, RecordCursor record) {
+  public void addAll(int partition, ValueRun run) {
     reserve(run.size);
     Arrays.fill(partitions, size, size + run.size, partition);
     for (int i = 0; i < run.size; i++) {
       offsets[size + i] = run.firstOffset + i;
     }
     for (int i = 0; keepsTimes && i < run.size; i++) {
-      recordMillis[size + i] = run.timeMillis(record, i);
+      recordMillis[size + i] = run.timeMillis(i);
     }
     size += run.size;
   }

@@ -1,8 +1,6 @@
 package io.tidemark.connectors.records;
 
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
-import io.tidemark.connectors.kafka.batch.RecordRun;
 import io.tidemark.types.Batch;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +20,19 @@ public final class TrialDecoder implements SourceReader.Sink {
     this.decoders = decoders;
   }
 
-  public boolean isReadyFor(RecordCursor record) {
+  public boolean isReadyFor(RawRecord record) {
     return decoder().isReadyFor(record);
   }
 
   /** Returns what becomes of a record that is ready, or null if it can be read. */
-  public @Nullable Rejection rejectionOf(int partition, RecordCursor record) {
+  public @Nullable Rejection rejectionOf(int partition, RawRecord record) {
     decoder().add(partition, record, this);
     decoder().settle(partition, record, this);
     return finish();
   }
 
   /** Returns how many of a run's records, from the first, are plain and can be read. */
-  public int countReadable(int partition, byte[] bytes, RecordRun run) {
+  public int countReadable(int partition, byte[] bytes, ValueRun run) {
     RecordDecoder.OfRuns ofRuns = (RecordDecoder.OfRuns) decoder();
     run.size = ofRuns.countPlain(bytes, run);
     ofRuns.addAll(partition, bytes, run, false, this);

@@ -10,7 +10,6 @@ import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.UnreadableEvent;
 import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.ChangePosition;
 import io.tidemark.plan.source.IdType;
@@ -76,7 +75,7 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   @Override
-  public @Nullable String reasonToStop(RecordCursor record) {
+  public @Nullable String reasonToStop(RawRecord record) {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength < 0) {
       return null;
@@ -97,18 +96,18 @@ final class UpsertDecoder implements RecordDecoder {
     return reason != null ? reason : values.reasonToStop(record.bytes, record.valueStart, end);
   }
 
-  private static boolean mayBeFlattened(RecordCursor record) {
+  private static boolean mayBeFlattened(RawRecord record) {
     return hasChangeHeader(record) || record.valueHas('_', '_');
   }
 
-  private static boolean hasChangeHeader(RecordCursor record) {
-    RecordCursor inLog = record.inLog();
+  private static boolean hasChangeHeader(RawRecord record) {
+    RawRecord inLog = record.inLog();
     return inLog.header(CONNECTOR_HEADER) != null
         || inLog.header(OPERATION_HEADER) != null
         || changesKey(record);
   }
 
-  private @Nullable String whyNullIsRejected(RecordCursor record) {
+  private @Nullable String whyNullIsRejected(RawRecord record) {
     if (!rejectsNulls || record.wasCounted || !mayBeFlattened(record)) {
       return null;
     }
@@ -122,27 +121,27 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   @Override
-  public boolean mayStopAtChange(RecordCursor record, ArrayFields arrays, boolean hasAddedFields) {
+  public boolean mayStopAtChange(RawRecord record, ArrayFields arrays, boolean hasAddedFields) {
     return changes == null
         ? (hasAddedFields || hasChangeHeader(record)) && flattened.mayStop(arrays)
         : changes.mayStopAtNull(arrays);
   }
 
-  private static ChangeEvents.Context contextOf(RecordCursor record) {
+  private static ChangeEvents.Context contextOf(RawRecord record) {
     return new ChangeEvents.Context(record.arrays, changesKey(record));
   }
 
-  static FlattenedEvents.ChangeHeaders headersOf(RecordCursor record) {
+  static FlattenedEvents.ChangeHeaders headersOf(RawRecord record) {
     return new FlattenedEvents.ChangeHeaders(
         record.inLog().header(OPERATION_HEADER), record.inLog().header(CONNECTOR_HEADER));
   }
 
-  private static boolean changesKey(RecordCursor record) {
+  private static boolean changesKey(RawRecord record) {
     return record.inLog().header(OLD_KEY_HEADER) != null;
   }
 
   @Override
-  public void add(int partition, RecordCursor record, SourceReader.Sink sink) {
+  public void add(int partition, RawRecord record, SourceReader.Sink sink) {
     String reason = add(partition, record);
     if (reason != null) {
       sink.rejected(partition, record.offset, reason, record.copyOfValue());
@@ -151,13 +150,13 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   @Override
-  public void addUnread(int partition, RecordCursor record) {
+  public void addUnread(int partition, RawRecord record) {
     values.beginUpsert();
     addKeyAlone(partition, record);
   }
 
   /** The key's row is outdated by the record, so the key is told of it. */
-  private void addKeyAlone(int partition, RecordCursor record) {
+  private void addKeyAlone(int partition, RawRecord record) {
     int row = positions[Upserts.OFFSET].size;
     if (!isKey(RecordColumns.addKey(record, keys), row) && !isKey(addKeyOfValue(record), row)) {
       return;
@@ -183,7 +182,7 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   /** Adds the key that a record's value names, or returns why it cannot. */
-  private @Nullable String addKeyOfValue(RecordCursor record) {
+  private @Nullable String addKeyOfValue(RawRecord record) {
     if (record.valueLength < 0) {
       return "the record is empty";
     } else if (changes == null) {
@@ -198,7 +197,7 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   /** Adds the record and returns null, or returns why it cannot be read. */
-  @Nullable String add(int partition, RecordCursor record) {
+  @Nullable String add(int partition, RawRecord record) {
     int row = positions[Upserts.OFFSET].size;
     values.beginUpsert();
     try {
@@ -230,7 +229,7 @@ final class UpsertDecoder implements RecordDecoder {
     }
   }
 
-  private void addPosition(int partition, RecordCursor record, boolean deletes, boolean unread) {
+  private void addPosition(int partition, RawRecord record, boolean deletes, boolean unread) {
     addNumber(Upserts.PARTITION, partition);
     addNumber(Upserts.TIME_MILLIS, record.timeMillis);
     addNumber(Upserts.OFFSET, record.offset);
@@ -255,7 +254,7 @@ final class UpsertDecoder implements RecordDecoder {
     ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes(idTypeOf(record)));
   }
 
-  private IdType idTypeOf(RecordCursor record) {
+  private IdType idTypeOf(RawRecord record) {
     if (changes == null && record.valueHas('"', '_')) {
       return keys.idTypeInEvent(record.bytes, record.valueStart, record.valueLength);
     }
@@ -264,7 +263,7 @@ final class UpsertDecoder implements RecordDecoder {
         : keys.idType();
   }
 
-  private OtherFields otherFields(RecordCursor record) {
+  private OtherFields otherFields(RawRecord record) {
     OtherFields fields = values.otherFields();
     return changes == null
         ? fields.ofChange(() ->
@@ -277,7 +276,7 @@ final class UpsertDecoder implements RecordDecoder {
         : fields.ofChange(() -> changes.unsentValues(contextOf(record)));
   }
 
-  private @Nullable ChangePosition positionOf(RecordCursor record, boolean unread) {
+  private @Nullable ChangePosition positionOf(RawRecord record, boolean unread) {
     if (changes == null) {
       return flattenedPositionOf(record);
     } else if (record.valueLength < 0) {
@@ -295,7 +294,7 @@ final class UpsertDecoder implements RecordDecoder {
     return changes.position();
   }
 
-  private static @Nullable ChangePosition flattenedPositionOf(RecordCursor record) {
+  private static @Nullable ChangePosition flattenedPositionOf(RawRecord record) {
     FlattenedPosition flattened = new FlattenedPosition();
     var _ = record.inLog().forEachHeader(flattened::addHeader);
     if (record.valueLength >= 0 && (flattened.hasFields() || record.valueHas('_', '_'))) {
@@ -309,7 +308,7 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   /** Adds the new row, or else adds NULLs and returns true for a delete. */
-  private boolean addValue(RecordCursor record, int row) throws UnreadableEvent {
+  private boolean addValue(RawRecord record, int row) throws UnreadableEvent {
     int end = record.valueStart + record.valueLength;
     if (record.valueLength >= 0 && changes == null) {
       check(whyNullIsRejected(record));

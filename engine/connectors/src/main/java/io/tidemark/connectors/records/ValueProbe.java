@@ -7,8 +7,7 @@ import io.tidemark.connectors.json.FlattenedEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.StringSigns;
 import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
-import io.tidemark.connectors.kafka.batch.RecordRun;
+import io.tidemark.connectors.kafka.batch.ValueRun;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;
@@ -93,7 +92,7 @@ public final class ValueProbe {
   }
 
   /** Returns whether a run of plain records surely has no such string. Its bytes begin at from. */
-  public boolean clears(int partition, byte[] bytes, int from, RecordRun run, boolean wasCounted) {
+  public boolean clears(int partition, byte[] bytes, int from, ValueRun run, boolean wasCounted) {
     if (!risks.isJson || run.size == 0 || !risks.concern(wasCounted)) {
       return true;
     }
@@ -106,13 +105,13 @@ public final class ValueProbe {
   }
 
   /** The quickest test takes many records at once, and their frames can pass it by chance. */
-  private static boolean mayHoldJson(byte[] bytes, int from, RecordRun run) {
+  private static boolean mayHoldJson(byte[] bytes, int from, ValueRun run) {
     for (int first = 0; first < run.size; first += RECORDS_AT_ONCE) {
       int end = Math.min(run.size, first + RECORDS_AT_ONCE);
-      int start = first == 0 ? from : run.recordEnds[first - 1];
-      if (StringSigns.needCloserLook(bytes, start, run.recordEnds[end - 1])) {
+      int start = first == 0 ? from : run.endOfHeaders(first - 1);
+      if (StringSigns.needCloserLook(bytes, start, run.endOfHeaders(end - 1))) {
         for (int i = first; i < end; i++) {
-          if (mayHoldJson(bytes, run.valueStarts[i], run.valueEnds[i], run.recordEnds[i])) {
+          if (mayHoldJson(bytes, run.valueStarts[i], run.valueEnds[i], run.endOfHeaders(i))) {
             return true;
           }
         }
@@ -129,7 +128,7 @@ public final class ValueProbe {
   }
 
   /** Returns whether a record, for which its own decoder is ready, has to be probed. */
-  public boolean suspects(RecordCursor record, RecordDecoder own, boolean wasCounted) {
+  public boolean suspects(RawRecord record, RecordDecoder own, boolean wasCounted) {
     if (!risks.concern(wasCounted) || (record.valueLength < 0 && !risks.keys && !risks.decimals)) {
       return false;
     } else if (risks.keys || !risks.isJson) {
@@ -144,15 +143,15 @@ public final class ValueProbe {
     }
     return risks.hasPrimaryKey
         ? StringSigns.mayHoldJson(record.bytes, record.valueStart, end, true)
-        : mayHoldJson(record.bytes, record.valueStart, end, record.at);
+        : mayHoldJson(record.bytes, record.valueStart, end, record.endOfHeaders());
   }
 
-  public boolean isReadyFor(RecordCursor record) {
+  public boolean isReadyFor(RawRecord record) {
     return trial.isReadyFor(record);
   }
 
   /** Returns why the source must stop before a record that it suspects, or else null. */
-  public @Nullable String reasonToStop(int partition, RecordCursor record, boolean wasCounted) {
+  public @Nullable String reasonToStop(int partition, RawRecord record, boolean wasCounted) {
     begin(wasCounted, mayBeCaptured(record));
     var _ = trial.rejectionOf(partition, record);
     return found.reasonToStop();
@@ -166,7 +165,7 @@ public final class ValueProbe {
    * Returns whether a record may be a table's row without a schema. Only there can "12" be a
    * document. Among other events it is an ordinary string.
    */
-  private boolean mayBeCaptured(RecordCursor record) {
+  private boolean mayBeCaptured(RawRecord record) {
     return risks.isJson
         && !isWrapped(record)
         && (risks.hasPrimaryKey
@@ -177,7 +176,7 @@ public final class ValueProbe {
                 UpsertDecoder.headersOf(record)));
   }
 
-  private static boolean isWrapped(RecordCursor record) {
+  private static boolean isWrapped(RawRecord record) {
     return record.valueLength >= 0
         && JsonDecoder.mayBeWrapped(
             record.bytes, record.valueStart, record.valueStart + record.valueLength);

@@ -448,7 +448,7 @@ class ProtobufDecoderTest {
             results.add(REJECTED + reason);
           }
         };
-    RecordRun run = new RecordRun();
+    RecordRun run = new RecordRun(record);
     run.size = 1;
     run.valueStarts[0] = record.valueStart;
     run.valueEnds[0] = record.valueStart + record.valueLength;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.connectors.kafka.batch.RecordCursor;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;
@@ -40,8 +39,8 @@ class UpsertDecoderTest {
     return problem == null ? rows.getFirst() : problem;
   }
 
-  private static RecordCursor record(String key, String value) {
-    RecordCursor record = new RecordCursor();
+  private static RawRecord record(String key, String value) {
+    RawRecord record = new RawRecord();
     byte[] both =
         (Objects.toString(key, "") + Objects.toString(value, "")).getBytes(StandardCharsets.UTF_8);
     record.bytes = both;

@@ -1,11 +1,8 @@
 package io.tidemark.connectors.kafka.batch;
 
-import io.tidemark.connectors.decoding.ArrayFields;
-import io.tidemark.connectors.decoding.BytePairs;
-import io.tidemark.types.codec.Hashing;
+import io.tidemark.connectors.records.RawRecord;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -13,34 +10,9 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Walks, in place, the records in a piece of a decompressed batch. */
-public final class RecordCursor {
+public final class RecordCursor extends RawRecord {
   /** The size of a record without key and value. */
   private static final int LEAST_BYTES = 7;
-
-  public byte[] bytes = new byte[0];
-  public long offset;
-  public long timeMillis;
-  public int keyStart;
-
-  /** Negative if the record has no key. */
-  public int keyLength;
-
-  public int valueStart;
-
-  /** Negative if the record has no value. */
-  public int valueLength;
-
-  /** Whether the source is known to have accepted the record before. */
-  public boolean wasCounted;
-
-  /** See {@link io.tidemark.plan.catalog.Upserts#WHOLE_SINCE_MILLIS}. */
-  public long wholeSinceMillis = Long.MIN_VALUE;
-
-  /** The record in the log, if this is a rewritten copy of it. */
-  public @Nullable RecordCursor original;
-
-  /** The arrays in that record's schema. */
-  public @Nullable ArrayFields arrays;
 
   /** Where the next record begins. */
   public int at;
@@ -96,21 +68,22 @@ public final class RecordCursor {
     return true;
   }
 
-  /** Returns whether the value has these two bytes in a row. */
-  public boolean valueHas(int first, int second) {
-    return BytePairs.occurs(bytes, valueStart, valueStart + valueLength, first, second);
-  }
-
   /** The headers lie between the record's value and the next record, after their number. */
+  @Override
   public int headerBytes() {
     return at - valueStart - Math.max(0, valueLength);
+  }
+
+  @Override
+  public int endOfHeaders() {
+    return at;
   }
 
   boolean hasHeaders() {
     return headerBytes() > 1;
   }
 
-  /** Returns the value of the last header of a name, or null if there is none. */
+  @Override
   public @Nullable ByteBuffer header(ByteBuffer name) {
     if (!hasHeaders()) {
       return null;
@@ -121,7 +94,22 @@ public final class RecordCursor {
     return isWhole ? last[0] : ByteBuffer.allocate(0);
   }
 
-  /** Visits the headers' names and values, and returns false if they are damaged. */
+  @Override
+  public boolean mayHaveHeader(ByteBuffer name) {
+    return mayHaveHeader(bytes, valueStart + Math.max(0, valueLength), at, name);
+  }
+
+  /** Looks among a record's headers for the doubled length and the first letter of a short name. */
+  static boolean mayHaveHeader(byte[] bytes, int from, int end, ByteBuffer name) {
+    for (int at = from + 1; at < end; at++) {
+      if (bytes[at - 1] == 2 * name.remaining() && bytes[at] == name.get(name.position())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
   public boolean forEachHeader(BiConsumer<ByteBuffer, @Nullable ByteBuffer> visitor) {
     if (!hasHeaders()) {
       return true;
@@ -150,22 +138,6 @@ public final class RecordCursor {
     ByteBuffer part = in.slice(in.position(), length);
     in.position(in.position() + length);
     return part;
-  }
-
-  /** Returns the record as it is in the log, which alone has headers. */
-  public RecordCursor inLog() {
-    return original == null ? this : original;
-  }
-
-  /** Returns a hash of the key's bytes as they are in the log. */
-  public int keyHash() {
-    return original != null
-        ? original.keyHash()
-        : (int) Hashing.hash(bytes, keyStart, Math.max(0, keyLength));
-  }
-
-  public byte[] copyOfValue() {
-    return Arrays.copyOfRange(bytes, valueStart, valueStart + Math.max(0, valueLength));
   }
 
   /** Returns the time of a record that has stored this distance from its batch's first. */

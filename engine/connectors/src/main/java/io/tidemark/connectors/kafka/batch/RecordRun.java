@@ -1,7 +1,9 @@
 package io.tidemark.connectors.kafka.batch;
 
+import io.tidemark.connectors.records.ValueRun;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -9,35 +11,34 @@ import java.util.Arrays;
  * Sound records that have values and consecutive offsets, found in one pass. Most slices are one
  * such run. Whatever ends it is left to the {@link RecordCursor}, which alone finds fault.
  */
-public final class RecordRun {
+public final class RecordRun extends ValueRun {
   /** In each byte, the bit which says that a varint goes on. */
   private static final long MORE_BITS = 0x8080808080808080L;
 
   private static final long NO_KEY = 1;
-  private static final int FIRST_CAPACITY = 16;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  public int size;
-  public long firstOffset;
-  public int[] valueStarts = new int[FIRST_CAPACITY];
-  public int[] valueEnds = new int[FIRST_CAPACITY];
+  private final RecordCursor record;
+
   public int[] recordEnds = new int[FIRST_CAPACITY];
 
   /** Each record's time as it is stored, and the bytes after that. Few are ever asked for. */
   private long[] timeWords = new long[FIRST_CAPACITY];
 
+  public RecordRun(RecordCursor record) {
+    this.record = record;
+  }
+
   /**
-   * Becomes up to so many of the records that follow a cursor, without moving that.
-   *
-   * @param record has just {@linkplain RecordCursor#peek peeked} at the first
+   * Becomes up to so many of the records that follow its cursor, without moving that. The cursor
+   * has just {@linkplain RecordCursor#peek peeked} at the first.
    */
-  public void find(RecordCursor record, int most, int enoughBytes) {
+  public void find(int most, int enoughBytes) {
     firstOffset = record.offset;
     size = 0;
-    while (size < most
-        && findMore(record, Math.min(most, recordEnds.length)) == recordEnds.length) {
+    while (size < most && findMore(Math.min(most, recordEnds.length)) == recordEnds.length) {
       valueStarts = Arrays.copyOf(valueStarts, 2 * size);
       valueEnds = Arrays.copyOf(valueEnds, 2 * size);
       recordEnds = Arrays.copyOf(recordEnds, 2 * size);
@@ -48,7 +49,18 @@ public final class RecordRun {
     }
   }
 
-  public long timeMillis(RecordCursor record, int index) {
+  @Override
+  public int endOfHeaders(int index) {
+    return recordEnds[index];
+  }
+
+  @Override
+  public boolean mayHaveHeader(byte[] bytes, int index, ByteBuffer name) {
+    return RecordCursor.mayHaveHeader(bytes, valueEnds[index], recordEnds[index], name);
+  }
+
+  @Override
+  public long timeMillis(int index) {
     long word = timeWords[index];
     return record.timeAfter(RecordCursor.signed(numberIn(word, through(~word & MORE_BITS))));
   }
@@ -64,7 +76,7 @@ public final class RecordRun {
   }
 
   /** Numbers stay in their stored form, twice their value, so a negative one is odd. */
-  private int findMore(RecordCursor record, int most) {
+  private int findMore(int most) {
     byte[] bytes = record.bytes;
     int end = record.end;
     int at = size == 0 ? record.at : recordEnds[size - 1];

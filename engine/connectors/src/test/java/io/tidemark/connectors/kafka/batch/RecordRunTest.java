@@ -18,8 +18,8 @@ class RecordRunTest {
   private static final int RECORDS = 300;
 
   private final Random random = new Random(1);
-  private final RecordRun run = new RecordRun();
   private final RecordCursor record = new RecordCursor();
+  private final RecordRun run = new RecordRun(record);
 
   @Test
   void anOrdinaryBatchIsOneRun() throws UnreadableLog {
@@ -27,7 +27,7 @@ class RecordRunTest {
     byte[] bytes = recordsOf(batch);
     record.begin(batch, bytes, bytes.length);
     var _ = record.peek();
-    run.find(record, RECORDS, Integer.MAX_VALUE);
+    run.find(RECORDS, Integer.MAX_VALUE);
     assertThat(run.size).isEqualTo(RECORDS);
   }
 
@@ -45,7 +45,7 @@ class RecordRunTest {
       var _ = record.peek();
       int most = random.nextInt(RECORDS);
       int enoughBytes = random.nextInt(1, 40_000);
-      run.find(record, most, enoughBytes);
+      run.find(most, enoughBytes);
       assertThat(run.size).isLessThanOrEqualTo(most);
       for (int i = 0; i < run.size; i++, compared++) {
         assertThat(record.at).isLessThan(enoughBytes);
@@ -53,7 +53,7 @@ class RecordRunTest {
         assertThat(
                 new long[] {
                   run.firstOffset + i,
-                  run.timeMillis(record, i),
+                  run.timeMillis(i),
                   run.valueStarts[i],
                   run.valueEnds[i] - run.valueStarts[i],
                   run.recordEnds[i]
