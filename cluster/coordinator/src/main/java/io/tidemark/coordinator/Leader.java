@@ -22,7 +22,6 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.sinks.SinkChecks;
 import io.tidemark.coordinator.sinks.SinkSupervisor;
-import io.tidemark.coordinator.sources.GapReviews;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.sources.Resumptions;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -31,6 +30,7 @@ import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.Migration;
 import io.tidemark.coordinator.state.Proposer;
 import io.tidemark.coordinator.state.ReadableEpochs;
+import io.tidemark.coordinator.topic.GapReviews;
 import io.tidemark.protocol.ClusterReport.Decision;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.LastDay;
@@ -283,7 +283,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
       supervise();
       expirePins();
       writeTimers.lapsed(state, gateways).forEach(this::append);
-      watch.noteSettings();
+      watch.look();
       resumptions.step();
       if (gapReviews.step()) {
         stir();

@@ -60,7 +60,7 @@ final class SchemaReviews {
 
   private UnfilledReads unfilledIn(Relation.Source source) {
     SourceProgress read = proposer.history().latest().sources().get(source.id());
-    return read == null || read.unfilled() == null ? UnfilledReads.NONE : read.unfilled();
+    return read == null ? UnfilledReads.NONE : read.connector().unfilledReads();
   }
 
   private Set<UnfilledColumn> questionsAbout(Relation.Source source) {

@@ -58,6 +58,6 @@ record SourceReporter(ClusterState state, SourceWatch watch, WorkerHeartbeats wo
                 .flatMap(id -> catalog.find(id).stream())
                 .map(Relation::name)
                 .collect(Collectors.joining(", "))
-        : watch.gaps(source.id()).whyHeld(source);
+        : watch.keeper(source.id()).whyHeld(source);
   }
 }

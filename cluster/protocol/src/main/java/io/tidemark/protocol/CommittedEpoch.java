@@ -113,7 +113,7 @@ public record CommittedEpoch(
 
   private Stream<RelationStatus> uncomparedSources(Catalog catalog) {
     return sources.entrySet().stream()
-        .filter(source -> source.getValue().hasTrustedGap())
+        .filter(source -> source.getValue().connector().withholdsRows())
         .flatMap(source -> catalog.find(source.getKey()).stream())
         .map(source -> new RelationStatus.Uncompared(source.id(), source.name()));
   }

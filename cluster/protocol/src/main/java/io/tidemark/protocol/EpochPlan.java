@@ -3,8 +3,7 @@ package io.tidemark.protocol;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.Watermark;
-import io.tidemark.plan.source.LogHoles;
-import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.progress.ReaderOrders;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
@@ -139,13 +138,12 @@ public record EpochPlan(
    * @param readers for each partition, the position of its reader among the members, or {@link
    *     #NOBODY}
    * @param starts for each partition, the offset to go on from unless the reader is further
-   * @param marks those of the starts; partitions past its end have none
    * @param ends the offsets not to pass, or null; partitions past its end stand still
    * @param reading false while the source is paused, has failed, or has no view
    * @param reservedEvents how many events a lane may still read once heavier sources have used up
    *     its budget or its room
    * @param isCritical whether a critical view waits for its events
-   * @param holes those that are known, or null if the reader need not look for any
+   * @param orders what its connector tells its readers
    * @param listsStoredRejections whether the shards are to report its rejected events
    * @param distinctReplays those of the new views that read this source
    */
@@ -154,14 +152,12 @@ public record EpochPlan(
       String identity,
       int[] readers,
       long[] starts,
-      int[] marks,
       long @Nullable [] ends,
       boolean reading,
       int reservedEvents,
       Pace pace,
       boolean isCritical,
-      NeededRecords deletes,
-      @Nullable LogHoles holes,
+      ReaderOrders orders,
       boolean listsStoredRejections,
       List<Replay> distinctReplays) {
     /** The reader of a partition that rests on its way from one member to another. */
@@ -174,14 +170,12 @@ public record EpochPlan(
           identity,
           readers,
           starts,
-          marks,
           offsets,
           reading,
           reservedEvents,
           how,
           critical,
-          deletes,
-          holes,
+          orders,
           listsStoredRejections,
           distinctReplays);
     }

@@ -1,10 +1,8 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.source.GapReport;
-import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewCost;
 import io.tidemark.types.RelationId;
@@ -57,15 +55,13 @@ public record EpochResult(
    *
    * @param view the new view that it reads for, or null for the live reader
    * @param offsets the next offset of each of its partitions, or none of a source that is not read
-   * @param marks those of the offsets
    * @param failure why it has stopped for good
    * @param obstacle why one of its partitions waits for now
    * @param cutOff whether that is because this worker cannot fetch it, which another may
    * @param rejected what the live reader has rejected in the epoch
    * @param owed how the epoch has changed the audit of a replay
    * @param unmet how it has changed the cut of a replay
-   * @param holes those that the reader knows of
-   * @param unfilled the columns that its events of this epoch had no field for
+   * @param report what the reader tells its connector
    * @param watermark null if the source has none
    * @param others the further views of which all this holds, so that it is sent once
    */
@@ -73,23 +69,20 @@ public record EpochResult(
       RelationId source,
       @Nullable RelationId view,
       SortedMap<Integer, Long> offsets,
-      SortedMap<Integer, Integer> marks,
       @Nullable SourceFailure failure,
       @Nullable String obstacle,
       boolean cutOff,
       RejectedOffsets rejected,
       RejectedOffsets.Tally owed,
       RejectedOffsets.Tally unmet,
-      LogHoles holes,
-      GapReport gaps,
-      List<UnfilledColumn> unfilled,
+      ReaderReport report,
       WatermarkProgress.@Nullable Report watermark,
       List<RelationId> others) {
     /** Returns the same for other views. */
     public Reading of(@Nullable RelationId first, List<RelationId> rest) {
       return new Reading(
-          source, first, offsets, marks, failure, obstacle, cutOff, rejected, owed, unmet, holes,
-          gaps, unfilled, watermark, rest);
+          source, first, offsets, failure, obstacle, cutOff, rejected, owed, unmet, report,
+          watermark, rest);
     }
   }
 }

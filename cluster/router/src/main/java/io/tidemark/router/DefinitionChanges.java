@@ -227,7 +227,7 @@ final class DefinitionChanges {
             .committed().errors().stream().filter(error -> !error.blocks()).toList();
     var sources = ((EpochSnapshot) snapshot).committed().sources();
     Predicate<RelationId> hasDropped =
-        id -> sources.containsKey(id) && sources.get(id).hasDroppedLargeValues();
+        id -> sources.containsKey(id) && sources.get(id).connector().hasDroppedLargeValues();
     Statement.Ddl named = RecountedColumns.namedIn(ddl, hasDropped);
     RecountedColumns.requireNoClosedRows(named, catalog, hasDropped);
     Statement.Ddl planned =

@@ -96,7 +96,7 @@ final class OffsetWait {
               .formatted(source, SourceFailure.fromStored(stopped).message()));
     }
     SourceProgress now = requireNonNull(epoch.sources().get(read.id()));
-    TailDoubt doubt = now.tailDoubts().get(partition);
+    TailDoubt doubt = now.connector().doubtAbout(partition);
     if (doubt == TailDoubt.TRUNCATED) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

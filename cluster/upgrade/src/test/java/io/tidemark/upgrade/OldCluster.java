@@ -10,6 +10,7 @@ import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.Transactions;
+import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.ViewError;
@@ -176,22 +177,14 @@ final class OldCluster {
             "log",
             new long[partitions],
             offsets,
-            new int[0],
             0,
             0,
             release == 1 ? 0 : 1000,
-            isCompacted ? 1 : 0,
-            new TreeMap<>(),
             0,
             rejected,
             null,
             null,
-            null,
-            new TreeMap<>(),
-            false,
-            null,
-            false,
-            null));
+            new TopicState(new int[0], isCompacted ? 1 : 0)));
   }
 
   /** Counts a rejected event, as 0.2.0 and 0.3.0 did. */

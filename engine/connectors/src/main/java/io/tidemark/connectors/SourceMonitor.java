@@ -1,10 +1,6 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.source.LeaderProof;
-import io.tidemark.plan.source.TailDoubt;
 import java.time.Duration;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,28 +34,9 @@ public interface SourceMonitor extends AutoCloseable {
         : null;
   }
 
-  /**
-   * Returns the partitions that may have lost records before these places. The answer is at least
-   * as recent as the last {@link #sighting}. It has those checked that are not yet.
-   */
-  default SortedMap<Integer, TailDoubt> doubtsAbout(Places read) {
-    return new TreeMap<>();
-  }
-
-  /** Returns the marks to commit for these places, with what later readers must know of the log. */
-  default int[] marksAt(Places read) {
-    return read.marks();
-  }
-
-  /**
-   * Returns the proofs to commit for these places, by partition.
-   *
-   * @param before the last ones, or null if they are of a release that kept none. The leaders of
-   *     the first look are then taken as they are.
-   */
-  default @Nullable SortedMap<Integer, LeaderProof> leaderProofs(
-      Places read, @Nullable SortedMap<Integer, LeaderProof> before) {
-    return before;
+  /** Returns a new keeper of the stream's progress, which may ask this monitor. */
+  default ProgressKeeper keeper() {
+    return ProgressKeeper.NONE;
   }
 
   @Override
@@ -131,7 +108,10 @@ public interface SourceMonitor extends AutoCloseable {
     }
   }
 
-  /** An offset in each partition, with its {@linkplain SourceReader#mark mark}. */
+  /**
+   * An offset in each partition, with its {@linkplain io.tidemark.connectors.topic.TopicReader#mark
+   * mark}.
+   */
   record Places(long[] offsets, int[] marks) {}
 
   /**

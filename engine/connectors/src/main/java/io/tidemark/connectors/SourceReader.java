@@ -1,14 +1,9 @@
 package io.tidemark.connectors;
 
 import io.tidemark.plan.source.EventOffset;
-import io.tidemark.plan.source.GapReport;
-import io.tidemark.plan.source.LogHoles;
-import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.types.Batch;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +19,6 @@ public interface SourceReader extends AutoCloseable {
   /** Stands for a count or a time that has yet to be found out. */
   long UNKNOWN = Long.MIN_VALUE;
 
-  int NO_MARK = -1;
-
   /**
    * Starts to read a partition at an offset, or goes back to one.
    *
@@ -36,55 +29,10 @@ public interface SourceReader extends AutoCloseable {
   void unassign(int partition);
 
   /**
-   * Returns what tells, later and to any reader, whether the log before the partition's position is
-   * still the one that was read. It is {@link #NO_MARK} if the log has no such thing.
-   */
-  default int mark(int partition) {
-    return NO_MARK;
-  }
-
-  /**
-   * Right after a seek, gives the mark that belongs to the offset. If it does not fit, reading
-   * fails.
-   */
-  default void expect(int partition, int mark) {}
-
-  /**
-   * Has reading fail if the log before these places is not the one that their marks were taken of.
-   * Only what is fetched afterwards is checked.
-   */
-  default void expectBefore(SourceMonitor.Places places) {}
-
-  /**
-   * Has reading fail where the log may have forgotten one of these deletes. At first it needs none.
-   */
-  default void needs(NeededRecords deletes) {}
-
-  /**
    * Has reading fail where the log has lost an event before these offsets, by partition. Only what
    * is fetched afterwards is checked.
    */
   default void needsAllBefore(long[] offsets) {}
-
-  /**
-   * Has the reader look for holes from compaction, and heed these, until they lie before the
-   * committed offsets.
-   */
-  default void watch(LogHoles known, long[] committed) {}
-
-  /** Returns the holes that it was told of or has found. */
-  default LogHoles holes() {
-    return LogHoles.NONE;
-  }
-
-  default GapReport gaps() {
-    return GapReport.NONE;
-  }
-
-  /** Returns the columns that events have had no field for since the last call. */
-  default List<UnfilledColumn> takeUnfilled() {
-    return List.of();
-  }
 
   /** Keeps the partition's position from passing an offset, until it is limited anew. */
   void limit(int partition, long endOffset);

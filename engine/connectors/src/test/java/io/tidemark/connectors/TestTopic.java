@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.standard.StandardConnectors;
+import io.tidemark.connectors.topic.TopicMonitor;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
@@ -25,8 +27,8 @@ public final class TestTopic implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   final String name;
-  final SourceMonitor monitor;
-  final SourceReader reader;
+  final TopicMonitor monitor;
+  final TopicReader reader;
   final Received received = new Received(List.of(SqlType.INTEGER));
 
   private final String brokers;
@@ -45,8 +47,8 @@ public final class TestTopic implements AutoCloseable {
             List.of(new Column("n", SqlType.INTEGER)),
             "connector=kafka format=json brokers=" + brokers + " topic=" + name + moreOptions);
     Connectors connectors = new StandardConnectors(surroundings);
-    monitor = connectors.monitor(source);
-    reader = connectors.reader(source, Sources.allColumns(source));
+    monitor = (TopicMonitor) connectors.monitor(source);
+    reader = (TopicReader) connectors.reader(source, Sources.allColumns(source));
   }
 
   KafkaProducer<String, String> producer(Map<String, Object> settings) {

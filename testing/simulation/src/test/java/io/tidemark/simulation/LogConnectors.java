@@ -3,7 +3,10 @@ package io.tidemark.simulation;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.topic.TopicMonitor;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.source.LogHoles;
@@ -37,7 +40,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
         logs.keySet().stream()
             .filter(name -> log != null && logs.get(name).equals(log.original()))
             .toList();
-    return new SourceMonitor() {
+    return new TopicMonitor() {
       private Sighting last;
 
       @Override
@@ -54,7 +57,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
               log.showsPartitions()
                   ? new Sighting(
                       log.identity() + " " + topic, log.partitionCount(), clock.wallMillis())
-                  : SourceMonitor.super.sighting();
+                  : TopicMonitor.super.sighting();
         }
         return last;
       }
@@ -69,7 +72,7 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
     return new Reader(logs.get(source.name()), source.types());
   }
 
-  private static final class Reader implements SourceReader {
+  private static final class Reader implements TopicReader {
     /** Few, so that replays and backlogs span several epochs. */
     private static final int EVENTS_PER_POLL = 3;
 

@@ -169,6 +169,21 @@ class ArchitectureTest {
   }
 
   @Test
+  void theClusterOnlyCarriesATopicsProgress() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("protocol coordinator worker router gateway"))
+        .and()
+        .resideOutsideOfPackage("io.tidemark.coordinator.topic")
+        .and()
+        .haveNameNotMatching(".*\\.SourceProgress")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io.tidemark.(connectors.(topic|kafka).|plan.progress.Topic).*")
+        .check(CODE);
+  }
+
+  @Test
   void simulatedModulesReachTheWorldOnlyThroughThePlatform() {
     noClasses()
         .that()

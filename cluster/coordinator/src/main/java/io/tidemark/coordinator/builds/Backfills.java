@@ -183,7 +183,7 @@ public final class Backfills {
 
   private boolean hasMetCompaction(RelationId source) {
     SourceProgress read = state.history().latest().sources().get(source);
-    return read != null && read.hasMetCompaction();
+    return read != null && read.connector().hasMetCompaction();
   }
 
   /** Returns where the started views that read a source begin. Offsets that they lack are 0. */

@@ -211,7 +211,7 @@ final class Handovers {
   private Optional<String> holes(Catalog catalog, Move move, CommittedEpoch epoch) {
     Relation.Source source = (Relation.Source) catalog.get(move.to());
     String old = catalog.get(move.from()).name();
-    if (requireNonNull(epoch.sources().get(move.to())).hasMetCompaction()) {
+    if (requireNonNull(epoch.sources().get(move.to())).connector().hasMetCompaction()) {
       return Optional.of(
           "compaction has removed records before source %s could read them, which source %s may have read"
               .formatted(source.name(), old));

@@ -76,7 +76,7 @@ record JudgedHistory(Catalog catalog, CommittedEpoch epoch) {
     SourceProgress read = epoch.sources().get(source);
     // Any other view fails where it meets such a hole.
     return read != null
-            && read.hasMetCompaction()
+            && read.connector().hasMetCompaction()
             && LongStream.of(progress.lookback().distances()).anyMatch(distance -> distance > 0)
             && BackfillStarts.acceptsLoss(catalog.buildOf(view.id()).orElseThrow(), view)
         ? ", since compaction has removed others; read the topic through a new source"

@@ -11,7 +11,6 @@ import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.RejectedOffsets;
-import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.protocol.BackfillProgress;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
@@ -117,7 +116,7 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
             id -> Backfills.isReplayed(catalog, id) && ((Relation.Source) catalog.get(id)).paused())
         .filter(id -> {
           SourceProgress read = epoch.sources().get(id);
-          return read != null && read.tailDoubts().containsValue(TailDoubt.TRUNCATED);
+          return read != null && read.connector().isTruncated();
         })
         .findFirst()
         .map(id ->
@@ -139,7 +138,7 @@ record ReplayChecks(Catalog catalog, CommittedEpoch epoch) {
                   (Relation.Source) catalog.get(id),
                   Offsets.extend(firstOffsets.apply(id), read.origins()),
                   read.readingChange(),
-                  read.notes())
+                  read.connector().notes())
                   .stream();
         })
         .findFirst();

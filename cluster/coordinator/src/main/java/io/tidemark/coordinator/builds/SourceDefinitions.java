@@ -145,7 +145,7 @@ final class SourceDefinitions {
               || option.confirmsUnset(option.valueIn(oldOptions), freshOptions)
               || (!option.differFor(before, option.valueIn(oldOptions), ReadingOption.UNSET)
                   && ReadingChanges.isHarmless(
-                      option, before, old.source(), old.progress().notes()));
+                      option, before, old.source(), old.progress().connector().notes()));
       if (hasChanged(option, before, old)
           || hasChanged(option, after, fresh)
           || (!readsAlike
@@ -176,7 +176,8 @@ final class SourceDefinitions {
     ReadingChange change = use.progress().readingChange();
     return change != null
         && option.hasChangedFor(column, use.source().options())
-        && !ReadingChanges.isHarmless(option, column, use.source(), use.progress().notes())
+        && !ReadingChanges.isHarmless(
+            option, column, use.source(), use.progress().connector().notes())
         && !Offsets.behind(old.from(), change.offsets()).isEmpty();
   }
 

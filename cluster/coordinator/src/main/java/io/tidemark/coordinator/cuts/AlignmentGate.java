@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Skew;
 import io.tidemark.protocol.SourceProgress;
@@ -121,7 +120,7 @@ public final class AlignmentGate {
       boolean isStopped = epoch.stoppedSources().containsKey(source);
       // The offsets may be those of events that the log no longer has.
       long reached =
-          progress == null || isStopped || progress.tailDoubts().containsValue(TailDoubt.TRUNCATED)
+          progress == null || isStopped || progress.connector().isTruncated()
               ? Cuts.NONE
               : taker.cuts().reached(source, progress);
       SortedMap<RelationId, Long> before = aheadBefore(source);

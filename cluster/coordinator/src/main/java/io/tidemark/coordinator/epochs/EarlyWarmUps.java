@@ -6,7 +6,6 @@ import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.SourceProgress;
@@ -72,14 +71,12 @@ public final class EarlyWarmUps {
                 progress.identity(),
                 new int[progress.offsets().length],
                 progress.offsets(),
-                progress.marks(),
                 null,
                 true,
                 0,
                 EpochPlan.Pace.FREE,
                 false,
-                NeededRecords.NONE,
-                null,
+                progress.connector().ordersToGoOn(),
                 false,
                 List.of()));
       }

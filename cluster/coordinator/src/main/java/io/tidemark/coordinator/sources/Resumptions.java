@@ -9,7 +9,6 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.source.EventOffset;
-import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.Command;
@@ -22,7 +21,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -262,16 +260,7 @@ public final class Resumptions {
   /** Returns the last records read that have expired, and that others may have replaced unseen. */
   private Stream<SourceGaps.Gap> unprovenRecords(
       Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
-    SortedMap<Integer, LeaderProof> proofs =
-        watch.leaderProofs(source.id(), progress.offsets(), progress.marks(), progress);
-    if (proofs == null) {
-      return Stream.empty();
-    }
-    return proofs.entrySet().stream()
-        .filter(each -> each.getValue().isOutdated())
-        .map(each ->
-            new SourceGaps.Gap(
-                each.getKey(), each.getValue().offset() - 1, each.getValue().offset()))
+    return watch.keeper(source.id()).unproven(progress).stream()
         .filter(gap -> History.of(found).starts()[gap.partition()] == gap.to());
   }
 
@@ -280,7 +269,7 @@ public final class Resumptions {
       Relation.Source source, @Nullable SourceProgress progress) {
     return SourceGaps.SKIP.equals(source.options().get(SourceGaps.MISSING_OFFSETS))
         && progress != null
-        && progress.deletesGoneMillis() == 0;
+        && !progress.connector().mayBeCompacted();
   }
 
   private static boolean missesRecords(@Nullable SourceFailure failure) {

@@ -3,12 +3,12 @@ package io.tidemark.coordinator.sources;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.standard.ProgressParts;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.LeaderProof;
-import io.tidemark.plan.source.NeededRecords;
-import io.tidemark.plan.source.TailDoubt;
+import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.runtime.Clock;
@@ -72,9 +72,8 @@ public final class SourceWatch implements AutoCloseable {
       SourceMonitor monitor,
       long sinceNanos,
       LogEnds ends,
-      SettingsWatch settings,
       WatermarkCeiling ceiling,
-      OpenGaps gaps) {}
+      ProgressKeeper keeper) {}
 
   public SourceWatch(Clock clock, Connectors connectors) {
     this.clock = clock;
@@ -112,22 +111,23 @@ public final class SourceWatch implements AutoCloseable {
         unreachableNanos.remove(source.id());
       }
     }
-    noteSettings();
+    look();
   }
 
   /** Watches a source, unless it is watched already. */
   public void begin(Relation.Source source) {
     watched.computeIfAbsent(
         source.id(),
-        _ ->
-            new Watched(
-                source.options(),
-                connectors.monitor(source),
-                clock.nanos(),
-                new LogEnds(),
-                new SettingsWatch(),
-                new WatermarkCeiling(clock),
-                new OpenGaps()));
+        _ -> {
+          SourceMonitor monitor = connectors.monitor(source);
+          return new Watched(
+              source.options(),
+              monitor,
+              clock.nanos(),
+              new LogEnds(),
+              new WatermarkCeiling(clock),
+              monitor.keeper());
+        });
   }
 
   public SourceMonitor.Finding finding(RelationId source) {
@@ -164,45 +164,21 @@ public final class SourceWatch implements AutoCloseable {
         : 0;
   }
 
-  /** Returns a source's {@link SourceProgress#tailDoubts}. Ask for its sighting first. */
-  public SortedMap<Integer, TailDoubt> tailDoubts(RelationId source, long[] offsets, int[] marks) {
+  /** See {@link ProgressKeeper#look}. */
+  public void look() {
+    watched.values().forEach(entry -> entry.keeper.look());
+  }
+
+  /** Returns a source's keeper, or one that knows nothing if the source is not watched. */
+  public ProgressKeeper keeper(RelationId source) {
     Watched entry = watched.get(source);
-    return entry == null
-        ? new TreeMap<>()
-        : entry.monitor.doubtsAbout(new SourceMonitor.Places(offsets, marks));
+    return entry == null ? ProgressKeeper.NONE : entry.keeper;
   }
 
-  /** Returns the {@link SourceProgress#leaderProofs} that follow some progress. */
-  public @Nullable SortedMap<Integer, LeaderProof> leaderProofs(
-      RelationId source, long[] offsets, int[] marks, @Nullable SourceProgress before) {
-    Watched entry = watched.get(source);
-    SortedMap<Integer, LeaderProof> earlier =
-        before == null ? new TreeMap<>() : before.leaderProofs();
-    return entry == null
-        ? earlier
-        : entry.monitor.leaderProofs(new SourceMonitor.Places(offsets, marks), earlier);
-  }
-
-  /** See {@link SourceMonitor#marksAt}. */
-  public int[] marksAt(RelationId source, long[] offsets, int[] marks) {
-    Watched entry = watched.get(source);
-    return entry == null ? marks : entry.monitor.marksAt(new SourceMonitor.Places(offsets, marks));
-  }
-
-  /** Notes that the topics' settings are being seen, also while no epoch is planned. */
-  public void noteSettings() {
-    watched
-        .values()
-        .forEach(entry -> {
-          if (entry.monitor.latest() instanceof SourceMonitor.Found found) {
-            entry.settings.see(found);
-          }
-        });
-  }
-
-  /** Returns a source's {@link SourceProgress#deleteRetentions}. */
-  public SortedMap<Long, Long> deleteRetentions(RelationId source) {
-    return watched.containsKey(source) ? settings(source).retentions() : new TreeMap<>();
+  /** Returns the keeper for a planned epoch, whose source may have been dropped since. */
+  public ProgressKeeper keeper(EpochPlan.Feed feed) {
+    Watched entry = watched.get(feed.source());
+    return entry == null ? ProgressParts.unwatchedKeeperFor(feed.orders()) : entry.keeper;
   }
 
   /** See {@link SourceMonitor#hasBegunAt}. */
@@ -210,18 +186,9 @@ public final class SourceWatch implements AutoCloseable {
     requireNonNull(watched.get(source)).monitor.hasBegunAt(offsets);
   }
 
-  public SettingsWatch settings(RelationId source) {
-    return requireNonNull(watched.get(source)).settings;
-  }
-
   public WatermarkCeiling ceiling(RelationId source) {
     Watched entry = watched.get(source);
     return entry == null ? new WatermarkCeiling(clock) : entry.ceiling;
-  }
-
-  public OpenGaps gaps(RelationId source) {
-    Watched entry = watched.get(source);
-    return entry == null ? new OpenGaps() : entry.gaps;
   }
 
   public @Nullable LogEnds ends(RelationId source) {
@@ -235,11 +202,16 @@ public final class SourceWatch implements AutoCloseable {
         source.id(),
         id -> {
           long[] starts = source.gaps().past(progress.offsets());
-          NeededRecords needs =
-              ReaderNeeds.neededRecords(
-                      source, true, progress, starts, progress.completeMillis(), clock.wallMillis())
-                  .provenBy(progress.leaderProofs());
-          return new TrialRead(connectors, source, progress, starts, needs, partitions);
+          ProgressKeeper.Start start =
+              new ProgressKeeper.Start(
+                  source, progress, starts, true, progress.completeMillis(), clock.wallMillis());
+          return new TrialRead(
+              connectors,
+              source,
+              progress.identity(),
+              starts,
+              keeper(id).ordersForTrial(start),
+              partitions);
         });
   }
 
@@ -247,7 +219,13 @@ public final class SourceWatch implements AutoCloseable {
    * Begins a trial at another source's offsets, which needs no record. The caller has to close it.
    */
   public TrialRead trialAt(Relation.Source source, SourceProgress other) {
-    return new TrialRead(connectors, source, other, other.offsets(), NeededRecords.NONE, _ -> true);
+    return new TrialRead(
+        connectors,
+        source,
+        other.identity(),
+        other.offsets(),
+        other.connector().ordersToGoOn(),
+        _ -> true);
   }
 
   void endTrial(RelationId source) {

@@ -1,11 +1,12 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.ReaderMemory;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.standard.ProgressParts;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.progress.ReaderOrders;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Batch;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -21,18 +22,20 @@ public final class TrialRead implements SourceReader.Sink, AutoCloseable {
   TrialRead(
       Connectors connectors,
       Relation.Source source,
-      SourceProgress progress,
+      String identity,
       long[] starts,
-      NeededRecords needs,
+      ReaderOrders orders,
       IntPredicate tried) {
     this.starts = starts;
     partitions = IntStream.range(0, starts.length).filter(tried).toArray();
     reader = connectors.reader(source, new BitSet());
-    reader.needs(needs);
-    int[] marks = ReaderNeeds.marksAt(progress, starts);
+    ReaderMemory memory = ProgressParts.memoryFor(orders);
+    memory.follow(orders, starts);
+    memory.opened(reader);
     for (int partition : partitions) {
-      reader.seek(progress.identity(), partition, starts[partition]);
-      reader.expect(partition, partition < marks.length ? marks[partition] : SourceReader.NO_MARK);
+      memory.moved(partition, orders);
+      reader.seek(identity, partition, starts[partition]);
+      memory.sought(partition);
       reader.limit(partition, starts[partition] + 1);
     }
   }

@@ -9,6 +9,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.progress.ConnectorState;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.SourceProgress;
@@ -191,7 +192,7 @@ class BackfillStartsTest {
             new Relation.Source(NEW, RelationHeader.inPublic(name), COLUMNS, key, options, false));
     long[] origins = {origin};
     progress.put(
-        id, new SourceProgress(log.identity(), origins, log.ends(), new int[0], 0, 0, 0, 0));
+        id, new SourceProgress(log.identity(), origins, log.ends(), 0, 0, 0, ConnectorState.NONE));
     return id;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.coordinator.sources.RejectionLists;
+import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.protocol.CommittedEpoch;
@@ -54,22 +55,14 @@ class ReplayAuditTest {
             "log",
             ORIGINS,
             allAt(20),
-            new int[64],
             0,
             0,
             0,
-            0,
-            new TreeMap<>(),
             0,
             list,
             null,
             null,
-            null,
-            new TreeMap<>(),
-            false,
-            null,
-            false,
-            null);
+            new TopicState(new int[64], 0));
     CommittedEpoch previous =
         new CommittedEpoch(
             Stamp.ORIGIN,

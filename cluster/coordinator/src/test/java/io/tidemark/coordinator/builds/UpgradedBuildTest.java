@@ -20,6 +20,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.progress.ConnectorState;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.BackfillProgress;
@@ -82,26 +83,7 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
     long[] none = {};
     Stamp before = state.history().latest().stamp();
     SourceProgress read =
-        new SourceProgress(
-            "log",
-            none,
-            none,
-            new int[0],
-            0,
-            0,
-            0,
-            0,
-            new TreeMap<>(),
-            0,
-            list,
-            null,
-            null,
-            null,
-            new TreeMap<>(),
-            false,
-            null,
-            false,
-            null);
+        new SourceProgress("log", none, none, 0, 0, 0, 0, list, null, null, ConnectorState.NONE);
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

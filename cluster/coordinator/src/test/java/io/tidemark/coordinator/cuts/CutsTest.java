@@ -4,6 +4,7 @@ import static io.tidemark.coordinator.cuts.Cuts.FUTURE;
 import static io.tidemark.coordinator.cuts.Cuts.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.progress.ConnectorState;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.RelationId;
 import java.util.List;
@@ -111,6 +112,7 @@ class CutsTest {
   }
 
   private static SourceProgress at(long... offsets) {
-    return new SourceProgress("log", new long[offsets.length], offsets, new int[0], 0, 0, 0, 0);
+    return new SourceProgress(
+        "log", new long[offsets.length], offsets, 0, 0, 0, ConnectorState.NONE);
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.progress.TopicOrders;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.RelationId;
@@ -65,14 +66,12 @@ class StrideTest {
         "log",
         readers,
         new long[readers.length],
-        new int[readers.length],
         null,
         true,
         0,
         EpochPlan.Pace.FREE,
         false,
-        NeededRecords.NONE,
-        null,
+        new TopicOrders(new int[readers.length], NeededRecords.NONE, null),
         false,
         List.of());
   }

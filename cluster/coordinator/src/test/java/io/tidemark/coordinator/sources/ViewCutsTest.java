@@ -2,12 +2,12 @@ package io.tidemark.coordinator.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.RejectedOffsets.Cut;
 import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.protocol.SourceProgress;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,22 +32,14 @@ class ViewCutsTest {
             "log",
             new long[1],
             new long[] {10_001},
-            new int[1],
             0,
             0,
             0,
-            0,
-            new TreeMap<>(),
             0,
             list,
             null,
             null,
-            null,
-            new TreeMap<>(),
-            false,
-            null,
-            false,
-            null),
+            new TopicState(new int[1], 0)),
         START);
   }
 

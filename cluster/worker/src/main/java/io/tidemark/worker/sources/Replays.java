@@ -1,13 +1,11 @@
 package io.tidemark.worker.sources;
 
-import io.tidemark.plan.source.LogHoles;
-import io.tidemark.plan.source.UnfilledColumn;
+import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.types.RelationId;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,7 +30,7 @@ final class Replays implements AutoCloseable {
   private final List<Group> joined = new ArrayList<>();
 
   /** What the cursors that have joined had met. */
-  private LogHoles earlierHoles = LogHoles.NONE;
+  private ReaderReport earlierFindings = ReaderReport.NONE;
 
   /** The views that share a cursor in one epoch. */
   static final class Group {
@@ -40,8 +38,8 @@ final class Replays implements AutoCloseable {
     final SequencedSet<RelationId> views = new LinkedHashSet<>();
     private final boolean outpacesLive;
 
-    /** What its views have been given events without, by either cursor. */
-    final Set<UnfilledColumn> unfilled = new HashSet<>();
+    /** What was found in the events that its views were given, by either cursor. */
+    ReaderReport news = ReaderReport.NONE;
 
     /** How many more events it may read. */
     long allowance;
@@ -142,16 +140,16 @@ final class Replays implements AutoCloseable {
   void join(Group group) {
     behind = behind.stream().filter(other -> !other.equals(group)).toList();
     joined.add(group);
-    noteHolesOf(group);
+    noteFindingsOf(group);
   }
 
   /** A lane may still be decoding a group's last events when another lane has it join. */
-  void noteHolesOf(Group group) {
-    earlierHoles = earlierHoles.plus(group.cursor.holes());
+  void noteFindingsOf(Group group) {
+    earlierFindings = earlierFindings.plus(group.cursor.findings());
   }
 
-  LogHoles earlierHoles() {
-    return earlierHoles;
+  ReaderReport earlierFindings() {
+    return earlierFindings;
   }
 
   /** Closes all cursors, and forgets where the views stood. */

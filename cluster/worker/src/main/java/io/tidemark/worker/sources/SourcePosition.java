@@ -1,20 +1,14 @@
 package io.tidemark.worker.sources;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import io.tidemark.connectors.Connectors;
-import io.tidemark.connectors.SourceMonitor.Places;
+import io.tidemark.connectors.ReaderMemory;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.source.GapReport;
-import io.tidemark.plan.source.LogHoles;
-import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.progress.ReaderOrders;
+import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.plan.source.WantedColumns;
 import java.util.BitSet;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -28,22 +22,20 @@ final class SourcePosition implements AutoCloseable {
   final PollPace pace = new PollPace();
 
   private final Connectors connectors;
+  private final ReaderMemory memory;
   private final Runnable onArrival;
   private Relation.Source source;
   private final SortedMap<Integer, Long> positions = new TreeMap<>();
-  private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private String identity = "";
   private WantedColumns columns = new WantedColumns(new BitSet());
-  private NeededRecords deletes = NeededRecords.NONE;
   private long[] wholeBefore = {};
   private long @Nullable [] ends;
-  private @Nullable LogHoles holes;
-  private Places expected = new Places(new long[0], new int[0]);
   private @Nullable SourceReader reader;
   private boolean announces;
-  private LogHoles ofClosedReaders = LogHoles.NONE;
 
-  SourcePosition(Connectors connectors, Relation.Source source, Runnable onArrival) {
+  SourcePosition(
+      Connectors connectors, Relation.Source source, ReaderMemory memory, Runnable onArrival) {
+    this.memory = memory;
     this.onArrival = onArrival;
     this.connectors = connectors;
     this.source = source;
@@ -58,7 +50,7 @@ final class SourcePosition implements AutoCloseable {
       WantedColumns columnsRead,
       int[] partitions,
       long[] starts,
-      int[] startMarks,
+      ReaderOrders orders,
       boolean rewinds) {
     SortedMap<Integer, Long> before = positions();
     if (!logIdentity.equals(identity)
@@ -74,18 +66,15 @@ final class SourcePosition implements AutoCloseable {
       long position = rewinds ? starts[partition] : Math.max(reached, starts[partition]);
       positions.put(partition, position);
       if (position != reached) {
-        marks.put(
-            partition,
-            partition < startMarks.length ? startMarks[partition] : SourceReader.NO_MARK);
+        memory.moved(partition, orders);
         if (reader != null) {
           seek(reader, partition, position);
         }
-      } else if (reader == null && position == starts[partition] && partition < startMarks.length) {
-        // The leader adds to a mark what it sees of the log while nobody reads.
-        marks.put(partition, startMarks[partition]);
+      } else if (reader == null && position == starts[partition]) {
+        memory.rested(partition, orders);
       }
     }
-    marks.keySet().retainAll(positions.keySet());
+    memory.retain(positions.keySet());
     if (reader != null) {
       before.keySet().stream()
           .filter(partition -> !positions.containsKey(partition))
@@ -105,7 +94,7 @@ final class SourcePosition implements AutoCloseable {
     }
     if (!current.options().equals(source.options())
         || !current.columns().equals(source.columns())
-        || ((failure() != null || !gaps().questions().isEmpty()) && !current.equals(source))) {
+        || ((failure() != null || memory.waitsForLeader()) && !current.equals(source))) {
       close();
     }
     source = current;
@@ -116,14 +105,9 @@ final class SourcePosition implements AutoCloseable {
     SourceReader open = reader;
     if (open != null) {
       positions.replaceAll((partition, _) -> open.position(partition));
-      marks.replaceAll((partition, _) -> open.mark(partition));
+      memory.notePositions();
     }
     return new TreeMap<>(positions);
-  }
-
-  /** Returns a replica of the marks that belong to the {@link #positions} last returned. */
-  synchronized SortedMap<Integer, Integer> marks() {
-    return new TreeMap<>(marks);
   }
 
   /** See {@link io.tidemark.protocol.EpochPlan.Feed#ends}. Follows each {@link #assign}. */
@@ -152,30 +136,29 @@ final class SourcePosition implements AutoCloseable {
     }
   }
 
-  /** See {@link SourceReader#needs}. */
-  synchronized void needs(NeededRecords needed) {
-    deletes = needed;
-    if (reader != null) {
-      reader.needs(needed);
-    }
+  /** See {@link ReaderMemory#follow}. */
+  synchronized void follow(ReaderOrders orders, long[] starts) {
+    memory.follow(orders, starts);
   }
 
-  /** See {@link SourceReader#watch}. */
-  synchronized void watch(LogHoles known, long[] committed) {
-    holes = holes().after(committed).plus(known);
-    if (reader != null) {
-      reader.watch(known, committed);
-    }
+  /** See {@link ReaderMemory#followAsReplay}. */
+  synchronized void followAsReplay(ReaderOrders orders, long[] starts) {
+    memory.followAsReplay(orders, starts);
   }
 
-  /** Returns the holes that this reader or an earlier one has found. */
-  synchronized LogHoles holes() {
-    LogHoles found = reader != null ? reader.holes() : requireNonNullElse(holes, LogHoles.NONE);
-    return found.plus(ofClosedReaders);
+  /** See {@link ReaderMemory#takeNews}. */
+  synchronized ReaderReport takeNews() {
+    return memory.takeNews();
   }
 
-  synchronized GapReport gaps() {
-    return reader == null ? GapReport.NONE : reader.gaps();
+  /** See {@link ReaderMemory#findings}. */
+  synchronized ReaderReport findings() {
+    return memory.findings();
+  }
+
+  /** See {@link ReaderMemory#report}. The positions are those that were last returned. */
+  synchronized ReaderReport report(boolean hasPositions) {
+    return memory.report(hasPositions);
   }
 
   /** See {@link SourceReader#needsAllBefore}. A reader that has failed for less goes on. */
@@ -185,19 +168,6 @@ final class SourcePosition implements AutoCloseable {
       close();
     } else if (reader != null) {
       reader.needsAllBefore(offsets);
-    }
-  }
-
-  /** See {@link SourceReader#takeUnfilled}. */
-  synchronized List<UnfilledColumn> takeUnfilled() {
-    return reader == null ? List.of() : reader.takeUnfilled();
-  }
-
-  /** See {@link SourceReader#expectBefore}. */
-  synchronized void expectBefore(Places places) {
-    expected = places;
-    if (reader != null) {
-      reader.expectBefore(places);
     }
   }
 
@@ -253,8 +223,7 @@ final class SourcePosition implements AutoCloseable {
   public synchronized void close() {
     if (reader != null) {
       positions();
-      ofClosedReaders = holes().lasting();
-      holes = holes == null ? null : holes();
+      memory.closing();
       reader.close();
       reader = null;
     }
@@ -262,18 +231,14 @@ final class SourcePosition implements AutoCloseable {
 
   private void seek(SourceReader open, int partition, long position) {
     open.seek(identity, partition, position);
-    open.expect(partition, requireNonNull(marks.get(partition)));
+    memory.sought(partition);
   }
 
   private SourceReader reader() {
     if (reader == null) {
       SourceReader opened = connectors.reader(source, columns);
-      opened.needs(deletes);
+      memory.opened(opened);
       opened.needsAllBefore(wholeBefore);
-      if (holes != null) {
-        opened.watch(holes, new long[0]);
-      }
-      opened.expectBefore(expected);
       positions.forEach((partition, position) -> seek(opened, partition, position));
       if (ends != null) {
         limitToEnds(opened);

@@ -3,16 +3,16 @@ package io.tidemark.worker.sources;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
-import io.tidemark.connectors.SourceMonitor.Places;
+import io.tidemark.connectors.ReaderMemory;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.ddl.RecountedColumns;
-import io.tidemark.plan.source.GapReport;
+import io.tidemark.plan.progress.ReaderOrders;
+import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.RejectedOffsets;
-import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -21,7 +21,6 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +73,7 @@ final class SourceReading implements AutoCloseable {
 
   private Set<RelationId> liveViews = Set.of();
   private RejectionLedger ledger = new RejectionLedger(List.of());
-  private final Set<UnfilledColumn> unfilledLive = new HashSet<>();
+  private ReaderReport liveNews = ReaderReport.NONE;
   private int livePolls;
 
   private boolean reading;
@@ -85,6 +85,7 @@ final class SourceReading implements AutoCloseable {
       Connectors connectors,
       Clock clock,
       Relation.Source source,
+      Supplier<ReaderMemory> memories,
       Runnable onArrival,
       @Nullable OpeningTime opening) {
     this.opening = opening;
@@ -94,11 +95,13 @@ final class SourceReading implements AutoCloseable {
         new SourcePosition(
             connectors,
             source,
+            memories.get(),
             () -> {
               chances.incrementAndGet();
               onArrival.run();
             });
-    replays = new Replays(() -> new SourcePosition(connectors, this.source, onArrival));
+    replays =
+        new Replays(() -> new SourcePosition(connectors, this.source, memories.get(), onArrival));
     heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
   }
 
@@ -118,14 +121,11 @@ final class SourceReading implements AutoCloseable {
     Set<Integer> before = feed.distinctReplays().isEmpty() ? Set.of() : live.positions().keySet();
     source = (Relation.Source) catalog.get(source.id());
     live.connectAs(source);
-    live.assign(feed.identity(), columns, partitions, feed.starts(), feed.marks(), rewinds);
+    live.assign(feed.identity(), columns, partitions, feed.starts(), feed.orders(), rewinds);
     live.endAt(feed.ends());
-    live.needs(feed.deletes());
-    if (feed.holes() != null) {
-      live.watch(feed.holes(), feed.starts());
-    }
+    live.follow(feed.orders(), feed.starts());
     ledger = new RejectionLedger(feed.replays());
-    unfilledLive.clear();
+    liveNews = ReaderReport.NONE;
     // Until a view is published, the live cursor reads history for those that are being built.
     live.needsAllBefore(
         catalog.hasPublishedReader(source.id())
@@ -166,10 +166,10 @@ final class SourceReading implements AutoCloseable {
                     .buildOf(replay.view())
                     .map(build -> new RecountedColumns(build).widenedIn(source))
                     .orElse(source));
-            cursor.needs(feed.deletes().forReplay());
+            cursor.followAsReplay(feed.orders(), feed.starts());
             cursor.needsAllBefore(replay.wholeBefore());
-            cursor.expectBefore(new Places(feed.starts(), feed.marks()));
-            cursor.assign(feed.identity(), columns, partitions, starts, new int[0], false);
+
+            cursor.assign(feed.identity(), columns, partitions, starts, ReaderOrders.NONE, false);
           });
       levelWatermarks();
       joinLevelReplays();
@@ -243,9 +243,10 @@ final class SourceReading implements AutoCloseable {
   }
 
   private synchronized void endLivePoll(int events, long chance) {
-    for (UnfilledColumn column : live.takeUnfilled()) {
-      unfilledLive.add(column);
-      replays.joined().forEach(group -> group.unfilled.add(column));
+    ReaderReport news = live.takeNews();
+    liveNews = liveNews.plus(news);
+    for (Replays.Group group : replays.joined()) {
+      group.news = group.news.plus(news);
     }
     livePolls--;
     replays.allow((long) REPLAYED_PER_LIVE * events);
@@ -280,8 +281,8 @@ final class SourceReading implements AutoCloseable {
       int read = poll(group.cursor, sink.maxEvents(Math.min(maxEvents, allowance)), sink);
       synchronized (this) {
         group.allowance -= read;
-        group.unfilled.addAll(group.cursor.takeUnfilled());
-        replays.noteHolesOf(group);
+        group.news = group.news.plus(group.cursor.takeNews());
+        replays.noteFindingsOf(group);
         joinLevelReplays();
       }
       events += read;
@@ -340,7 +341,7 @@ final class SourceReading implements AutoCloseable {
         source.id(),
         null,
         reading ? live.positions() : new TreeMap<>(),
-        reading ? live.marks() : new TreeMap<>(),
+
         // Only the views that need those events fail, and the source does not stop.
         live.lacksEvents() ? null : live.failure(),
         live.obstacle(),
@@ -348,9 +349,7 @@ final class SourceReading implements AutoCloseable {
         ledger.rejectedLive(),
         RejectedOffsets.Tally.ZERO,
         RejectedOffsets.Tally.ZERO,
-        live.holes(),
-        live.gaps(),
-        List.copyOf(unfilledLive),
+        live.report(reading).plus(liveNews),
         lateness == null ? null : lateness.reportLive(),
         List.of());
   }
@@ -376,17 +375,13 @@ final class SourceReading implements AutoCloseable {
               source.id(),
               view,
               cursor.positions(),
-              // Only the live cursor's marks are committed.
-              Collections.emptySortedMap(),
               cursor.failure(),
               cursor.obstacle(),
               cursor.isCutOff(),
               RejectedOffsets.NONE,
               ledger.owedBy(view),
               ledger.unmetBy(view),
-              replays.earlierHoles().plus(cursor.holes()),
-              GapReport.NONE,
-              List.copyOf(group.unfilled),
+              replays.earlierFindings().plus(cursor.findings()).plus(group.news),
               lateness == null ? null : lateness.reportReplay(view),
               alike));
     }

@@ -2,6 +2,7 @@ package io.tidemark.worker.sources;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.standard.ProgressParts;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -82,6 +83,7 @@ public final class WorkerSources {
                       connectors,
                       clock,
                       (Relation.Source) catalog.get(id),
+                      () -> ProgressParts.memoryFor(feed.orders()),
                       onArrival,
                       catalog.hasPublishedReader(id) ? null : opening));
       WantedColumns columns = columnsRead.apply(feed.source());

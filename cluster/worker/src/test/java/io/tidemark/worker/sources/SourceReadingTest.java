@@ -2,10 +2,13 @@ package io.tidemark.worker.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.connectors.topic.TopicMemory;
 import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.progress.TopicOrders;
+import io.tidemark.plan.progress.TopicReport;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
@@ -38,23 +41,21 @@ class SourceReadingTest {
             "log",
             new int[2],
             new long[2],
-            new int[2],
             null,
             isRead,
             0,
             EpochPlan.Pace.FREE,
             false,
-            NeededRecords.NONE,
-            null,
+            new TopicOrders(new int[2], NeededRecords.NONE, null),
             false,
             List.of());
     try (SourceReading reading =
-        new SourceReading(null, new ManualClock(), source, () -> {}, null)) {
+        new SourceReading(null, new ManualClock(), source, TopicMemory::new, () -> {}, null)) {
       reading.open(
           feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 
       assertThat(reading.readings().getFirst().offsets()).hasSize(reported);
-      assertThat(reading.readings().getFirst().marks()).hasSize(reported);
+      assertThat(TopicReport.of(reading.readings().getFirst().report()).marks()).hasSize(reported);
     }
   }
 }

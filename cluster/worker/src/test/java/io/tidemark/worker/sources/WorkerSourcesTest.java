@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.pipeline.RowCost;
@@ -13,6 +14,8 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.progress.TopicOrders;
+import io.tidemark.plan.progress.TopicReport;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceGaps;
@@ -163,7 +166,8 @@ class WorkerSourcesTest {
 
     runEpoch(1, _ -> HISTORY);
 
-    assertThat(sources.readings()).anyMatch(reading -> reading.holes().droppedLargeValues());
+    assertThat(sources.readings())
+        .anyMatch(reading -> TopicReport.of(reading.report()).holes().droppedLargeValues());
   }
 
   @Test
@@ -237,14 +241,12 @@ class WorkerSourcesTest {
                     "log",
                     new int[1],
                     new long[] {HISTORY},
-                    new int[1],
                     null,
                     true,
                     0,
                     EpochPlan.Pace.FREE,
                     false,
-                    NeededRecords.NONE,
-                    null,
+                    new TopicOrders(new int[1], NeededRecords.NONE, null),
                     false,
                     replays))
             .toList();
@@ -277,7 +279,7 @@ class WorkerSourcesTest {
     }
   }
 
-  private final class Reader implements SourceReader {
+  private final class Reader implements TopicReader {
     private Runnable listener = () -> {};
     private Optional<String> failure = Optional.empty();
     private long position;

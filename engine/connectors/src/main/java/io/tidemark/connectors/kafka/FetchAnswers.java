@@ -1,7 +1,6 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceMonitor.Places;
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.Marks;
@@ -13,6 +12,7 @@ import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.kafka.gaps.GapSurvey;
 import io.tidemark.connectors.kafka.gaps.HoleFinder;
 import io.tidemark.connectors.kafka.gaps.Moment;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.source.SourceFailure;
 import java.util.HashMap;
 import java.util.Map;
@@ -69,7 +69,7 @@ final class FetchAnswers {
       return new Asked(
           partition,
           partition.fetchOffset(),
-          SourceReader.NO_MARK,
+          TopicReader.NO_MARK,
           null,
           false,
           partition.searchOffset());
@@ -84,7 +84,7 @@ final class FetchAnswers {
       return new Asked(
           partition,
           partition.fetchOffset(),
-          partition.continuity.epochToName().orElse(SourceReader.NO_MARK),
+          partition.continuity.epochToName().orElse(TopicReader.NO_MARK),
           partition.deletesKnown(),
           partition.continuity.looksBack(),
           -1);
@@ -354,7 +354,7 @@ final class FetchAnswers {
    */
   private void requireSameLog(int index, FetchedBatches fetched) throws UnreadableLog {
     Places places = expected;
-    if (index >= places.marks().length || places.marks()[index] == SourceReader.NO_MARK) {
+    if (index >= places.marks().length || places.marks()[index] == TopicReader.NO_MARK) {
       return;
     }
     long end = places.offsets()[index];

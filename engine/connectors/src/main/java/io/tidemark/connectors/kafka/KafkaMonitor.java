@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceMonitor.Places;
@@ -14,6 +13,7 @@ import io.tidemark.connectors.kafka.client.TopicQuestions;
 import io.tidemark.connectors.kafka.client.TopicQuestions.Offsets;
 import io.tidemark.connectors.kafka.gaps.LeaderWatch;
 import io.tidemark.connectors.kafka.gaps.TailWatch;
+import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.runtime.Clock;
@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  * on answering with its old offsets, so they count only if every live replica still names it. All
  * topics begin their rounds at the same instants, so that they share the requests.
  */
-final class KafkaMonitor implements SourceMonitor {
+final class KafkaMonitor implements TopicMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(KafkaMonitor.class);
   private static final long PERIOD_NANOS = ROUND.toNanos();
 

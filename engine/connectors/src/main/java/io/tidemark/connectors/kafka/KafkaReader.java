@@ -1,7 +1,6 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SourceMonitor.Places;
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
@@ -9,6 +8,7 @@ import io.tidemark.connectors.kafka.client.TopicLink;
 import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.connectors.records.SourceFormat;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.GapReport;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * turns to cut slices from them. Only the cutting is serial within a partition, so one partition
  * can keep many lanes busy.
  */
-final class KafkaReader implements SourceReader {
+final class KafkaReader implements TopicReader {
   /** A poll ends once it has unpacked this much, however few events that is. */
   private static final int BYTES_PER_POLL = 1 << 20;
 

@@ -1,9 +1,7 @@
 package io.tidemark.connectors.kafka;
 
 import io.tidemark.connectors.SchemaSurvey;
-import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.client.BrokerLogin;
@@ -14,6 +12,8 @@ import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.UnfilledNotes;
+import io.tidemark.connectors.topic.TopicMonitor;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.SourceGaps;
@@ -89,7 +89,7 @@ public record KafkaSource(
   }
 
   @Override
-  public SourceMonitor monitor(Surroundings surroundings) {
+  public TopicMonitor monitor(Surroundings surroundings) {
     return format.watching(
         KafkaMonitor.start(
             new TopicLink(address(), LinkThreads.Job.MONITOR, surroundings),
@@ -99,10 +99,10 @@ public record KafkaSource(
   }
 
   @Override
-  public SourceReader reader(Surroundings surroundings, WantedColumns wanted) {
+  public TopicReader reader(Surroundings surroundings, WantedColumns wanted) {
     UnfilledNotes unfilled = format.unfilledNotes(wanted);
     Decoders decoders = format.decoders(wanted, unfilled, surroundings.clock());
-    SourceReader reader =
+    TopicReader reader =
         new KafkaReader(
             new TopicLink(address(), LinkThreads.Job.FETCH, surroundings),
             decoders,

@@ -11,6 +11,7 @@ import io.tidemark.connectors.kafka.gaps.Clearance;
 import io.tidemark.connectors.kafka.gaps.Continuity;
 import io.tidemark.connectors.kafka.gaps.GapSurvey;
 import io.tidemark.connectors.kafka.gaps.Moment;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.source.GapReport;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -90,7 +91,7 @@ public final class PartitionBuffer {
   private long stableEnd = NO_ANSWER;
   private @Nullable Moment deletesKnown;
 
-  private int deliveredMark = SourceReader.NO_MARK;
+  private int deliveredMark = TopicReader.NO_MARK;
 
   public PartitionBuffer(FetchBudget budget, String identity, int index, long offset) {
     this.budget = budget;
@@ -147,7 +148,7 @@ public final class PartitionBuffer {
   /** Returns whether a fetch's first batch shows a leader that has yet to pass that check. */
   boolean needsCheckBefore(@Nullable RecordBatch first) {
     continuity.seeNext(first);
-    return needsCheckUnder(SourceReader.NO_MARK);
+    return needsCheckUnder(TopicReader.NO_MARK);
   }
 
   /** See {@link Continuity#checkUnder}. */

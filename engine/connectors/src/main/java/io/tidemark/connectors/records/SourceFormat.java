@@ -3,7 +3,6 @@ package io.tidemark.connectors.records;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
-import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroLanguage;
 import io.tidemark.connectors.avro.AvroToJson;
@@ -26,6 +25,7 @@ import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.registry.UnfilledNotes;
+import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.FormerLengths;
@@ -367,7 +367,7 @@ public final class SourceFormat {
   }
 
   /** Returns a monitor that also watches whatever else the format needs. */
-  public SourceMonitor watching(SourceMonitor brokers, Clock clock) {
+  public TopicMonitor watching(TopicMonitor brokers, Clock clock) {
     return registry == null ? brokers : new RegistryMonitor(brokers, registry, clock);
   }
 

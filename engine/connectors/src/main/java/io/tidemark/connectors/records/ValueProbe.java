@@ -7,7 +7,6 @@ import io.tidemark.connectors.json.FlattenedEvents;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.StringSigns;
 import io.tidemark.connectors.json.ValueParser;
-import io.tidemark.connectors.kafka.batch.ValueRun;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tidemark.connectors.registry;
 
-import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.runtime.Clock;
@@ -10,17 +10,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a source unreachable while its registry is, since readers then wait at any new schema. */
-public final class RegistryMonitor implements SourceMonitor {
+public final class RegistryMonitor implements TopicMonitor {
   private static final long PAUSE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final SourceMonitor brokers;
+  private final TopicMonitor brokers;
   private final SchemaRegistry registry;
   private final Clock clock;
   private @Nullable CompletableFuture<?> probe;
   private long probedNanos;
   private volatile @Nullable String trouble;
 
-  public RegistryMonitor(SourceMonitor brokers, SchemaRegistry registry, Clock clock) {
+  public RegistryMonitor(TopicMonitor brokers, SchemaRegistry registry, Clock clock) {
     this.brokers = brokers;
     this.registry = registry;
     this.clock = clock;

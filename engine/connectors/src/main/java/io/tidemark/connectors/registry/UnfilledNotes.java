@@ -18,7 +18,7 @@ public final class UnfilledNotes {
     noted.addAll(columns);
   }
 
-  /** See {@link io.tidemark.connectors.SourceReader#takeUnfilled}. */
+  /** See {@link io.tidemark.connectors.topic.TopicReader#takeUnfilled}. */
   public synchronized List<UnfilledColumn> take() {
     List<UnfilledColumn> taken = List.copyOf(noted);
     noted.clear();

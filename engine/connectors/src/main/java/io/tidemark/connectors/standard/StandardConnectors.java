@@ -10,6 +10,7 @@ import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.connectors.sink.KafkaSink;
+import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Sink;
@@ -81,10 +82,11 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
     return new KafkaSink(sink, handedOut::add);
   }
 
+  /** Only a topic has secrets. Its progress must be kept while it waits for them. */
   @Override
   public SourceMonitor monitor(Relation.Source source) {
     return SecretOptions.missingFrom(source.options())
-        .<SourceMonitor>map(reason -> new Waiting(new SourceMonitor.Unreachable(reason)))
+        .<SourceMonitor>map(TopicMonitor::blind)
         .orElseGet(() -> noted(typeOf(source).monitor(surroundings)));
   }
 
@@ -155,12 +157,6 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
         };
     options.refuseUnknown();
     return type;
-  }
-
-  /** Stands for a source that cannot be looked at until its options change. */
-  private record Waiting(SourceMonitor.Finding latest) implements SourceMonitor {
-    @Override
-    public void close() {}
   }
 
   private record NodeSurroundings(

@@ -10,6 +10,8 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.Sources;
 import io.tidemark.connectors.TestTopic;
 import io.tidemark.connectors.kafka.client.LoopbackBroker;
+import io.tidemark.connectors.topic.TopicMonitor;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.WantedColumns;
@@ -49,7 +51,7 @@ public class UnusualBrokersTest implements SourceReader.Sink {
   private final LoopbackBroker broker =
       new LoopbackBroker(surroundings.clock(), _ -> "{}".getBytes(UTF_8));
   private final BrokerFront front = new BrokerFront(broker.address());
-  private final SourceReader reader =
+  private final TopicReader reader =
       source(front, "").reader(surroundings, new WantedColumns(new BitSet()));
 
   UnusualBrokersTest() throws IOException {
@@ -96,7 +98,7 @@ public class UnusualBrokersTest implements SourceReader.Sink {
           }
         };
 
-    try (SourceReader fresh =
+    try (TopicReader fresh =
         source(front, " missing_offsets=" + option)
             .reader(surroundings, new WantedColumns(new BitSet()))) {
       fresh.needs(NeededRecords.events(true, 0, List.of()));
@@ -170,7 +172,7 @@ public class UnusualBrokersTest implements SourceReader.Sink {
   }
 
   private SourceMonitor.Found awaitFound(KafkaSource source) {
-    try (SourceMonitor monitor = source.monitor(surroundings)) {
+    try (TopicMonitor monitor = source.monitor(surroundings)) {
       TestTopic.await(() -> monitor.latest() instanceof SourceMonitor.Found);
       return (SourceMonitor.Found) monitor.latest();
     }

@@ -1,12 +1,14 @@
 package io.tidemark.connectors.kafka.batch;
 
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.topic.TopicReader;
 
 /**
- * A Kafka offset's {@linkplain SourceReader#mark mark}. It is the leader epoch of the record before
- * the offset, or, below {@link SourceReader#NO_MARK}, a leader epoch that lasted at least until the
- * offset and may have no record before it. A bit above the epoch says whether a leader was seen to
- * lack that record. Those between mean nothing, but release 0.5.0 has set them.
+ * A Kafka offset's {@linkplain io.tidemark.connectors.topic.TopicReader#mark mark}. It is the
+ * leader epoch of the record before the offset, or, below {@link SourceReader#NO_MARK}, a leader
+ * epoch that lasted at least until the offset and may have no record before it. A bit above the
+ * epoch says whether a leader was seen to lack that record. Those between mean nothing, but release
+ * 0.5.0 has set them.
  */
 public final class Marks {
   private static final int EPOCH_BITS = 24;
@@ -19,7 +21,7 @@ public final class Marks {
   }
 
   public static int atMost(int leaderEpoch) {
-    return leaderEpoch < 0 ? SourceReader.NO_MARK : -2 - leaderEpoch;
+    return leaderEpoch < 0 ? TopicReader.NO_MARK : -2 - leaderEpoch;
   }
 
   public static boolean isExact(int mark) {

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.kafka.gaps;
 
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.Marks;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.source.SourceFailure;
 import java.util.Optional;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Continuity {
   /** The {@linkplain Marks mark} of the fetch offset. */
-  private int mark = SourceReader.NO_MARK;
+  private int mark = TopicReader.NO_MARK;
 
-  private int leastNextEpoch = SourceReader.NO_MARK;
+  private int leastNextEpoch = TopicReader.NO_MARK;
 
   /** Whether the record before the fetch offset has to be looked at again before any other. */
   private boolean looksBack;
@@ -31,16 +31,16 @@ public final class Continuity {
   private boolean asksForStart;
 
   /** The epoch of the latest leader whose log is known to have all that was fetched. */
-  private int checkedEpoch = SourceReader.NO_MARK;
+  private int checkedEpoch = TopicReader.NO_MARK;
 
   /** The epoch of the record after the fetch offset, in case the metadata names no such leader. */
-  private int shownEpoch = SourceReader.NO_MARK;
+  private int shownEpoch = TopicReader.NO_MARK;
 
   /** The offset before which a copy of the log has no trace of the last epoch, or -1. */
   private volatile long unprovenAt = -1;
 
   /** The epoch of a later leader that has nothing of the last record read, or -1. */
-  private volatile int tracelessEpoch = SourceReader.NO_MARK;
+  private volatile int tracelessEpoch = TopicReader.NO_MARK;
 
   public int tracelessEpoch() {
     return tracelessEpoch;
@@ -53,9 +53,9 @@ public final class Continuity {
   /** Takes the mark of a new fetch offset. */
   public void moveTo(int newMark) {
     mark = newMark;
-    leastNextEpoch = SourceReader.NO_MARK;
+    leastNextEpoch = TopicReader.NO_MARK;
     looksBack = Marks.wasTruncated(mark);
-    tracelessEpoch = SourceReader.NO_MARK;
+    tracelessEpoch = TopicReader.NO_MARK;
     asksForStart = false;
   }
 
@@ -71,7 +71,7 @@ public final class Continuity {
 
   /** Notes the first batch of a fetch, if it has any. */
   public void seeNext(@Nullable RecordBatch first) {
-    shownEpoch = first == null ? SourceReader.NO_MARK : first.partitionLeaderEpoch();
+    shownEpoch = first == null ? TopicReader.NO_MARK : first.partitionLeaderEpoch();
   }
 
   public boolean needsCheckUnder(int leaderEpoch) {
@@ -144,7 +144,7 @@ public final class Continuity {
     tracelessEpoch =
         isGone && Marks.isExact(mark) && checkedEpoch > lastEpoch()
             ? checkedEpoch
-            : SourceReader.NO_MARK;
+            : TopicReader.NO_MARK;
     // An epoch that had no record leaves no trace in any replica.
     asksForStart = isLater && Marks.isExact(mark);
     looksBack = false;

@@ -3,7 +3,6 @@ package io.tidemark.connectors.kafka.gaps;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.client.TopicLink;
@@ -97,7 +96,7 @@ public final class GapRule {
     outdatedNanos = clock.nanos();
   }
 
-  /** See {@link SourceReader#needs}. */
+  /** See {@link io.tidemark.connectors.topic.TopicReader#needs}. */
   public void needs(NeededRecords deletes) {
     if (!deletes.equals(needed.deletes)) {
       needed = new Needed(deletes, Moment.now(clock));

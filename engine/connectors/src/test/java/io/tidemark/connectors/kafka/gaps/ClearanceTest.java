@@ -10,6 +10,7 @@ import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.kafka.ScriptedLog;
 import io.tidemark.connectors.kafka.UnusualBrokersTest;
 import io.tidemark.connectors.kafka.client.LoopbackBroker;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.source.GapReport;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.NeededRecords;
@@ -30,7 +31,7 @@ import org.junit.jupiter.api.Test;
 class ClearanceTest implements SourceReader.Sink {
   private final Deque<AutoCloseable> opened = new ArrayDeque<>();
   private final RealSurroundings surroundings = closeLater(new RealSurroundings());
-  private SourceReader reader;
+  private TopicReader reader;
   private volatile String log = "--.-.-.-";
   private volatile long retentionMillis = 3_600_000;
   private long sinceMillis = System.currentTimeMillis() - 1;

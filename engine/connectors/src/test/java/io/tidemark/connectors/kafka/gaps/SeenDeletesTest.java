@@ -10,6 +10,7 @@ import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.kafka.ScriptedLog;
 import io.tidemark.connectors.kafka.UnusualBrokersTest;
 import io.tidemark.connectors.kafka.client.LoopbackBroker;
+import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.source.GapReport;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.NeededRecords;
@@ -101,7 +102,7 @@ class SeenDeletesTest implements SourceReader.Sink {
               surveyed.set(true);
             }
           };
-      try (SourceReader reader = source.reader(surroundings, new WantedColumns(new BitSet()))) {
+      try (TopicReader reader = source.reader(surroundings, new WantedColumns(new BitSet()))) {
         answer(reader);
         if (needs.beginsAt(0, 0)) {
           reader.watch(LogHoles.NONE, new long[1]);
@@ -121,7 +122,7 @@ class SeenDeletesTest implements SourceReader.Sink {
     }
   }
 
-  private void answer(SourceReader reader) {
+  private void answer(TopicReader reader) {
     reader.needs(isLed ? needs.clearing(List.copyOf(asked)) : needs);
   }
 

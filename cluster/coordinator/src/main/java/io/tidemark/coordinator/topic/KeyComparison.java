@@ -1,8 +1,9 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.coordinator.topic;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.SourceProgress;

@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.coordinator.topic;
 
 import io.tidemark.protocol.ToCoordinator.KeyPage;
 import io.tidemark.protocol.ToWorker;

@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.coordinator.topic;
 
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.plan.catalog.Relation;

@@ -1,14 +1,14 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.connectors.topic;
 
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.GapReport;
 import io.tidemark.plan.source.GapReport.Question;
-import io.tidemark.protocol.SourceProgress;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What one source's readers have reported of gaps, and what {@link GapReviews} has settled. */
+/** What one source's readers have reported of gaps, and what the leader has settled. */
 public final class OpenGaps {
   private record Rest(long awaitedNanos, long otherNanos, @Nullable String trouble) {}
 
@@ -25,7 +25,7 @@ public final class OpenGaps {
   private @Nullable Rest rest;
 
   /** Takes an epoch's reports, and the source as that epoch had it. */
-  public void hear(Relation source, List<GapReport> reports) {
+  void hear(Relation source, List<GapReport> reports) {
     askedAs = source;
     surveys = reports.stream().anyMatch(GapReport::surveys);
     asked = reports.stream().flatMap(report -> report.questions().stream()).toList();
@@ -35,56 +35,56 @@ public final class OpenGaps {
   }
 
   /** An epoch from before a RESUME still has the questions that this has dealt with. */
-  List<Question> unanswered(Relation source) {
+  public List<Question> unanswered(Relation source) {
     return asked.isEmpty() || !source.equals(askedAs)
         ? List.of()
         : asked.stream().filter(question -> !cleared.contains(question)).toList();
   }
 
-  void clear(List<Question> questions) {
+  public void clear(List<Question> questions) {
     cleared.addAll(questions);
   }
 
-  public List<Question> cleared() {
+  List<Question> cleared() {
     return List.copyOf(cleared);
   }
 
-  long trustCount() {
+  public long trustCount() {
     return trustCount;
   }
 
   /** Notes that a comparison which began at that count has found all keys. */
-  void checked(long count) {
+  public void checked(long count) {
     checkedCount = count;
   }
 
-  /** Returns the {@link SourceProgress#keysChecked} that follows some progress. */
-  public boolean areChecked(@Nullable SourceProgress before) {
+  /** Returns the {@link TopicState#keysChecked} that follows some state. */
+  public boolean areChecked(@Nullable TopicState before) {
     return checkedCount == trustCount
         || (trustCount == 0 && (before == null || before.keysChecked()));
   }
 
-  /** Returns the {@link SourceProgress#hasTrustedGap} that follows some progress. */
-  public boolean oweComparison(@Nullable SourceProgress before) {
+  /** Returns the {@link TopicState#hasTrustedGap} that follows some state. */
+  public boolean oweComparison(@Nullable TopicState before) {
     return !areChecked(before) && (trustCount > 0 || (before != null && before.hasTrustedGap()));
   }
 
   /** Returns whether a reader still passed gaps in the last epoch, which voids a comparison. */
-  boolean areBeingPassed() {
+  public boolean areBeingPassed() {
     return trusts;
   }
 
   /** Puts off the next comparison, if somebody waits for it and if nobody does. */
-  void rest(long awaitedNanos, long otherNanos, @Nullable String trouble) {
+  public void rest(long awaitedNanos, long otherNanos, @Nullable String trouble) {
     rest = new Rest(awaitedNanos, otherNanos, trouble);
   }
 
-  boolean rests(long nowNanos, boolean isAwaited) {
+  public boolean rests(long nowNanos, boolean isAwaited) {
     return rest != null && nowNanos - (isAwaited ? rest.awaitedNanos : rest.otherNanos) < 0;
   }
 
   /** Returns what some of the source's partitions wait for, or null. */
-  public @Nullable String whyHeld(Relation source) {
+  @Nullable String whyHeld(Relation source) {
     if (unanswered(source).isEmpty()) {
       return surveys ? "it waits while it looks through the rest of a compacted partition" : null;
     }

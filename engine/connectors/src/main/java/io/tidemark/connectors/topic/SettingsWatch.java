@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.connectors.topic;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * Keeps what a topic's settings have been, and finds the times in which no leader saw them, so that
  * they may have been anything.
  */
-public final class SettingsWatch {
+final class SettingsWatch {
   private long firstSeenMillis;
   private long seenMillis;
   private long unwatchedMillis;
@@ -21,7 +21,7 @@ public final class SettingsWatch {
   private final SortedMap<Long, Long> retentions = new TreeMap<>();
 
   /** Notes what a look at the topic has found. */
-  public void see(Found found) {
+  void see(Found found) {
     long millis = found.askedMillis();
     heldUntil(last, millis);
     last = found.cleanup();
@@ -36,7 +36,7 @@ public final class SettingsWatch {
   }
 
   /** Adds the values that earlier leaders have committed. */
-  public void inherit(SortedMap<Long, Long> committed) {
+  void inherit(SortedMap<Long, Long> committed) {
     committed.forEach(retentions::putIfAbsent);
   }
 
@@ -46,11 +46,20 @@ public final class SettingsWatch {
   }
 
   /**
+   * Moves on an earlier result. It is noted all the time, since a setting that is raised again
+   * brings no delete back. It never lies in the future, where a clock that was ahead would have
+   * left it.
+   */
+  long deletesGoneMillis(long earlierMillis, long nowMillis) {
+    return Math.min(nowMillis, Math.max(earlierMillis, deletesGoneMillis(nowMillis)));
+  }
+
+  /**
    * Returns the wall time before which deletes may be gone, or 0 if the topic was not seen
    * compacted. The cleaner fixes a delete's end when it first meets it, so a setting that has been
    * raised still holds for the deletes of its time.
    */
-  public long deletesGoneMillis(long nowMillis) {
+  long deletesGoneMillis(long nowMillis) {
     // A clock that was ahead must not keep an old setting in force.
     retentions.replaceAll((_, untilMillis) -> Math.min(untilMillis, nowMillis));
     long goneMillis =
@@ -78,7 +87,7 @@ public final class SettingsWatch {
    * @param committedMillis when the topic was last seen by the latest commit. Only the first call's
    *     counts, which tells of the time before this watch.
    */
-  public long unwatchedMillis(long committedMillis, long nowMillis) {
+  long unwatchedMillis(long committedMillis, long nowMillis) {
     inheritedMillis = inheritedMillis < 0 ? committedMillis : inheritedMillis;
     if (firstSeenMillis != 0 && !hasBridged) {
       hasBridged = true;

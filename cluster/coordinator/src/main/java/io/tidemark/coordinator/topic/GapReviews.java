@@ -1,13 +1,18 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.coordinator.topic;
 
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.coordinator.sources.KeyComparison.Latest;
-import io.tidemark.coordinator.sources.KeyComparison.Vanished;
+import io.tidemark.connectors.topic.OpenGaps;
+import io.tidemark.connectors.topic.TopicKeeper;
+import io.tidemark.coordinator.sources.History;
+import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
+import io.tidemark.coordinator.topic.KeyComparison.Latest;
+import io.tidemark.coordinator.topic.KeyComparison.Vanished;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.GapReport.Question;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.protocol.SourceProgress;
@@ -85,7 +90,10 @@ public final class GapReviews implements AutoCloseable {
     boolean settled = false;
     for (Relation.Source source : state.history().newestCatalog().sources()) {
       SourceProgress progress = state.history().latest().sources().get(source.id());
-      SourceMonitor.Found found = Upserts.feed(source) ? watch.found(source.id()) : null;
+      SourceMonitor.Found found =
+          Upserts.feed(source) && watch.keeper(source.id()) instanceof TopicKeeper
+              ? watch.found(source.id())
+              : null;
       if (progress == null
           || found == null
           || !found.identity().equals(progress.identity())
@@ -109,13 +117,17 @@ public final class GapReviews implements AutoCloseable {
     return settled;
   }
 
+  private OpenGaps gapsOf(RelationId source) {
+    return watch.keeper(source) instanceof TopicKeeper keeper ? keeper.gaps() : new OpenGaps();
+  }
+
   private boolean isRead(Relation.Source source) {
     return !source.paused() && state.whyStopped(source.id()) == null;
   }
 
   private boolean cancelIfMoot(Review review) {
     Relation.Source source = review.comparison.source;
-    List<Question> open = watch.gaps(source.id()).unanswered(source);
+    List<Question> open = gapsOf(source.id()).unanswered(source);
     boolean isMoot =
         !source.equals(state.history().newestCatalog().find(source.id()).orElse(null))
             || !isRead(source)
@@ -130,12 +142,13 @@ public final class GapReviews implements AutoCloseable {
   }
 
   private void beginIfDue(Relation.Source source, Latest latest) {
-    OpenGaps gaps = watch.gaps(source.id());
+    OpenGaps gaps = gapsOf(source.id());
     SourceProgress progress = latest.progress();
+    TopicState topic = TopicState.of(progress.connector());
     long[] offsets = progress.offsets();
     List<Question> questions = gaps.unanswered(source);
     long nowNanos = platform.clock().nanos();
-    boolean isAwaited = !questions.isEmpty() || gaps.oweComparison(progress);
+    boolean isAwaited = !questions.isEmpty() || gaps.oweComparison(topic);
     boolean isCaughtUp =
         progress.completeMillis() > platform.clock().wallMillis() - CAUGHT_UP_MILLIS;
     boolean isDue =
@@ -146,9 +159,9 @@ public final class GapReviews implements AutoCloseable {
                     .allMatch(each ->
                         each.partition() < offsets.length
                             && offsets[each.partition()] == each.offset())
-            : !gaps.areChecked(progress)
+            : !gaps.areChecked(topic)
                 && running.isEmpty()
-                && progress.deletesGoneMillis() != 0
+                && progress.connector().mayBeCompacted()
                 && isCaughtUp;
     if (!isDue || gaps.rests(nowNanos, isAwaited)) {
       return;
@@ -191,7 +204,7 @@ public final class GapReviews implements AutoCloseable {
 
   private void finish(Review review, Latest latest) {
     Relation.Source source = review.comparison.source;
-    OpenGaps gaps = watch.gaps(source.id());
+    OpenGaps gaps = gapsOf(source.id());
     long nowNanos = platform.clock().nanos();
     long tookNanos = nowNanos - review.beganNanos;
     long restedNanos = nowNanos + REST_FACTOR * Math.max(RETRY_NANOS, tookNanos);

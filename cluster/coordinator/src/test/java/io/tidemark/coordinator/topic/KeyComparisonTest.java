@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.coordinator.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +9,7 @@ import io.tidemark.fakes.ManualClock;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.KeyPrints;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
@@ -148,7 +149,7 @@ class KeyComparisonTest implements Connectors, SourceReader, Network {
         new KeyComparison.Latest(
             Stamp.ORIGIN,
             new Placement(1, 1, Stamp.ORIGIN, null, List.of(), new TreeMap<>(), null, shards, null),
-            new SourceProgress("log", zeros, zeros, new int[3], 0, 0, 0, 0),
+            new SourceProgress("log", zeros, zeros, 0, 0, 0, new TopicState(new int[3], 0)),
             new SourceMonitor.Found("log", zeros, zeros, Long.MAX_VALUE));
     var means = new KeyComparison.Means(clock, this, new Random(1), this);
     comparison = new KeyComparison(means, SOURCE, true, mostKeys, latest);

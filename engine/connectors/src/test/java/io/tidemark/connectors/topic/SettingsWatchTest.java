@@ -1,4 +1,4 @@
-package io.tidemark.coordinator.sources;
+package io.tidemark.connectors.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,5 +66,20 @@ class SettingsWatchTest {
 
   private static Found endingAt(long end, long millis) {
     return new Found("log", new long[1], new long[] {end}, millis);
+  }
+
+  @Test
+  void theMomentBeforeWhichDeletesMayBeGoneOutlastsARaisedSettingButNotAWrongClock() {
+    assertThat(goneBefore(goneBefore(0, 1000, 10), 1100, 500)).isEqualTo(990);
+    assertThat(goneBefore(goneBefore(0, 1_000_000, 500), 1100, 500)).isEqualTo(1100);
+  }
+
+  private static long goneBefore(long earlier, long now, long retention) {
+    Found found =
+        new Found("log", new long[1], new long[1], now)
+            .with(new Cleanup(false, true, true, retention));
+    SettingsWatch settings = new SettingsWatch();
+    settings.see(found);
+    return settings.deletesGoneMillis(earlier, now);
   }
 }

@@ -1,0 +1,16 @@
+package io.tidemark.plan.progress;
+
+/** The part of a stream's progress that its connector sees. The commit record explains each. */
+public interface StreamProgress {
+  long[] origins();
+
+  long[] offsets();
+
+  long completeMillis();
+
+  long beganMillis();
+
+  long sightedMillis();
+
+  ConnectorState connector();
+}

@@ -1,0 +1,107 @@
+package io.tidemark.plan.progress;
+
+import io.soabase.recordbuilder.core.RecordBuilder;
+import io.tidemark.plan.catalog.UnfilledReads;
+import io.tidemark.plan.source.DecodingNotes;
+import io.tidemark.plan.source.LeaderProof;
+import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.NeededRecords;
+import io.tidemark.plan.source.TailDoubt;
+import java.util.Collections;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is known of a topic's truncation, its compaction and its registry.
+ *
+ * @param marks for each offset, as {@code TopicReader.mark} defines it
+ * @param deletesGoneMillis compaction has been free to remove the deletes from before this wall
+ *     time. It is 0 if the topic was never seen to be compacted.
+ * @param deleteRetentions for each value of {@code delete.retention.ms} that may still remove a
+ *     delete, the wall time until which the topic had it
+ * @param holes null if there have been none
+ * @param tailDoubts the partitions whose logs may have lost what was read, as of the last sighting
+ * @param keysChecked false if an upsert source may have passed a gap without a comparison of its
+ *     keys with the topic's, as releases before 0.5.0 did, and has had none since
+ * @param unfilled null if there are none. Those that have led to a mark are struck off.
+ * @param hasTrustedGap whether it has surely passed such a gap. Its rows are not served meanwhile.
+ * @param leaderProofs by partition, where the mark alone does not do. It is null in what releases
+ *     up to 0.5.0 stored.
+ */
+@RecordBuilder
+public record TopicState(
+    int[] marks,
+    long deletesGoneMillis,
+    SortedMap<Long, Long> deleteRetentions,
+    @Nullable LogHoles holes,
+    SortedMap<Integer, TailDoubt> tailDoubts,
+    boolean keysChecked,
+    @Nullable UnfilledReads unfilled,
+    boolean hasTrustedGap,
+    @Nullable SortedMap<Integer, LeaderProof> leaderProofs)
+    implements ConnectorState, TopicStateBuilder.With {
+  private static final TopicState EMPTY = new TopicState(new int[0], 0);
+
+  /** Makes the state that an epoch is planned from. Its commit adds the rest. */
+  public TopicState(int[] marks, long deletesGoneMillis) {
+    this(
+        marks,
+        deletesGoneMillis,
+        Collections.emptySortedMap(),
+        null,
+        Collections.emptySortedMap(),
+        false,
+        null,
+        false,
+        null);
+  }
+
+  public static TopicState of(ConnectorState state) {
+    return state instanceof TopicState own ? own : EMPTY;
+  }
+
+  @Override
+  public ReaderOrders ordersToGoOn() {
+    return new TopicOrders(marks, NeededRecords.NONE, null);
+  }
+
+  @Override
+  public @Nullable TailDoubt doubtAbout(int partition) {
+    return tailDoubts.get(partition);
+  }
+
+  @Override
+  public boolean isTruncated() {
+    return tailDoubts.containsValue(TailDoubt.TRUNCATED);
+  }
+
+  @Override
+  public boolean mayBeCompacted() {
+    return deletesGoneMillis != 0;
+  }
+
+  @Override
+  public boolean hasMetCompaction() {
+    return holes != null && holes.compacted();
+  }
+
+  @Override
+  public boolean withholdsRows() {
+    return hasTrustedGap;
+  }
+
+  @Override
+  public boolean hasDroppedLargeValues() {
+    return holes != null && holes.droppedLargeValues();
+  }
+
+  @Override
+  public DecodingNotes notes() {
+    return holes == null || holes.notes() == null ? DecodingNotes.NONE : holes.notes();
+  }
+
+  @Override
+  public UnfilledReads unfilledReads() {
+    return unfilled == null ? UnfilledReads.NONE : unfilled;
+  }
+}
