@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.Watermark;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param isReserveLow whether some worker must keep the rest of its reserve for freeing space
  * @param watermarks for the sources that have one
  */
+@RecordBuilder
 public record EpochPlan(
     Stamp stamp,
     @Nullable Catalog catalog,
@@ -38,7 +40,8 @@ public record EpochPlan(
     List<Feed> feeds,
     List<Load> loads,
     ThrottledViews caution,
-    SortedMap<RelationId, WatermarkPlan> watermarks) {
+    SortedMap<RelationId, WatermarkPlan> watermarks)
+    implements EpochPlanBuilder.With {
   /** Makes a plan for warming up, which writes nothing to a disk. */
   public EpochPlan(
       Stamp stamp, @Nullable Catalog catalog, int eventBudget, List<Feed> feeds, List<Load> loads) {
@@ -58,18 +61,7 @@ public record EpochPlan(
 
   /** Returns this plan for an epoch that will never close, so that readers stay where they are. */
   public EpochPlan withoutEvents() {
-    return new EpochPlan(
-        stamp,
-        catalog,
-        0,
-        deadlineNanos,
-        freeDiskShare,
-        freeDiskBytes,
-        isReserveLow,
-        feeds,
-        loads,
-        caution,
-        watermarks);
+    return withEventBudget(0);
   }
 
   /** Returns whether the epoch is a step through a backlog, after which the next is due at once. */
@@ -105,19 +97,9 @@ public record EpochPlan(
     return plan == null ? Watermark.NONE : plan.views().getOrDefault(view, Watermark.NONE);
   }
 
+  @Override
   public EpochPlan withCatalog(Catalog definitions) {
-    return new EpochPlan(
-        stamp,
-        caution.runnable(definitions),
-        eventBudget,
-        deadlineNanos,
-        freeDiskShare,
-        freeDiskBytes,
-        isReserveLow,
-        feeds,
-        loads,
-        caution,
-        watermarks);
+    return with().catalog(caution.runnable(definitions)).build();
   }
 
   /** How an epoch's reading of a source ends. */

@@ -1,10 +1,15 @@
 package io.tidemark.connectors;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SourceStream;
 import io.tidemark.plan.source.WantedColumns;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.BitSet;
+import java.util.Map;
 
 /** Opens sources and sinks by their options. */
 public interface Connectors {
@@ -23,6 +28,23 @@ public interface Connectors {
    */
   default SourceReader reader(Relation.Source source, WantedColumns wanted) {
     return reader(source, wanted.columns());
+  }
+
+  /**
+   * Opens a reader for all of a stream's relations. A connector whose streams feed others than
+   * their source overrides it.
+   */
+  default SourceReader reader(SourceStream stream, Map<RelationId, WantedColumns> wanted) {
+    return reader(stream.source(), requireNonNull(wanted.get(stream.id())));
+  }
+
+  /**
+   * Returns whether a source's stream has one partition, one reader at a time, and nothing before
+   * its committed offset, as a replication slot has. Nobody then opens a reader for a warm-up, a
+   * trial or a replay, so views can only start from stored rows.
+   */
+  default boolean hasOneReader(Relation.Source source) {
+    return false;
   }
 
   /** Opens the survey of a source that has a registry. This does not block. */

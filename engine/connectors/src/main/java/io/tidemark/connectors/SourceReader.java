@@ -4,6 +4,7 @@ import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -120,6 +121,11 @@ public interface SourceReader extends AutoCloseable {
 
   /** Takes what a poll delivers. */
   interface Sink {
+    /** Returns the sink for the events of one of the stream's relations. */
+    default Sink into(RelationId relation) {
+      return this;
+    }
+
     /**
      * Takes events of any partitions, with one vector for each of the source's columns. Those of an
      * upsert source have more; see {@link io.tidemark.plan.catalog.Upserts}.

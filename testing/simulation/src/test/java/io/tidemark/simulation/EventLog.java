@@ -36,6 +36,8 @@ final class EventLog {
   private final Set<Clock> cutOff = new HashSet<>();
   private final Set<Long> misfits = new HashSet<>();
   private boolean stalled;
+  private boolean hasOneReader;
+  private int readersOpened;
   private boolean broken;
   private boolean compacted;
   private boolean hidden;
@@ -193,6 +195,22 @@ final class EventLog {
   void breakReaders() {
     stalled = true;
     broken = true;
+  }
+
+  void allowOneReader(boolean onlyOne) {
+    hasOneReader = onlyOne;
+  }
+
+  boolean hasOneReader() {
+    return hasOneReader;
+  }
+
+  void noteReader() {
+    readersOpened++;
+  }
+
+  int readersOpened() {
+    return readersOpened;
   }
 
   boolean breaksReaders() {

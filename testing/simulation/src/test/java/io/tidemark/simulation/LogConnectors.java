@@ -69,7 +69,14 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
 
   @Override
   public SourceReader reader(Relation.Source source, BitSet columns) {
-    return new Reader(logs.get(source.name()), source.types());
+    EventLog log = logs.get(source.name());
+    log.noteReader();
+    return new Reader(log, source.types());
+  }
+
+  @Override
+  public boolean hasOneReader(Relation.Source source) {
+    return logs.get(source.name()) instanceof EventLog log && log.hasOneReader();
   }
 
   private static final class Reader implements TopicReader {

@@ -395,9 +395,12 @@ public final class Backfills {
       Build build,
       Relation.View view,
       SortedMap<RelationId, SourceProgress> sources) {
-    Optional<String> silence = buildSources.silence(catalog, build, sources);
-    silence.ifPresent(reason -> fail(view.id(), reason));
-    if (silence.isPresent()
+    Optional<String> obstacle =
+        buildSources
+            .withoutReplay(catalog, build)
+            .or(() -> buildSources.silence(catalog, build, sources));
+    obstacle.ifPresent(reason -> fail(view.id(), reason));
+    if (obstacle.isPresent()
         || !buildSources.knowsLogs(catalog, build, sources)
         || state.history().latest().sources().values().stream()
             .anyMatch(RejectionLists::isMissing)) {

@@ -1,6 +1,7 @@
 package io.tidemark.coordinator.builds;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.sources.History;
 import io.tidemark.coordinator.sources.Offsets;
 import io.tidemark.coordinator.sources.SourceWatch;
 import io.tidemark.coordinator.state.ClusterState;
@@ -124,6 +125,18 @@ final class BuildSources {
       }
     }
     return added;
+  }
+
+  /** Says which source a build would have to read once more, and cannot. */
+  Optional<String> withoutReplay(Catalog catalog, Build build) {
+    return directSources(catalog, build).stream()
+        .map(id -> (Relation.Source) catalog.get(id))
+        .filter(
+            source -> History.placeOf(source) == History.Place.LOG && watch.hasOneReader(source))
+        .findFirst()
+        .map(source ->
+            "source %s stores no rows, and its events cannot be read a second time"
+                .formatted(source.name()));
   }
 
   /** Says which source a build has waited for in vain, if it cannot start without that. */

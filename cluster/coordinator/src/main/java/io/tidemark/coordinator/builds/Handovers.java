@@ -198,6 +198,9 @@ final class Handovers {
       return Answer.TRUNCATED;
     }
     Relation.Source fresh = (Relation.Source) catalog.get(move.to());
+    if (watch.hasOneReader(fresh)) {
+      return new Unreadable("it allows no second reader");
+    }
     SourceProgress read = requireNonNull(epoch.sources().get(move.from()));
     boolean early = stands(catalog, move.from()) && Handover.isBehind(move, epoch, epoch);
     return watch.truncations.check(build.id(), move, early, () -> watch.trialAt(fresh, read));

@@ -201,7 +201,10 @@ public final class Resumptions {
           "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
               .formatted(source.name(), gone));
     }
-    return stopped == null ? GO_ON : tryReading(resume, source, progress, found, stopped.event());
+    // Where no second reader can make a trial, the source stops again if the cause is still there.
+    return stopped == null || watch.hasOneReader(source)
+        ? GO_ON
+        : tryReading(resume, source, progress, found, stopped.event());
   }
 
   /**
@@ -234,7 +237,7 @@ public final class Resumptions {
   private Verdict skipGaps(
       Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
     boolean compacted = missesRecords(state.failureOf(source.id()));
-    if (!compacted && found.cleanup().compacts()) {
+    if (!compacted && found.cleanup().compacts() && !watch.hasOneReader(source)) {
       TrialRead trial = watch.trial(source, progress, _ -> true);
       if (!trial.isOver(found.ends())) {
         return new Wait();

@@ -147,6 +147,11 @@ public final class SourceWatch implements AutoCloseable {
     return finding(source) instanceof SourceMonitor.Found found ? found : null;
   }
 
+  /** See {@link Connectors#hasOneReader}. */
+  public boolean hasOneReader(Relation.Source source) {
+    return connectors.hasOneReader(source);
+  }
+
   public History history(RelationId source) {
     return History.of(found(source));
   }

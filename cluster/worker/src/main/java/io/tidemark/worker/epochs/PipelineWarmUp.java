@@ -36,6 +36,7 @@ public final class PipelineWarmUp {
 
   private final Loop loop;
   private final Clock clock;
+  private final Connectors connectors;
   private final WorkerSources workerSources;
   private final Runnable whenDone;
   private final long startedNanos;
@@ -47,6 +48,7 @@ public final class PipelineWarmUp {
   public PipelineWarmUp(Loop loop, Clock clock, Connectors connectors, Runnable whenDone) {
     this.loop = loop;
     this.clock = clock;
+    this.connectors = connectors;
     this.workerSources = new WorkerSources(connectors, clock);
     this.whenDone = whenDone;
     this.startedNanos = clock.nanos();
@@ -64,7 +66,13 @@ public final class PipelineWarmUp {
         attempt(() -> {
           CompiledCatalog program =
               new CompiledCatalog(requireNonNull(plan.catalog()), Map.of(), 1, 1, () -> 0, null);
-          workerSources.open(plan, program.catalog(), program.plan()::wanted, _ -> true);
+          List<EpochPlan.Feed> feeds =
+              plan.feeds().stream()
+                  .filter(feed ->
+                      !connectors.hasOneReader(program.catalog().stream(feed.source()).source()))
+                  .toList();
+          workerSources.open(
+              plan.withFeeds(feeds), program.catalog(), program.plan()::wanted, _ -> true);
           step(
               program,
               new Dataflow.EpochContext(clock.wallMillis() * 1000, program.backfill(plan)));

@@ -5,9 +5,11 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.pipeline.RowCost;
 import io.tidemark.plan.catalog.Rejections;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SourceStream;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.state.EventNotes;
 import io.tidemark.types.Batch;
+import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.SequencedSet;
@@ -17,11 +19,13 @@ import java.util.function.Predicate;
 /**
  * Hands a reader's events to some of the views.
  *
+ * @param relation the one of the stream's that gets the events
  * @param roomBytes how much the views may make of one poll's events
  */
 record Ingestion(
     Dataflow dataflow,
-    Relation.Source source,
+    SourceStream stream,
+    Relation relation,
     Predicate<RelationId> views,
     Role role,
     long roomBytes)
@@ -35,9 +39,37 @@ record Ingestion(
   /** Those of some new views, whose bad events the live reader has recorded. */
   record Replaying(RejectionLedger ledger, SequencedSet<RelationId> readers) implements Role {}
 
+  Ingestion(
+      Dataflow dataflow,
+      SourceStream stream,
+      Predicate<RelationId> views,
+      Role role,
+      long roomBytes) {
+    this(dataflow, stream, stream.source(), views, role, roomBytes);
+  }
+
+  Relation.Source source() {
+    return stream.source();
+  }
+
+  @Override
+  public Ingestion into(RelationId id) {
+    if (id.equals(relation.id())) {
+      return this;
+    }
+    Relation fed =
+        stream.relations().stream()
+            .filter(each -> each.id().equals(id))
+            .findAny()
+            .orElseThrow(() ->
+                new InvariantViolation(
+                    "source %s does not feed %s".formatted(source().name(), id)));
+    return new Ingestion(dataflow, stream, fed, views, role, roomBytes);
+  }
+
   /** Returns the same for fewer views. */
   Ingestion only(Predicate<RelationId> some) {
-    return new Ingestion(dataflow, source, views.and(some), role, roomBytes);
+    return new Ingestion(dataflow, stream, relation, views.and(some), role, roomBytes);
   }
 
   /** Returns how many of the events that are wanted certainly fit the room. */
@@ -53,22 +85,22 @@ record Ingestion(
   /** A replay's batches must not shrink for what the live views could make of them. */
   private RowCost cost() {
     return role instanceof Replaying replay
-        ? dataflow.costOf(source.id(), replay.readers())
-        : dataflow.costOf(source.id());
+        ? dataflow.costOf(relation.id(), replay.readers())
+        : dataflow.costOf(relation.id());
   }
 
   @Override
   public void events(Batch events) {
-    dataflow.ingest(source.id(), events, views);
+    dataflow.ingest(relation.id(), events, views);
   }
 
   @Override
   public void events(Batch events, IntFunction<SourceReader.Position> positions) {
-    dataflow.ingest(source.id(), events, views, row -> nameOf(positions.apply(row)));
+    dataflow.ingest(relation.id(), events, views, row -> nameOf(positions.apply(row)));
   }
 
   private String nameOf(SourceReader.Position event) {
-    return EventNotes.nameOf(source.name(), event.partition(), event.offset());
+    return EventNotes.nameOf(source().name(), event.partition(), event.offset());
   }
 
   @Override
@@ -91,7 +123,7 @@ record Ingestion(
       case Live(RejectionLedger ledger, List<Replays.Group> replaying) -> {
         ledger.addLive(partition, offset, replaying);
         dataflow.reject(
-            source.id(), Rejections.row(source.name(), partition, offset, reason, payload));
+            stream.id(), Rejections.row(source().name(), partition, offset, reason, payload));
       }
     }
   }

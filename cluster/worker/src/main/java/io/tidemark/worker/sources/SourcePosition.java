@@ -3,12 +3,13 @@ package io.tidemark.worker.sources;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.ReaderMemory;
 import io.tidemark.connectors.SourceReader;
-import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SourceStream;
 import io.tidemark.plan.progress.ReaderOrders;
 import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.WantedColumns;
-import java.util.BitSet;
+import io.tidemark.types.RelationId;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,21 +25,21 @@ final class SourcePosition implements AutoCloseable {
   private final Connectors connectors;
   private final ReaderMemory memory;
   private final Runnable onArrival;
-  private Relation.Source source;
+  private SourceStream stream;
   private final SortedMap<Integer, Long> positions = new TreeMap<>();
   private String identity = "";
-  private WantedColumns columns = new WantedColumns(new BitSet());
+  private Map<RelationId, WantedColumns> columns = Map.of();
   private long[] wholeBefore = {};
   private long @Nullable [] ends;
   private @Nullable SourceReader reader;
   private boolean announces;
 
   SourcePosition(
-      Connectors connectors, Relation.Source source, ReaderMemory memory, Runnable onArrival) {
+      Connectors connectors, SourceStream stream, ReaderMemory memory, Runnable onArrival) {
     this.memory = memory;
     this.onArrival = onArrival;
     this.connectors = connectors;
-    this.source = source;
+    this.stream = stream;
   }
 
   /**
@@ -47,7 +48,7 @@ final class SourcePosition implements AutoCloseable {
    */
   synchronized void assign(
       String logIdentity,
-      WantedColumns columnsRead,
+      Map<RelationId, WantedColumns> columnsRead,
       int[] partitions,
       long[] starts,
       ReaderOrders orders,
@@ -88,16 +89,16 @@ final class SourcePosition implements AutoCloseable {
    * stop so closely that no epoch lies between them.
    */
   @SuppressWarnings("ReferenceEquality") // It spares each epoch a comparison of all options.
-  synchronized void connectAs(Relation.Source current) {
-    if (current == source) {
+  synchronized void connectAs(SourceStream current) {
+    if (current == stream) {
       return;
     }
-    if (!current.options().equals(source.options())
-        || !current.columns().equals(source.columns())
-        || ((failure() != null || memory.waitsForLeader()) && !current.equals(source))) {
+    if (!current.source().options().equals(stream.source().options())
+        || !current.hasColumnsOf(stream)
+        || ((failure() != null || memory.waitsForLeader()) && !current.equals(stream))) {
       close();
     }
-    source = current;
+    stream = current;
   }
 
   /** Returns a replica of the positions. */
@@ -236,7 +237,7 @@ final class SourcePosition implements AutoCloseable {
 
   private SourceReader reader() {
     if (reader == null) {
-      SourceReader opened = connectors.reader(source, columns);
+      SourceReader opened = connectors.reader(stream, columns);
       memory.opened(opened);
       opened.needsAllBefore(wholeBefore);
       positions.forEach((partition, position) -> seek(opened, partition, position));

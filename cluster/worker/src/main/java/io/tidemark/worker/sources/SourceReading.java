@@ -8,6 +8,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SourceStream;
 import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.ddl.RecountedColumns;
 import io.tidemark.plan.progress.ReaderOrders;
@@ -22,6 +23,7 @@ import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,12 +32,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's reading of one source. New views have {@link Replays}, which may not pass the live
+ * One worker's reading of one stream. New views have {@link Replays}, which may not pass the live
  * cursor. Once one is level with that, the live cursor feeds its views too. Lanes may poll it at
  * once, but no poll may overlap {@link #open}.
  */
@@ -57,7 +60,7 @@ final class SourceReading implements AutoCloseable {
 
   private final Clock clock;
 
-  private Relation.Source source;
+  private SourceStream stream;
   private final SourcePosition live;
   private @Nullable Lateness lateness;
   private final Replays replays;
@@ -84,24 +87,24 @@ final class SourceReading implements AutoCloseable {
   SourceReading(
       Connectors connectors,
       Clock clock,
-      Relation.Source source,
+      SourceStream stream,
       Supplier<ReaderMemory> memories,
       Runnable onArrival,
       @Nullable OpeningTime opening) {
     this.opening = opening;
     this.clock = clock;
-    this.source = source;
+    this.stream = stream;
     live =
         new SourcePosition(
             connectors,
-            source,
+            stream,
             memories.get(),
             () -> {
               chances.incrementAndGet();
               onArrival.run();
             });
     replays =
-        new Replays(() -> new SourcePosition(connectors, this.source, memories.get(), onArrival));
+        new Replays(() -> new SourcePosition(connectors, this.stream, memories.get(), onArrival));
     heldNanos = clock.nanos() - BETWEEN_MEETINGS_NANOS;
   }
 
@@ -110,7 +113,7 @@ final class SourceReading implements AutoCloseable {
       EpochPlan.Feed feed,
       @Nullable WatermarkPlan watermark,
       Catalog catalog,
-      WantedColumns columns,
+      Function<RelationId, WantedColumns> wanted,
       int[] partitions,
       boolean rewinds,
       int lanes) {
@@ -119,8 +122,11 @@ final class SourceReading implements AutoCloseable {
     isPaced = feed.pace() != EpochPlan.Pace.FREE;
     chances.incrementAndGet();
     Set<Integer> before = feed.distinctReplays().isEmpty() ? Set.of() : live.positions().keySet();
-    source = (Relation.Source) catalog.get(source.id());
-    live.connectAs(source);
+    stream = catalog.stream(stream.id());
+    Relation.Source source = stream.source();
+    Map<RelationId, WantedColumns> columns = new HashMap<>();
+    stream.relations().forEach(each -> columns.put(each.id(), wanted.apply(each.id())));
+    live.connectAs(stream);
     live.assign(feed.identity(), columns, partitions, feed.starts(), feed.orders(), rewinds);
     live.endAt(feed.ends());
     live.follow(feed.orders(), feed.starts());
@@ -128,7 +134,7 @@ final class SourceReading implements AutoCloseable {
     liveNews = ReaderReport.NONE;
     // Until a view is published, the live cursor reads history for those that are being built.
     live.needsAllBefore(
-        catalog.hasPublishedReader(source.id())
+        catalog.hasPublishedReader(stream.id())
             ? new long[0]
             : feed.distinctReplays().stream()
                 .map(EpochPlan.Replay::wholeBefore)
@@ -141,13 +147,13 @@ final class SourceReading implements AutoCloseable {
     }
     if (watermark != null) {
       if (lateness == null || rewinds) {
-        lateness = new Lateness(source.id(), requireNonNull(Watermark.of(source)));
+        lateness = new Lateness(stream.id(), requireNonNull(Watermark.of(source)));
       }
-      lateness.open(feed, watermark, source, columns, partitions);
+      lateness.open(feed, watermark, source, requireNonNull(columns.get(stream.id())), partitions);
     }
-    liveViews = new HashSet<>(catalog.inputs().readersOf(source.id()));
+    liveViews = new HashSet<>(catalog.inputs().readersOf(stream.id()));
     // An upsert source feeds a table of its own.
-    liveViews.add(source.id());
+    liveViews.addAll(stream.relationIds());
     if (rewinds || feed.distinctReplays().isEmpty()) {
       replays.close();
     }
@@ -164,8 +170,8 @@ final class SourceReading implements AutoCloseable {
             cursor.connectAs(
                 catalog
                     .buildOf(replay.view())
-                    .map(build -> new RecountedColumns(build).widenedIn(source))
-                    .orElse(source));
+                    .map(build -> stream.definedBy(new RecountedColumns(build).widenedIn(source)))
+                    .orElse(stream));
             cursor.followAsReplay(feed.orders(), feed.starts());
             cursor.needsAllBefore(replay.wholeBefore());
 
@@ -210,7 +216,7 @@ final class SourceReading implements AutoCloseable {
       sink =
           new Ingestion(
               dataflow,
-              source,
+              stream,
               liveViews::contains,
               new Ingestion.Live(ledger, replays.behind()),
               roomBytes);
@@ -277,7 +283,7 @@ final class SourceReading implements AutoCloseable {
         }
         group.cursor.limit(live.positions());
       }
-      Ingestion sink = new Ingestion(dataflow, source, group.views::contains, role, roomBytes);
+      Ingestion sink = new Ingestion(dataflow, stream, group.views::contains, role, roomBytes);
       int read = poll(group.cursor, sink.maxEvents(Math.min(maxEvents, allowance)), sink);
       synchronized (this) {
         group.allowance -= read;
@@ -305,7 +311,7 @@ final class SourceReading implements AutoCloseable {
   }
 
   RelationId id() {
-    return source.id();
+    return stream.id();
   }
 
   void aimAt(long nanos) {
@@ -338,7 +344,7 @@ final class SourceReading implements AutoCloseable {
 
   private EpochResult.Reading liveReading() {
     return new EpochResult.Reading(
-        source.id(),
+        stream.id(),
         null,
         reading ? live.positions() : new TreeMap<>(),
 
@@ -372,7 +378,7 @@ final class SourceReading implements AutoCloseable {
       RelationId view = alike.removeFirst();
       readings.add(
           new EpochResult.Reading(
-              source.id(),
+              stream.id(),
               view,
               cursor.positions(),
               cursor.failure(),

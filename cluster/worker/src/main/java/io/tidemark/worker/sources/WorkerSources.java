@@ -5,7 +5,6 @@ import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.standard.ProgressParts;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -82,13 +81,13 @@ public final class WorkerSources {
                   new SourceReading(
                       connectors,
                       clock,
-                      (Relation.Source) catalog.get(id),
+                      catalog.stream(id),
                       () -> ProgressParts.memoryFor(feed.orders()),
                       onArrival,
                       catalog.hasPublishedReader(id) ? null : opening));
-      WantedColumns columns = columnsRead.apply(feed.source());
+
       WatermarkPlan watermark = plan.watermarks().get(feed.source());
-      reading.open(feed, watermark, catalog, columns, partitions, rewinds, lanes);
+      reading.open(feed, watermark, catalog, columnsRead, partitions, rewinds, lanes);
     }
     all = sources.values().toArray(SourceReading[]::new);
     critical =

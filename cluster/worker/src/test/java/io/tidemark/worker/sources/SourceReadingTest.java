@@ -50,9 +50,15 @@ class SourceReadingTest {
             false,
             List.of());
     try (SourceReading reading =
-        new SourceReading(null, new ManualClock(), source, TopicMemory::new, () -> {}, null)) {
+        new SourceReading(
+            null,
+            new ManualClock(),
+            catalog.stream(source.id()),
+            TopicMemory::new,
+            () -> {},
+            null)) {
       reading.open(
-          feed, null, catalog, new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
+          feed, null, catalog, _ -> new WantedColumns(new BitSet()), new int[] {0, 1}, false, 1);
 
       assertThat(reading.readings().getFirst().offsets()).hasSize(reported);
       assertThat(TopicReport.of(reading.readings().getFirst().report()).marks()).hasSize(reported);

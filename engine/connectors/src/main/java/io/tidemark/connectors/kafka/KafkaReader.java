@@ -17,6 +17,7 @@ import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
+import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,7 @@ final class KafkaReader implements TopicReader {
   private static final int BYTES_PER_POLL = 1 << 20;
 
   private final SourceFormat.Widths widths;
+  private final RelationId relation;
   private final String topic;
   private final Partitions partitions;
   private final Fetcher fetcher;
@@ -48,6 +50,7 @@ final class KafkaReader implements TopicReader {
   private final Map<Thread, Slicer> slicers = new ConcurrentHashMap<>();
 
   KafkaReader(
+      RelationId relation,
       TopicLink link,
       Decoders decoders,
       ErrorPolicy errors,
@@ -55,6 +58,7 @@ final class KafkaReader implements TopicReader {
       FetchBudget budget,
       boolean skipsMissingOffsets,
       SourceType.Surroundings surroundings) {
+    this.relation = relation;
     this.decoders = decoders;
     this.errors = errors;
     this.widths = widths;
@@ -144,7 +148,7 @@ final class KafkaReader implements TopicReader {
     Slicer slicer =
         slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders, errors));
     try {
-      slicer.positions.begin(sink);
+      slicer.positions.begin(sink.into(relation));
       int count = decode(slicer, maxEvents, sink);
       slicer.decoder().flush(rows -> slicer.positions.events(widths.cutSpaces().apply(rows)));
       return count;

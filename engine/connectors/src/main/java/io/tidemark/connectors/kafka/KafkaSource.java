@@ -20,6 +20,7 @@ import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.LongVector;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
@@ -38,6 +39,7 @@ import org.apache.kafka.common.utils.Utils;
  * @param skipsMissingOffsets see {@link SourceGaps#MISSING_OFFSETS}
  */
 public record KafkaSource(
+    RelationId relation,
     List<Node> seeds,
     String topic,
     BrokerLogin login,
@@ -49,6 +51,7 @@ public record KafkaSource(
 
   public static KafkaSource of(Relation.Source source, SourceOptions options) {
     return new KafkaSource(
+        source.id(),
         seeds(options),
         topic(options, "topic"),
         new BrokerLogin(options),
@@ -104,6 +107,7 @@ public record KafkaSource(
     Decoders decoders = format.decoders(wanted, unfilled, surroundings.clock());
     TopicReader reader =
         new KafkaReader(
+            relation,
             new TopicLink(address(), LinkThreads.Job.FETCH, surroundings),
             decoders,
             format.errors,

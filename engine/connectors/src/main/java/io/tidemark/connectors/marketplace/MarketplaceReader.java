@@ -96,7 +96,8 @@ final class MarketplaceReader implements SourceReader {
       for (int column : wanted) {
         fill(rows, column, count);
       }
-      sink.events(new Batch(rows.vectors, count), row -> positionOf(row, claims));
+      sink.into(source.relation())
+          .events(new Batch(rows.vectors, count), row -> positionOf(row, claims));
     }
     return count;
   }

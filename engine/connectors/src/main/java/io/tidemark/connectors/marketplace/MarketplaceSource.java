@@ -1,12 +1,15 @@
 package io.tidemark.connectors.marketplace;
 
 import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.marketplace.Marketplace.Population;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Column;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
@@ -21,6 +24,7 @@ import java.util.List;
  * @param maxEvents the length at which the stream ends
  */
 public record MarketplaceSource(
+    RelationId relation,
     Marketplace marketplace,
     EventStream stream,
     List<EventField> fields,
@@ -32,7 +36,8 @@ public record MarketplaceSource(
   private static final int MAX_PARTITIONS = 4096;
 
   /** Reads the options and checks the columns against the stream's fields. */
-  public static MarketplaceSource of(List<Column> columns, SourceOptions options) {
+  public static MarketplaceSource of(Relation.Source source, SourceOptions options) {
+    List<Column> columns = source.columns();
     EventStream stream =
         EventStream.named(options.text("stream"))
             .orElseThrow(() -> options.invalid("stream", "orders, carts or stock_moves"));
@@ -48,6 +53,7 @@ public record MarketplaceSource(
             keys(options, "sellers", Population.FULL.sellers()),
             keys(options, "buyers", Population.FULL.buyers()));
     return new MarketplaceSource(
+        source.id(),
         new Marketplace(seed, schedule, population),
         stream,
         columns.stream().map(column -> fieldOf(stream, column)).toList(),

@@ -151,7 +151,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
             if (Upserts.feed(source)) {
               throw SqlException.unsupported("an upsert source with connector = 'marketplace'");
             }
-            yield MarketplaceSource.of(source.columns(), options);
+            yield MarketplaceSource.of(source, options);
           }
           default -> throw options.invalid("connector", "kafka or marketplace");
         };

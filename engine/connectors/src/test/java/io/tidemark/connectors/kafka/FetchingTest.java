@@ -120,6 +120,7 @@ class FetchingTest implements SourceReader.Sink {
     WantedColumns wanted = new WantedColumns(Sources.allColumns(relation));
     SourceReader reader =
         new KafkaReader(
+            source.relation(),
             new TopicLink(source.address(), LinkThreads.Job.FETCH, surroundings),
             () -> {
               decoders.incrementAndGet();

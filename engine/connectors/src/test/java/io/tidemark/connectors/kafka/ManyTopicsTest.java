@@ -7,8 +7,10 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.TestTopic;
 import io.tidemark.connectors.kafka.client.LoopbackBroker;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.Batch;
+import io.tidemark.types.RelationId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -121,7 +123,13 @@ class ManyTopicsTest implements SourceReader.Sink {
   private KafkaSource source(int topic) {
     KafkaSource any = UnusualBrokersTest.source(front, "");
     return new KafkaSource(
-        any.seeds(), "t" + topic, any.login(), any.format(), any.startAt(), false);
+        new RelationId(Catalog.FIRST_USER_ID),
+        any.seeds(),
+        "t" + topic,
+        any.login(),
+        any.format(),
+        any.startAt(),
+        false);
   }
 
   @Override

@@ -142,7 +142,15 @@ public record Catalog(
     return indexed().sources();
   }
 
-  /** Returns whether a view that queries can see reads a relation directly. */
+  /** Returns the stream of a source that a user created. */
+  public SourceStream stream(RelationId source) {
+    return requireNonNull(indexed().streamWith(source));
+  }
+
+  /**
+   * Returns whether a view that queries can see directly reads a relation, or any that a stream
+   * feeds.
+   */
   public boolean hasPublishedReader(RelationId id) {
     return indexed().isReadByPublishedView(id);
   }

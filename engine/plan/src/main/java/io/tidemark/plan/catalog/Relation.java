@@ -60,6 +60,11 @@ public sealed interface Relation {
     return this instanceof View view && view.purpose() instanceof ViewPurpose.Sending;
   }
 
+  /** Returns the id of the {@link SourceStream} that feeds it directly, or null. */
+  default @Nullable RelationId stream() {
+    return this instanceof Source ? id() : null;
+  }
+
   /** Returns the relations that it cannot exist without. */
   default SortedSet<RelationId> dependencies() {
     return new TreeSet<>();

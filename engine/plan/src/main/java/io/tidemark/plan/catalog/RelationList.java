@@ -35,7 +35,8 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
   private record Index(
       Map<RelationId, Relation> byId,
       Map<QualifiedName, Relation> byName,
-      List<Relation.Source> sources) {}
+      List<Relation.Source> sources,
+      Map<RelationId, SourceStream> streams) {}
 
   private RelationList(List<Relation> relations) {
     this.relations = List.copyOf(relations);
@@ -85,6 +86,10 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
     return index().sources;
   }
 
+  @Nullable SourceStream streamWith(RelationId id) {
+    return index().streams.get(id);
+  }
+
   boolean isReadByPublishedView(RelationId id) {
     Set<RelationId> known = read;
     if (known == null) {
@@ -92,6 +97,11 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
       for (Relation relation : withSystemRelations()) {
         if (relation instanceof Relation.View view && !view.building()) {
           known.addAll(view.reads());
+        }
+      }
+      for (Relation relation : relations) {
+        if (known.contains(relation.id()) && relation.stream() instanceof RelationId stream) {
+          known.add(stream);
         }
       }
       read = known;
@@ -129,12 +139,22 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
         }
       }
       List<Relation.Source> sources = new ArrayList<>();
+      Map<RelationId, List<Relation>> fed = new HashMap<>();
       for (Relation relation : relations) {
         if (relation instanceof Relation.Source source) {
           sources.add(source);
         }
+        if (relation.stream() instanceof RelationId stream) {
+          fed.computeIfAbsent(stream, _ -> new ArrayList<>()).add(relation);
+        }
       }
-      known = new Index(byId, byName, List.copyOf(sources));
+      Map<RelationId, SourceStream> streams = new HashMap<>();
+      for (Relation.Source source : sources) {
+        streams.put(
+            source.id(),
+            new SourceStream(source, List.copyOf(fed.getOrDefault(source.id(), List.of()))));
+      }
+      known = new Index(byId, byName, List.copyOf(sources), streams);
       index = known;
     }
     return known;

@@ -11,7 +11,10 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 
-/** Which views of a catalog get their rows, directly or not, from which sources and tables. */
+/**
+ * Which views of a catalog get their rows, directly or not, from which streams and tables. A stream
+ * stands for all relations that it feeds, so they are held and aligned together.
+ */
 public final class SharedInputs {
   /** For each view: itself, and all that it reads. */
   private final Map<RelationId, Set<RelationId>> upstream = new HashMap<>();
@@ -20,13 +23,19 @@ public final class SharedInputs {
   private final Map<RelationId, List<RelationId>> readers = new HashMap<>();
 
   SharedInputs(List<Relation> relations) {
+    Map<RelationId, RelationId> streams = new HashMap<>();
     for (Relation relation : relations) {
-      if (relation instanceof Relation.View view) {
+      if (relation.stream() instanceof RelationId stream) {
+        streams.put(relation.id(), stream);
+      } else if (relation instanceof Relation.View view) {
         Set<RelationId> all = new HashSet<>(Set.of(view.id()));
         SortedSet<RelationId> own = new TreeSet<>();
         for (RelationId input : view.reads()) {
           all.addAll(upstream.getOrDefault(input, Set.of(input)));
-          own.addAll(roots.containsKey(input) ? rootsOf(input) : Set.of(input));
+          own.addAll(
+              roots.containsKey(input)
+                  ? rootsOf(input)
+                  : Set.of(streams.getOrDefault(input, input)));
         }
         upstream.put(view.id(), all);
         roots.put(view.id(), own);
@@ -37,12 +46,12 @@ public final class SharedInputs {
     }
   }
 
-  /** Returns the sources and tables under a view. */
+  /** Returns the streams and tables under a view. */
   public SortedSet<RelationId> rootsOf(RelationId view) {
     return roots.getOrDefault(view, Collections.emptySortedSet());
   }
 
-  /** Returns the published views and indexes over a source or a table. */
+  /** Returns the published views and indexes over a stream or a table. */
   public List<RelationId> readersOf(RelationId root) {
     return readers.getOrDefault(root, List.of());
   }
