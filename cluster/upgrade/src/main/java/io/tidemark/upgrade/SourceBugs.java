@@ -7,6 +7,7 @@ import static io.tidemark.upgrade.Release.V0_5;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.progress.TopicState;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -97,9 +98,9 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
                 column -> past.mayInclude(V0_5) && hasFormat("avro") && added.contains(column),
                 "release 0.5.0 left an added column's default in older rows if their records had its field by a former name"),
             when(
-                !read.keysChecked()
-                    && read.deletesGoneMillis() > 0
-                    && (read.hasMetCompaction() || predates(V0_3, source.id())),
+                !TopicState.of(read.connector()).keysChecked()
+                    && read.connector().mayBeCompacted()
+                    && (read.connector().hasMetCompaction() || predates(V0_3, source.id())),
                 whole(
                     "releases before 0.5.0 kept a deleted key if delete.retention.ms was lowered for a moment while they trailed")),
             when(

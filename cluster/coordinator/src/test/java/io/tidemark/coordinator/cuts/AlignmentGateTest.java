@@ -8,6 +8,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.progress.ConnectorState;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Skew;
 import io.tidemark.protocol.SourceProgress;
@@ -157,7 +158,13 @@ class AlignmentGateTest {
 
   private static SourceProgress at(long offset, long completeMillis) {
     return new SourceProgress(
-        "log", new long[1], new long[] {offset}, new int[1], completeMillis, completeMillis, 0, 0);
+        "log",
+        new long[1],
+        new long[] {offset},
+        completeMillis,
+        completeMillis,
+        0,
+        ConnectorState.NONE);
   }
 
   private static Relation source(RelationId id) {
