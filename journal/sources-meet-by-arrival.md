@@ -45,6 +45,16 @@ An epoch of 0.5.0 or earlier has no verdict. Its sources count as in step if the
 - A transaction's first query waits for up to 2 s while any view is between two cuts, since its later ones could not.
 - While all keep up, the list of skews is empty and a read does nothing more than before.
 
+The main job ran once from Kafka on three nodes that shared three CPUs, at 40,000 events and 800 queries a second, with plans that end on cuts. No query was refused, and all answers were right.
+
+| Fault | Commits stalled | Fresh after | Longest query |
+| --- | --- | --- | --- |
+| The leader is killed | 2.8 s | 4.9 s | 343 ms |
+| A follower is killed | 1.5 s | 3.9 s | 125 ms |
+| All are killed, and commit again after 24 s | 24 s | 31 s | 18.9 s, from when it was due |
+
+In the last, reads waited for the first new cut for about 7 s, which is within their patience. A longer outage gets refusals. The full load was not run.
+
 ## Tests
 
 `SourcesInStepTest` has R94's, R111's and the fast clock's cases on Kafka. `SkewTest` has pins, sinks, backups, restores and the switch. The simulation's referee compares the arrival of
