@@ -223,7 +223,7 @@ final class OldCluster {
   /** Returns the catalog with the marks that are added to a state of any earlier release. */
   Catalog judged() {
     Catalog upgraded = upgraded();
-    Past past = new Past(Release.V0_1, Release.values()[release - 1], isRestored);
+    Past past = new Past(Release.V0_1, Release.valueOf("V0_" + release), isRestored);
     Map<RelationId, List<Defect>> later =
         Upgrade.laterDefects(List.of(upgraded), List.of(backup().epoch()), past);
     return Defect.addAll(id -> later.getOrDefault(id, List.of()).stream(), upgraded);
