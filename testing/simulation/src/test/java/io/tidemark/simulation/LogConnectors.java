@@ -76,7 +76,8 @@ record LogConnectors(Map<String, EventLog> logs, Clock clock, SinkTopics topics)
 
   @Override
   public boolean hasOneReader(Relation.Source source) {
-    return logs.get(source.name()) instanceof EventLog log && log.hasOneReader();
+    EventLog log = logs.get(source.name());
+    return log != null && log.hasOneReader();
   }
 
   private static final class Reader implements TopicReader {

@@ -82,8 +82,8 @@ public record Backpressure(Set<RelationId> held) {
           hold(catalog.get(input), catalog, latest);
         }
       }
-    } else if (relation.stream() instanceof RelationId stream) {
-      held.add(stream);
+    } else if (relation.stream() != null) {
+      held.add(relation.stream());
     }
   }
 

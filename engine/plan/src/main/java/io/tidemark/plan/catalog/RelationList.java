@@ -100,8 +100,8 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
         }
       }
       for (Relation relation : relations) {
-        if (known.contains(relation.id()) && relation.stream() instanceof RelationId stream) {
-          known.add(stream);
+        if (known.contains(relation.id()) && relation.stream() != null) {
+          known.add(relation.stream());
         }
       }
       read = known;
@@ -144,8 +144,8 @@ final class RelationList extends AbstractList<Relation> implements RandomAccess 
         if (relation instanceof Relation.Source source) {
           sources.add(source);
         }
-        if (relation.stream() instanceof RelationId stream) {
-          fed.computeIfAbsent(stream, _ -> new ArrayList<>()).add(relation);
+        if (relation.stream() != null) {
+          fed.computeIfAbsent(relation.stream(), _ -> new ArrayList<>()).add(relation);
         }
       }
       Map<RelationId, SourceStream> streams = new HashMap<>();

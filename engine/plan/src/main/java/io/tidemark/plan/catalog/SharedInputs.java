@@ -25,8 +25,8 @@ public final class SharedInputs {
   SharedInputs(List<Relation> relations) {
     Map<RelationId, RelationId> streams = new HashMap<>();
     for (Relation relation : relations) {
-      if (relation.stream() instanceof RelationId stream) {
-        streams.put(relation.id(), stream);
+      if (relation.stream() != null) {
+        streams.put(relation.id(), relation.stream());
       } else if (relation instanceof Relation.View view) {
         Set<RelationId> all = new HashSet<>(Set.of(view.id()));
         SortedSet<RelationId> own = new TreeSet<>();
