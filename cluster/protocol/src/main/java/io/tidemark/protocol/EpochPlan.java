@@ -97,9 +97,9 @@ public record EpochPlan(
     return plan == null ? Watermark.NONE : plan.views().getOrDefault(view, Watermark.NONE);
   }
 
-  @Override
-  public EpochPlan withCatalog(Catalog definitions) {
-    return with().catalog(caution.runnable(definitions)).build();
+  /** Returns this plan with those of some definitions that may run. */
+  public EpochPlan withRunnable(Catalog definitions) {
+    return withCatalog(caution.runnable(definitions));
   }
 
   /** How an epoch's reading of a source ends. */

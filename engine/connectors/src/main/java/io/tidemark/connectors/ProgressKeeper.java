@@ -25,13 +25,13 @@ public interface ProgressKeeper {
 
   /** Returns the state of a stream that has read nothing. */
   default ConnectorState first(SourceMonitor.Found log) {
-    return ConnectorState.NONE;
+    return ConnectorState.none();
   }
 
   /** Returns the state to plan an epoch from, given the last such, or else the committed one. */
   default ConnectorState planned(
       ConnectorState last, @Nullable StreamProgress committed, long nowMillis) {
-    return ConnectorState.NONE;
+    return ConnectorState.none();
   }
 
   /** Returns the orders for the readers of an epoch. */
@@ -46,7 +46,7 @@ public interface ProgressKeeper {
 
   /** Returns the state to commit with an epoch. */
   default ConnectorState after(Epoch epoch) {
-    return ConnectorState.NONE;
+    return ConnectorState.none();
   }
 
   /** Returns the records that were read, and that the log can no longer be shown to have had. */

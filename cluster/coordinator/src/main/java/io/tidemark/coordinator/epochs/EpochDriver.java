@@ -386,7 +386,7 @@ public final class EpochDriver {
     Set<NodeId> addressees =
         new LinkedHashSet<>(closing == null ? List.of() : closing.assignment.memberNodes());
     if (addressees.addAll(assignment.memberNodes())) {
-      plan = plan.withCatalog(planned.catalog());
+      plan = plan.withRunnable(planned.catalog());
     }
     ToWorker.Barrier barrier =
         new ToWorker.Barrier(

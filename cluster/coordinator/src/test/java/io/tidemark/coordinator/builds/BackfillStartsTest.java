@@ -192,7 +192,8 @@ class BackfillStartsTest {
             new Relation.Source(NEW, RelationHeader.inPublic(name), COLUMNS, key, options, false));
     long[] origins = {origin};
     progress.put(
-        id, new SourceProgress(log.identity(), origins, log.ends(), 0, 0, 0, ConnectorState.NONE));
+        id,
+        new SourceProgress(log.identity(), origins, log.ends(), 0, 0, 0, ConnectorState.none()));
     return id;
   }
 

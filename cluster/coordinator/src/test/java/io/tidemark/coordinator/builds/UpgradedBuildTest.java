@@ -83,7 +83,7 @@ class UpgradedBuildTest implements Connectors, SourceMonitor {
     long[] none = {};
     Stamp before = state.history().latest().stamp();
     SourceProgress read =
-        new SourceProgress("log", none, none, 0, 0, 0, 0, list, null, null, ConnectorState.NONE);
+        new SourceProgress("log", none, none, 0, 0, 0, 0, list, null, null, ConnectorState.none());
     BackfillProgress build =
         new BackfillProgress(
             0, new TreeMap<>(Map.of(source, none)), new TreeMap<>(), new TreeMap<>());

@@ -164,7 +164,7 @@ class AlignmentGateTest {
         completeMillis,
         completeMillis,
         0,
-        ConnectorState.NONE);
+        ConnectorState.none());
   }
 
   private static Relation source(RelationId id) {

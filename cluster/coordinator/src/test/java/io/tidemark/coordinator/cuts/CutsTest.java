@@ -113,6 +113,6 @@ class CutsTest {
 
   private static SourceProgress at(long... offsets) {
     return new SourceProgress(
-        "log", new long[offsets.length], offsets, 0, 0, 0, ConnectorState.NONE);
+        "log", new long[offsets.length], offsets, 0, 0, 0, ConnectorState.none());
   }
 }

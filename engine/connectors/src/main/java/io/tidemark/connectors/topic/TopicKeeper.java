@@ -15,6 +15,7 @@ import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.plan.progress.TopicOrders;
 import io.tidemark.plan.progress.TopicReport;
 import io.tidemark.plan.progress.TopicState;
+import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.LogHoles;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.TailDoubt;
@@ -120,10 +121,12 @@ public final class TopicKeeper implements ProgressKeeper {
   @Override
   public List<SourceGaps.Gap> unproven(StreamProgress progress) {
     TopicState state = stateOf(progress);
-    return Stream.ofNullable(
-            monitor.leaderProofs(
-                new Places(progress.offsets(), state.marks()), state.leaderProofs()))
-        .flatMap(proofs -> proofs.entrySet().stream())
+    SortedMap<Integer, LeaderProof> proofs =
+        monitor.leaderProofs(new Places(progress.offsets(), state.marks()), state.leaderProofs());
+    if (proofs == null) {
+      return List.of();
+    }
+    return proofs.entrySet().stream()
         .filter(each -> each.getValue().isOutdated())
         .map(each ->
             new SourceGaps.Gap(

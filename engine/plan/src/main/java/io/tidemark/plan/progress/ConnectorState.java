@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface ConnectorState permits ConnectorState.OffsetsOnly, TopicState {
-  ConnectorState NONE = new OffsetsOnly();
+  static ConnectorState none() {
+    return new OffsetsOnly();
+  }
 
   /** Returns the orders for a reader that goes on from the offsets, and may miss anything. */
   ReaderOrders ordersToGoOn();

@@ -43,9 +43,9 @@ class StoredProgressTest {
   @Test
   void anotherConnectorsStateStaysItsOwn() {
     SourceProgress progress =
-        new SourceProgress("log", new long[1], new long[1], 0, 0, 0, ConnectorState.NONE);
+        new SourceProgress("log", new long[1], new long[1], 0, 0, 0, ConnectorState.none());
 
     assertThat(Codec.decode(Codec.encode(progress), SourceProgress.class).connector())
-        .isEqualTo(ConnectorState.NONE);
+        .isEqualTo(ConnectorState.none());
   }
 }

@@ -1,11 +1,10 @@
 package io.tidemark.connectors.kafka.batch;
 
-import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.topic.TopicReader;
 
 /**
  * A Kafka offset's {@linkplain io.tidemark.connectors.topic.TopicReader#mark mark}. It is the
- * leader epoch of the record before the offset, or, below {@link SourceReader#NO_MARK}, a leader
+ * leader epoch of the record before the offset, or, below {@link TopicReader#NO_MARK}, a leader
  * epoch that lasted at least until the offset and may have no record before it. A bit above the
  * epoch says whether a leader was seen to lack that record. Those between mean nothing, but release
  * 0.5.0 has set them.

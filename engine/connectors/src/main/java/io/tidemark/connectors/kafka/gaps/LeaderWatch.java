@@ -44,7 +44,7 @@ public final class LeaderWatch {
             : new Look(layout, found, layout);
   }
 
-  /** See {@link io.tidemark.connectors.SourceMonitor#leaderProofs}. */
+  /** See {@link io.tidemark.connectors.topic.TopicMonitor#leaderProofs}. */
   public @Nullable SortedMap<Integer, LeaderProof> proofs(
       Places read, @Nullable SortedMap<Integer, LeaderProof> before) {
     Look look = last;
