@@ -63,9 +63,9 @@ The runner silently gave 2 CPUs to a test that asked for 16. And 2 CPUs cannot d
 | Option for CI | Result |
 | --- | --- |
 | Run all anyway | It is cut off, and says nothing about the code. |
-| Fail, and name what did not fit | It always fails, so a real failure goes unseen. |
+| Fail, and name what did not fit | Chosen for CI. On a small machine it always fails, but a pass always means that every test ran. |
 | Fewer seeds and longer limits | The tests are weaker under the same names. |
-| Run what fits, name the rest, and end with `INCOMPLETE` | Chosen. A machine that has the CPUs and memory for every test fails instead. |
+| Run what fits, name the rest, and end with `INCOMPLETE` | Chosen outside CI. It was first built for small CI machines too, and taken back, since a change could then land without its fault tests. |
 
 The time goes first to the static checks and the scripted cases, and then to the jobs whose tests cost least each. We first ordered whole jobs by cost.
 That would drop a module's hundreds of unit tests for a few system tests.

@@ -106,9 +106,7 @@ public final class Runner implements Callable<Integer> {
         machine.cpus().size(),
         machine.memoryMib() >> 10,
         results);
-    boolean mustRunAll =
-        Boolean.parseBoolean(System.getenv("CI"))
-            && jobs.stream().allMatch(job -> Fit.lackOf(job, machine).isEmpty());
+    boolean mustRunAll = Boolean.parseBoolean(System.getenv("CI"));
     Report report = new Report(System.out, fit.fitting().size(), mustRunAll);
     fit.leftOut().forEach(report::leaveOut);
     run(fit.fitting(), checkout, results, report);
