@@ -49,6 +49,27 @@ The second run by cuts waited 60 s for its host's CPUs, and the others 1 to 15 s
 So in a watched backlog the cuts cost no availability. After an unwatched outage, reads of the joined views wait until it has been read, which here took about a quarter of its length. They are refused once that takes over 10 s.
 We did not measure apart how much of the gain comes from the queue of plans, and how much from dropping the work on record times.
 
+The main job ran at the full load likewise, with every answer right:
+
+    bin/tidemark bench failover --engine-cores 8 --rate 2500000 --connections 8000 --samples 0 --kafka-dir /dev/shm \
+      --warmup 40 --every 15 --away 6 --fault KILL@follower
+
+| Three nodes | By record time | By cuts |
+| --- | --- | --- |
+| **Cold start:** worst lag of the samples, s | 5.3, 2.8, 3.0 | 3.2, 4.2, 2.1 |
+| Queries' p99 in the worst 5 s, s | 0.73, 0.61, 0.78 | **0.90, 1.77, 0.79** |
+| **Calm,** from 25 to 40 s: cores busy | 6.1, 5.5, 5.5 | 6.2, 5.6, 5.2 |
+| Queries' p99 in the worst 5 s, ms | 14.5, 8.2, 6.7 | 9.4, 7.5, 6.1 |
+| **A node killed:** worst lag, s | Lost, 1.7, 2.5 | 1.8, 1.2, 1.3 |
+| Longest query, ms | Lost, 68, 87 | 111, 71, 67 |
+| **A second one killed:** worst lag, s | 16.3, 16.5, 18.9 | 1.5, 15.6, 14.5 |
+| Fresh after, s | Lost, 36, 40 | Stayed fresh, 34, 33 |
+| Refusals in the whole run | 3,459, 0, 0 | 0, 0, 0 |
+| CPU seconds per million events, with the faults | 2.76, 2.78, 2.82 | 2.71, 2.68, 2.70 |
+
+The second kill came about 15 s after the first. In five runs, of both builds, commits then stalled for 12 to 13 s, probably because the first node was not yet back. In the sixth it hit the same node.
+Our time limit cut the first run's table off.
+
 ## What failed, and wrong guesses
 
 - **Starting at the budget of events.** That is 100,000 for each lane until it has been binding once. Slow readers got three plans that were far too long, and a plan cannot be taken back, since the light source is there at once.
