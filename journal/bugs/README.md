@@ -478,3 +478,4 @@ Further work on older bugs is on their pages above.
 
 - [A backup did not work on an S3 directory bucket](directory-buckets.md)
 - [A gateway could send a malformed `Confirm`](malformed-confirm.md)
+- [An export could call a sound log damaged](export-of-a-relogged-delta.md)

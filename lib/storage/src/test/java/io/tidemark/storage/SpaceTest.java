@@ -87,6 +87,23 @@ class SpaceTest extends StoreStory {
   }
 
   @Test
+  void anExportFindsADeltaThatWasLoggedAgainBeforeItsFirstChunk() {
+    IntStream.range(0, SHARDS).forEach(node.store::create);
+    churn(20, SHARDS);
+    Shard stuck = node.store.shard(SHARDS - 1);
+    Rows.put(stuck, STOCK, "lamp", "5");
+    Stamp head = stuck.seal(new Stamp(1, ++epoch)).stamp();
+
+    try (Shard.Export export = stuck.export(Stamp.ORIGIN, head)) {
+      churn(150, SHARDS - 1);
+      Shard copy = new TestNode(simulation, "b", ROOMY).store.create(SHARDS - 1);
+      TestNode.transfer(export, copy);
+
+      assertThat(Rows.get(copy.snapshot(head), STOCK, "lamp")).isEqualTo("5");
+    }
+  }
+
+  @Test
   void deletedKeysFreeMemoryAndDisk() {
     fill();
     Rows.putAll(shard(), PRICES, Rows.keys(50_000).subList(10, 50_000), _ -> null);

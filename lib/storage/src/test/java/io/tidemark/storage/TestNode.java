@@ -42,9 +42,14 @@ public final class TestNode {
 
   /** Sends all of an export, and returns how many bytes that took. */
   static long transfer(Shard from, Shard to, Stamp committed) {
+    try (Shard.Export export = from.export(to.head(), committed)) {
+      return transfer(export, to);
+    }
+  }
+
+  static long transfer(Shard.Export export, Shard to) {
     long bytes = 0;
-    try (Shard.Export export = from.export(to.head(), committed);
-        Shard.Import receiver = to.beginImport()) {
+    try (Shard.Import receiver = to.beginImport()) {
       for (byte[] chunk = export.next(); chunk != null; chunk = export.next()) {
         receiver.accept(chunk);
         bytes += chunk.length;

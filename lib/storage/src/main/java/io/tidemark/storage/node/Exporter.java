@@ -50,6 +50,7 @@ final class Exporter implements Shard.Export {
   private final NodeFiles files;
   private final StoredReplica replica;
   private final Stamp theirHead;
+  private final EpochState firstEnd;
   private final Output out = new Output();
   private final Deque<StoredReplica.Logged> deltas = new ArrayDeque<>();
 
@@ -70,12 +71,13 @@ final class Exporter implements Shard.Export {
   private int rounds;
   private long roundBytes;
 
-  Exporter(NodeStore store, StoredReplica replica, Stamp theirHead, StoredReplica.Logged end) {
+  Exporter(NodeStore store, StoredReplica replica, Stamp theirHead, EpochState end) {
     this.store = store;
     this.files = store.files;
     this.replica = replica;
     this.theirHead = theirHead;
-    this.end = end;
+    this.firstEnd = end;
+    this.end = replica.logged(end);
   }
 
   @Override
@@ -194,6 +196,7 @@ final class Exporter implements Shard.Export {
 
   private void openFiles(UnaryOperator<Base> fromSaved) {
     openLog(saved -> {
+      end = replica.logged(firstEnd);
       Base start = fromSaved.apply(saved);
       base = start;
       releaseLog = files.log.hold(start.logPosition());
@@ -203,7 +206,7 @@ final class Exporter implements Shard.Export {
     });
   }
 
-  /** Opens the log as it is now, and runs an action before any file can be deleted. */
+  /** Opens the log as it is now, and runs an action before any delta can move or file be deleted. */
   private void openLog(Consumer<Base> withSavedBase) {
     files.write(files.log::write);
     files.manifest.withBase(
@@ -228,11 +231,11 @@ final class Exporter implements Shard.Export {
         && ++rounds < MOST_ROUNDS
         && committed.epoch() > end.stamp().epoch()
         && replica.state.find(committed) != null) {
-      StoredReplica.Logged next = replica.committedFrom(committed);
-      openLog(_ -> {});
-      if (followBack(next, end.stamp(), end.stamp().epoch()).stamp().equals(end.stamp())) {
-        end = next;
-      } else {
+      EpochState next = replica.committedFrom(committed);
+      StoredReplica.Logged sent = end;
+      openLog(_ -> end = replica.logged(next));
+      if (!followBack(end, sent.stamp(), sent.stamp().epoch()).stamp().equals(sent.stamp())) {
+        end = sent;
         deltas.clear();
       }
     }

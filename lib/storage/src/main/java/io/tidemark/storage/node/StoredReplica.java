@@ -153,14 +153,19 @@ final class StoredReplica {
     return idle;
   }
 
-  /** Returns a committed epoch no earlier than this one, and where the log holds its delta. */
-  synchronized Logged committedFrom(Stamp committed) {
+  /** Returns a committed epoch no earlier than this one. */
+  synchronized EpochState committedFrom(Stamp committed) {
     EpochState horizon = state.recentEpochs().getFirst();
     EpochState epoch =
         committed.epoch() < horizon.stamp().epoch() ? horizon : state.find(committed);
     if (epoch == null) {
       throw new EpochGone("this copy of shard %d does not hold %s".formatted(shard, committed));
     }
+    return epoch;
+  }
+
+  /** Returns where the log holds an epoch's delta, until {@link #relogTail} moves it. */
+  synchronized Logged logged(EpochState epoch) {
     return new Logged(epoch.stamp(), epoch.logPosition);
   }
 
