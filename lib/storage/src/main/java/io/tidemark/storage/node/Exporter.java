@@ -206,7 +206,9 @@ final class Exporter implements Shard.Export {
     });
   }
 
-  /** Opens the log as it is now, and runs an action before any delta can move or file be deleted. */
+  /**
+   * Opens the log as it is now, and runs an action before any delta can move or file be deleted.
+   */
   private void openLog(Consumer<Base> withSavedBase) {
     files.write(files.log::write);
     files.manifest.withBase(
