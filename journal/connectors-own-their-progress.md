@@ -51,6 +51,20 @@ holding, priorities and cuts go by those roots. So they needed almost no change.
 A connector may say that a stream has one reader. Warm-ups then leave it out, `RESUME` makes no trial, and a view that would need a replay
 is refused.
 
+## Cost
+
+`bin/tidemark bench sources --rate 400000` ran on four CPUs before and after the change, three times each and alternately. These are the
+nanoseconds of CPU time for an event, as the median of each run's last three rounds.
+
+| | Before | After |
+| --- | --- | --- |
+| Fetch and decode a backlog | 229, 221, 170 | 240, 175, 171 |
+| The same as events arrive | 1,153, 1,432, 978 | 1,262, 1,031, 1,595 |
+| Generate | 142, 141, 99 | 106, 115, 104 |
+
+The machine had a load of up to 200, and runs of one build differ by over a third. So this shows no cost, but could not show one of a tenth. The
+whole main job was not measured. The change adds no work for a JSON record: only a call for each poll, and a few small objects for each source and epoch.
+
 ## What is not there yet
 
 - Each stream feeds one relation, its source, and no connector has only one reader. `IngestionTest` and `OneReaderTest` alone reach the other cases.
