@@ -17,7 +17,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 10. [Views that fall behind alone](falling-behind.md)
 11. [One scheduler](scheduler.md)
 12. [Watermarks](watermarks.md)
-13. [The short path of a query](short-path.md)
+13. [Sources meet by arrival](sources-meet-by-arrival.md)
 14. [Continuous backup](continuous-backup.md)
 15. [The fault checker](fault-checker.md)
 
@@ -49,7 +49,9 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Opening hundreds of sources](opening-sources.md) | Topics share threads and requests, and a busy voter causes no election. |
 | [Hundreds of views](many-views.md) | Views share their replays and filters, and each of many slices of a source lies in one band of shards. |
 | [One scheduler](scheduler.md) | An epoch has one deadline and each view one account, and work gives way by its priority. |
-| [Bounding epochs in a backlog](backlogs.md) | Each epoch has a budget of events, and sources advance through a backlog together by record time. |
+| [Bounding epochs in a backlog](backlogs.md) | Each epoch has a budget of events, and sources once advanced together by record time. |
+| [Sources meet by arrival](sources-meet-by-arrival.md) | A view over several sources is served only at offsets that the leader saw together. |
+| [Pacing a backlog by cuts](pacing-by-cuts.md) | Epochs in a backlog end exactly on those offsets. |
 
 ## Coordinators and the network
 
@@ -59,6 +61,8 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [The restart rule](restart-rule.md) | A coordinator never trusts its own disk at a start, and catches up before it votes. |
 | [Changing the coordinators](changing-coordinators.md) | An entry ends the log's era, and the new coordinators start a Raft group of their own. |
 | [The log holds changes of the catalog](logged-changes.md) | The leader runs DDL on a second state that has its records under way, and logs the result. |
+| [A typed catalog](typed-catalog.md) | Names, owners, sinks and statuses are types, and switches over kinds are exhaustive. |
+| [Splitting the largest packages](splitting-packages.md) | Five packages are split by their jobs, and a test refuses large packages and cycles. |
 | [A schema for stored records](stored-schema.md) | The coordinators' records stay CBOR, and a checked-in schema fixes their names. |
 | [Who writes to a socket](network.md) | A sender writes a small message itself, without waking the network's thread. |
 
@@ -120,7 +124,8 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Replacing a view without its history](keeping-state.md) | A new version takes over the tables of every operator that it leaves unchanged. |
 | [History that Kafka no longer has](history-that-is-gone.md) | A replacement that would count fewer events fails, unless its statement says to discard them. |
 | [The catalog stores each view's graph](stored-graphs.md) | A view is compiled once, so the compiler is free to change. |
-| [Old state is judged once](judging-old-state.md) | The upgrade marks what earlier releases can have spoiled, by the definitions alone. |
+| [Old state is judged once](judging-old-state.md) | The upgrade marks what earlier releases can have spoiled. |
+| [Marking by definition](marking-by-definition.md) | No detector looks at data, and one statement accepts all marks. |
 | [When a view may move to another source](moves-between-sources.md) | Only if that has read all of the same log, with no hole and no further rejection. |
 | [Comparing an upsert source's keys with its topic](comparing-keys.md) | It finds deletes that the topic's settings would have excused, but proves no gap harmless. |
 | [Which gaps stop a source](gaps.md) | Every offset that was not read does, unless it is known to have held nothing that a view needs. |
@@ -158,11 +163,17 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Decoding JSON](json-decoding.md) | A learned order of fields reads many events at once, with a scanner and Jackson behind it. |
 | [Nested events](nested-events.md) | Constant paths into a document are decoded like flat fields. |
 | [Wrapped events, and keys](wrapped-events.md) | An envelope is opened or rejected, and never read as a row of NULLs. |
-| [Values that an event does not settle](ambiguous-values.md) | A value with two readings is rejected until an option chooses. Older sources keep their keys. |
+| [Values that an event does not settle](ambiguous-values.md) | A value with two readings is never guessed at. Older sources keep their keys. |
 | [Avro](avro.md) | Avro is turned into JSON, so that both formats have one set of rules. |
 | [Protobuf](protobuf.md) | Schemas are parsed from their text. Flat messages are read one field at a time, and all else by way of JSON. |
 | [Stopping at errors](stopping-at-errors.md) | A second decoder tries each event before its partition moves on. |
-| [Which record of a key wins](upsert-order.md) | The partition with the key's greatest record time owns it. |
+| [Which record of a key wins](upsert-order.md) | Where record times order a key's records, the partition with the greatest owns it. |
+| [Ending the wrong answers](ending-the-wrong-answers.md) | What became of each of 28 known ways to answer wrongly, and which test shows it. |
+| [Values with two readings](values-with-two-readings.md) | They stop the source, and the error names the option. |
+| [One partition for each key](one-partition-for-each-key.md) | A key in a second partition stops the source, unless an option says that times order it. |
+| [Following no field across messages](renames-across-messages.md) | Only `aliases` links the fields of two Protobuf messages. |
+| [Stopping where a log has two readings](stops-at-gaps.md) | Missing offsets, unwatched truncations and foreign records stop, and are not searched. |
+| [Each connector owns its progress](connectors-own-their-progress.md) | The planner keeps positions, and a sealed state has what only Kafka knows. |
 | [Grouping sets, percentiles and arrays](sorted-aggregates.md) | Copies of rows for the sets, and a slice of each group's sorted values for the others. |
 | [Functions in SQL](sql-functions.md) | They are written out like plain views, and replacing one replaces its callers. |
 | [Widening a source's column](widening-columns.md) | All dependents are replaced, and keep the state that differs only in widths. |
@@ -232,6 +243,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | [Time zone rules that ship](shipped-zone-rules.md) | Named zones have the rules of ICU, so an update of the JDK changes no view. |
 | [The drill of a rolling upgrade](rolling-upgrades.md) | A kept patch plays the next release, and a node's next process warms up before the present one stops. |
 | [Messages that can gain fields](messages-that-gain-fields.md) | Added fields go ahead of a message with their lengths, so earlier builds skip them. |
+| [Cheaper tests](cheaper-tests.md) | Nodes of ordinary tests use the quick compiler and share clusters, and no new test may sleep. |
 | [Running the tests side by side](tests-side-by-side.md) | One runner plans all modules' classes by their recorded costs, and timed tests get CPUs of their own. |
 | [Fuzzing the parsers](fuzzing.md) | A difference from a reference counts as a finding, and not only a crash. |
 | [Reading the specifications](reading-the-specifications.md) | The code was read against Kafka, MicroRaft and PostgreSQL, and the page lists each mismatch. |
@@ -242,6 +254,7 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 | --- | --- |
 | [What the foundations cost](runs/cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
+| [A short manual](short-manual.md) | Pages follow what a user does, and a test keeps the budget of words. |
 | [The manual's contradictions](contradictions-of-the-manual.md) | Which of them changed the product, and which only words. |
 | [Streams that go unread](streams-unread-while-nodes-die.md) | Why a test of subscriptions failed now and then, and what it does instead. |
 | [What the fixes after 0.4.0 cost](runs/cost-of-the-fixes-after-0.4.0.md) | No cost to the main job stands out, and the upgrade takes a full stop. |
