@@ -294,8 +294,20 @@ public final class Resumptions {
     if (resume.skipsGaps() && (failure == null || missesRecords(failure))) {
       return skipGaps(source, progress, found);
     }
-    return failure == null
+    return failure == null || endsOneOfSeveralStops(source, failure)
         ? GO_ON
         : new Refuse("source %s cannot go on: %s".formatted(source.name(), failure.message()));
+  }
+
+  /**
+   * Returns whether a transaction's options take a source from its stop to another at an event. To
+   * refuse it would take them back, and each of the two errors would advise what the other refuses.
+   */
+  private boolean endsOneOfSeveralStops(Relation.Source changed, SourceFailure next) {
+    Relation committed = state.history().newestCatalog().find(changed.id()).orElseThrow();
+    SourceFailure stop = state.failureOf(changed.id());
+    return next.event() != null
+        && !changed.options().equals(((Relation.Source) committed).options())
+        && (stop == null || !stop.message().equals(next.message()));
   }
 }
