@@ -84,6 +84,11 @@ public final class JsonWriter {
     return raw('"');
   }
 
+  /** Lends out the array whose first {@link #size} bytes have been written. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
   public int size() {
     return size;
   }

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.decoding;
 
+import java.util.Locale;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.plan.source.WayOn;
 import java.util.function.Predicate;
@@ -10,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  * stop. See journal/values-with-two-readings.md.
  */
 public final class Ambiguities {
-  private final String source;
+  private static final String FIXED_BY_KEYS =
+      "An earlier release has stored its keys by one reading, so any other needs a new source with this option. To keep that reading";
+
+  private final Relation.Source source;
   private Predicate<String> columns = _ -> true;
   private boolean countsScalars;
   private @Nullable String first;
 
-  public Ambiguities(String source) {
+  public Ambiguities(Relation.Source source) {
     this.source = source;
   }
 
@@ -37,21 +42,41 @@ public final class Ambiguities {
 
   /** Takes a string for a column of JSON whose text is JSON. */
   public void noteDocument(String column, boolean isScalar) {
-    if (countsScalars || !isScalar) {
+    // A later option must not read a stored key in another way.
+    if (isScalar && !countsScalars && !isInPrimaryKey(column)) {
+      return;
+    }
+    ReadingOption option = ReadingOption.JSON_STRINGS;
+    if (option.isFixedByKeysOf(source)) {
+      note(column, "a document or just a string. " + FIXED_BY_KEYS, option.option(), "keep");
+    } else {
       note(
           column,
           "a document or just a string. Put 'keep' in this statement if such strings are strings. If they are documents, as Debezium's are",
-          ReadingOption.JSON_STRINGS.option(),
+          option.option(),
           "parse");
     }
   }
 
-  public void noteBytes(String column) {
-    note(
-        column,
-        "base64, hexadecimal or the bytes themselves. Put 'hex' or 'text' in this statement for those two, or 'bytes' if it is from Debezium in its default mode. For any other base64",
-        ReadingOption.BINARY_HANDLING_MODE.option(),
-        "base64");
+  /** Takes a string for a bytea, and the mode that reads it as the source has read such strings. */
+  public void noteBytes(String column, BinaryText soFar) {
+    ReadingOption option = ReadingOption.BINARY_HANDLING_MODE;
+    String readings = "base64, hexadecimal or the bytes themselves. ";
+    if (option.isFixedByKeysOf(source)) {
+      note(column, readings + FIXED_BY_KEYS, option.option(), soFar.name().toLowerCase(Locale.ROOT));
+    } else {
+      note(
+          column,
+          readings
+              + "Put 'hex' or 'text' in this statement for those two, or 'bytes' if it is from Debezium in its default mode. For any other base64",
+          option.option(),
+          "base64");
+    }
+  }
+
+  private boolean isInPrimaryKey(String column) {
+    return source.primaryKey().stream()
+        .anyMatch(key -> source.columns().get(key).name().equals(column));
   }
 
   public void noteDecimal(String column) {
@@ -66,7 +91,7 @@ public final class Ambiguities {
     if (first == null && columns.test(column)) {
       first =
           "has a string for column \"%s\" that may be %s, %s"
-              .formatted(column, readings, WayOn.bySetting(source, option, value));
+              .formatted(column, readings, WayOn.bySetting(source.name(), option, value));
     }
   }
 }

@@ -131,6 +131,14 @@ public record DecodingRules(
     return !rejectsAmbiguous && keyColumns.contains(column);
   }
 
+  /**
+   * Returns whether a column is part of a key that got its option late. A string with only one
+   * reading keeps that there, since a row may be stored under it.
+   */
+  public boolean isKeyReadAnew(String column) {
+    return readAnew.contains(column) && keyColumns.contains(column);
+  }
+
   /** Returns the kind of a type, or of its elements. */
   public static SqlType.Kind kindOf(SqlType type) {
     SqlType element = type.element();

@@ -429,7 +429,7 @@ final class ConnectJson {
     }
     Ambiguities listener = rules.ambiguities();
     if (listener != null && rules.doubtsStringsFor(column) && BinaryText.isHex(value.text())) {
-      listener.noteBytes(column.name());
+      listener.noteBytes(column.name(), BinaryText.BYTES);
     }
     return true;
   }

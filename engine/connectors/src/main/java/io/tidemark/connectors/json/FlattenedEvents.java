@@ -92,7 +92,7 @@ public final class FlattenedEvents {
                 rules.accepting(DecodingRules.ON_FLATTENED));
       }
       boolean hasSchema =
-          context.arrays() != null || (members.isConnects() && !members.field("schema").isNull());
+context.arrays() != null || hasSchema(members);
       if (rules.onDefault() != OnDoubt.ACCEPT && !hasSchema && !isOfMongo && !isDelete(row)) {
         return OnDoubt.reasonToStop(rules.whyDefaultsAreHidden());
       }
@@ -147,7 +147,8 @@ public final class FlattenedEvents {
 
   /** Returns whether an event has a header or a field that only Debezium adds. */
   public static boolean isDebeziums(byte[] bytes, int from, int end, ChangeHeaders headers) {
-    Envelope row = eventAt(bytes, from, end).envelope();
+    Envelope members = eventAt(bytes, from, end).envelope();
+    Envelope row = members == null ? null : members.unwrapped();
     return row != null && isDebeziums(row, headers);
   }
 
@@ -157,6 +158,16 @@ public final class FlattenedEvents {
         || headers.operation != null
         || ADDED_FIELDS.stream()
             .anyMatch(name -> !name.equals(Wrappers.DELETED_FIELD) && !row.field(name).isNull());
+  }
+
+  /** Returns whether an event lies in Kafka Connect's wrapper, and that names its types. */
+  public static boolean hasSchema(byte[] bytes, int from, int end) {
+    Envelope members = eventAt(bytes, from, end).envelope();
+    return members != null && hasSchema(members);
+  }
+
+  private static boolean hasSchema(Envelope members) {
+    return members.isConnects() && members.field("schema").startsWith('{');
   }
 
   private static JsonValue eventAt(byte[] bytes, int from, int end) {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.json;
 
+import java.nio.charset.StandardCharsets;
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import io.tidemark.connectors.decoding.JsonStrings;
 import io.tidemark.connectors.json.JsonValue.Envelope;
@@ -31,6 +32,8 @@ public final class JsonDecoder {
   static final String NOT_JSON_AFTER_HEADER =
       "the event is not JSON, and starts with a zero as one from a schema registry does: read Avro"
           + " with format = 'avro'";
+
+  private static final byte[] SCHEMA_START = "{\"schema\":{".getBytes(StandardCharsets.US_ASCII);
 
   /** How a column's text may be converted more cheaply than by {@link TextFormat}. */
   private enum Shortcut {
@@ -162,9 +165,10 @@ public final class JsonDecoder {
     return wrapped.wrapperIn(bytes, from, end, foundColumn());
   }
 
-  /** Returns false if an event's first bytes show that it is not in Kafka Connect's wrapper. */
-  public static boolean mayBeWrapped(byte[] bytes, int from, int end) {
-    return ConnectJson.mayWrap(bytes, from, end);
+  /** Returns whether an event begins as Kafka Connect writes one with a schema. */
+  public static boolean startsWithSchema(byte[] bytes, int from, int end) {
+    int length = Math.min(end - from, SCHEMA_START.length);
+    return Arrays.equals(SCHEMA_START, 0, SCHEMA_START.length, bytes, from, from + length);
   }
 
   /** Returns how many events in a row, from the first, have neither a header nor a wrapper. */
@@ -248,9 +252,9 @@ public final class JsonDecoder {
     return gaps.otherFields();
   }
 
-  /** Begins an upsert: forgets what is known of the last. */
-  public void beginUpsert() {
-    gaps.clear();
+  /** Begins an upsert: forgets what is known of the last. A verbatim one has no placeholders. */
+  public void beginUpsert(boolean isVerbatim) {
+    gaps.begin(isVerbatim);
     markedDelete = null;
   }
 

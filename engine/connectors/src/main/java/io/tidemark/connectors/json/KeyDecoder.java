@@ -42,6 +42,7 @@ public final class KeyDecoder {
   private final boolean rejectsAmbiguous;
   private final MongoDocuments mongo;
   private @Nullable String surplusField;
+  private boolean isVerbatim;
 
   /** The kind of the one column, or null if there are several. */
   private final SqlType.@Nullable Kind only;
@@ -113,6 +114,11 @@ public final class KeyDecoder {
     return problem != null && isBinary(bytes, from, end)
         ? "it is binary, and only a bytea column takes a key's own bytes"
         : problem;
+  }
+
+  /** Says whether the next keys mean what they spell, so that none is MongoDB's. */
+  public void takeVerbatim(boolean verbatim) {
+    isVerbatim = verbatim;
   }
 
   /** Returns the type of the id in the record's key that was just added. */
@@ -206,7 +212,7 @@ public final class KeyDecoder {
           ? ambiguity
           : addPlain(requireNonNullElse(mongo.keyOf(key, primary), key));
     }
-    JsonValue document = mongo.keyOf(object, primary);
+    JsonValue document = isVerbatim ? null : mongo.keyOf(object, primary);
     if (document != null) {
       return addPlain(document);
     }

@@ -17,7 +17,7 @@ import tools.jackson.databind.JsonNode;
  * Knows the values that Debezium sends for a large one that an update has left as it was. They are
  * found in a field's text, since its column may change or refuse them.
  */
-final class PlaceholderTexts {
+public final class PlaceholderTexts {
   private static final String TEXT = BinaryText.PLACEHOLDER;
   private static final byte[] BYTES = TEXT.getBytes(UTF_8);
   private static final String HEX = HexFormat.of().formatHex(BYTES);
@@ -41,7 +41,7 @@ final class PlaceholderTexts {
   private PlaceholderTexts() {}
 
   /** Returns whether a string's content, or a value's JSON, is a placeholder. */
-  static boolean matches(byte[] bytes, int from, int end) {
+  public static boolean matches(byte[] bytes, int from, int end) {
     if (end - from < BYTES.length || end - from > MAX_BYTES) {
       return false;
     }

@@ -15,6 +15,7 @@ final class UpsertGaps {
   private final BitSet leftOut = new BitSet();
   private final OtherFields.Builder otherNames = new OtherFields.Builder();
   private OtherFields otherFields = OtherFields.NONE;
+  private boolean isVerbatim;
 
   UpsertGaps(ColumnNames names, int columnCount, List<Integer> primaryKey) {
     this.names = names;
@@ -24,7 +25,9 @@ final class UpsertGaps {
 
   /** Notes those of an object that has been scanned, and turns its placeholders into nulls. */
   void noteIn(FieldTexts texts, byte[] bytes, int from, int end) {
-    takeOutPlaceholders(texts);
+    if (!isVerbatim) {
+      takeOutPlaceholders(texts);
+    }
     if ((texts.signs & (Wrappers.FOREIGN | Wrappers.MAY_DELETE)) != 0) {
       noteOtherFields(JsonValue.ofEvent(bytes, from, end));
     }
@@ -61,7 +64,8 @@ final class UpsertGaps {
     return otherFields;
   }
 
-  void clear() {
+  void begin(boolean verbatim) {
+    isVerbatim = verbatim;
     leftOut.clear();
     otherFields = OtherFields.NONE;
   }

@@ -224,6 +224,9 @@ public record ValueParser(
       return false;
     }
     String written = new String(text, from, length, ISO_8859_1);
+    if (rules.isKeyReadAnew(column) && !written.isEmpty() && !BinaryText.mayBeEncoded(written)) {
+      return false;
+    }
     rules.binaryText().checkIsNotOf(rules.formerBinaryTexts(), written);
     byte[] bytes = rules.binaryText().decode(written);
     if (bytes != null) {
@@ -235,7 +238,7 @@ public record ValueParser(
         && !isLenient
         && rules.binaryText() == BinaryText.UNKNOWN
         && BinaryText.mayBeEncoded(written)) {
-      listener.noteBytes(column);
+      listener.noteBytes(column, BinaryText.TEXT);
     } else if (!isLenient && rules.rejectsAmbiguous()) {
       rules.binaryText().checkIsNoList(written);
     }
@@ -244,22 +247,29 @@ public record ValueParser(
 
   /** Tells a listener if a value is a string whose text is JSON. */
   private void reportDocument(Ambiguities listener, byte[] text, int from, int length) {
-    if (isLenient
-        || rules.jsonStrings() != JsonStrings.UNKNOWN
-        || length == 0
-        || text[from] != '"') {
-      return;
+    JsonValue document =
+        isLenient || rules.jsonStrings() != JsonStrings.UNKNOWN
+            ? null
+            : documentIn(text, from, length);
+    if (document != null) {
+      listener.noteDocument(
+          column,
+          !document.startsWith('{') && !document.startsWith('[') && !document.startsWith('"'));
+    }
+  }
+
+  /** Returns null unless a value is a string whose text is JSON. */
+  private static @Nullable JsonValue documentIn(byte[] text, int from, int length) {
+    if (length == 0 || text[from] != '"') {
+      return null;
     }
     try {
       JsonParser.check(text, from, from + length);
       byte[] inner = Json.of(text, from, from + length).text();
       JsonParser.check(inner, 0, inner.length);
-      JsonValue document = new JsonValue(inner, 0, inner.length);
-      listener.noteDocument(
-          column,
-          !document.startsWith('{') && !document.startsWith('[') && !document.startsWith('"'));
+      return new JsonValue(inner, 0, inner.length);
     } catch (SqlException _) {
-      // It can only be a string.
+      return null;
     }
   }
 
@@ -268,7 +278,9 @@ public record ValueParser(
     if (Arrays.equals(JSON_NULL, 0, JSON_NULL.length, text, from, from + length)) {
       TextFormat.parse(type, "null", into);
       return;
-    } else if (element == null && rules.jsonStrings() != JsonStrings.PARSE) {
+    } else if (element == null
+        && (rules.jsonStrings() != JsonStrings.PARSE
+            || (rules.isKeyReadAnew(column) && documentIn(text, from, length) == null))) {
       Ambiguities listener = rules.ambiguities();
       if (listener != null) {
         reportDocument(listener, text, from, length);

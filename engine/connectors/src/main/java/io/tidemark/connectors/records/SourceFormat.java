@@ -2,6 +2,7 @@ package io.tidemark.connectors.records;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroLanguage;
@@ -60,6 +61,7 @@ public final class SourceFormat {
   public final ErrorPolicy errors;
   private final FormerLengths lengths;
 
+  private final Relation.Source source;
   private final List<Column> columns;
   private final Map<Integer, RecordColumns.Part> parts;
 
@@ -106,6 +108,7 @@ public final class SourceFormat {
     if (!List.of("json", "avro", "protobuf").contains(format)) {
       throw SqlException.unsupported("format = '" + format + "'");
     }
+    this.source = source;
     this.columns = columns;
     isReviewed = source.schemaReview() != null;
     errors = ErrorPolicy.of(options);
@@ -256,12 +259,12 @@ public final class SourceFormat {
 
       @Override
       public @Nullable ValueProbe probe() {
-        return risks.exist()
-            ? new ValueProbe(
-                parser.rules().source(),
-                risks,
-                listener -> maker.apply(new WantedColumns(all), parser.reportingTo(listener)))
-            : null;
+        if (!risks.exist()) {
+          return null;
+        }
+        Ambiguities listener = new Ambiguities(source);
+        return new ValueProbe(
+            risks, listener, () -> maker.apply(new WantedColumns(all), parser.reportingTo(listener)));
       }
     };
   }

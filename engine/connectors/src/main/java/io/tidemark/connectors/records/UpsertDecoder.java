@@ -56,6 +56,9 @@ final class UpsertDecoder implements RecordDecoder {
 
   private final Vector[] positions = Batch.vectorsOf(Upserts.RECORD_TYPES);
 
+  /** Whether the record that is being added has the {@link VerbatimHeader}. */
+  private boolean isVerbatim;
+
   UpsertDecoder(
       List<Column> columns,
       List<Integer> primaryKey,
@@ -97,7 +100,7 @@ final class UpsertDecoder implements RecordDecoder {
   }
 
   private static boolean mayBeFlattened(RawRecord record) {
-    return hasChangeHeader(record) || record.valueHas('_', '_');
+    return (hasChangeHeader(record) || record.valueHas('_', '_')) && !VerbatimHeader.isOn(record);
   }
 
   private static boolean hasChangeHeader(RawRecord record) {
@@ -151,8 +154,14 @@ final class UpsertDecoder implements RecordDecoder {
 
   @Override
   public void addUnread(int partition, RawRecord record) {
-    values.beginUpsert();
+    begin(record);
     addKeyAlone(partition, record);
+  }
+
+  private void begin(RawRecord record) {
+    isVerbatim = VerbatimHeader.isOn(record);
+    keys.takeVerbatim(isVerbatim);
+    values.beginUpsert(isVerbatim);
   }
 
   /** The key's row is outdated by the record, so the key is told of it. */
@@ -199,7 +208,7 @@ final class UpsertDecoder implements RecordDecoder {
   /** Adds the record and returns null, or returns why it cannot be read. */
   @Nullable String add(int partition, RawRecord record) {
     int row = positions[Upserts.OFFSET].size;
-    values.beginUpsert();
+    begin(record);
     try {
       check(RecordColumns.addKey(record, keys));
       String surplus = keys.surplusField();
@@ -278,7 +287,7 @@ final class UpsertDecoder implements RecordDecoder {
 
   private @Nullable ChangePosition positionOf(RawRecord record, boolean unread) {
     if (changes == null) {
-      return flattenedPositionOf(record);
+      return isVerbatim ? null : flattenedPositionOf(record);
     } else if (record.valueLength < 0) {
       return null;
     }

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.records;
 
+import java.util.function.Supplier;
 import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.decoding.DecodingRules;
@@ -28,18 +29,18 @@ public final class ValueProbe {
    * What a source's options leave open.
    *
    * @param isJson whether the records are JSON as they lie in the log
-   * @param documents whether a string may be a document
+   * @param documents the columns for which a string may be a document
    * @param bytes whether one may be encoded bytes
-   * @param decimals whether one may be a decimal in base64
+   * @param decimals the columns for which one may be a decimal in base64
    * @param keys whether one in a record's key may be any of those
    * @param addedInUse the columns in doubt that a counted event may never have been read for
    */
   record Risks(
       boolean isJson,
       boolean hasPrimaryKey,
-      boolean documents,
+      List<Column> documents,
       boolean bytes,
-      boolean decimals,
+      List<Column> decimals,
       boolean keys,
       Set<String> addedInUse) {
     static Risks of(
@@ -55,13 +56,11 @@ public final class ValueProbe {
       return new Risks(
           isJson,
           hasPrimaryKey,
-          open.stream().anyMatch(isBinary.negate()),
+          open.stream().filter(isBinary.negate()).toList(),
           open.stream().anyMatch(isBinary),
-          isJson
-              && rules.debezium()
-              && !parser.decimalsAreText()
-              && columns.stream()
-                  .anyMatch(column -> DecodingRules.kindOf(column.type()) == SqlType.Kind.NUMERIC),
+          isJson && rules.debezium() && !parser.decimalsAreText()
+              ? columns.stream().filter(Risks::takesNumbers).toList()
+              : List.of(),
           open.stream().anyMatch(column -> rules.keyColumns().contains(column.name())),
           open.stream()
               .map(Column::name)
@@ -70,8 +69,19 @@ public final class ValueProbe {
               .collect(Collectors.toSet()));
     }
 
+    private static boolean takesNumbers(Column column) {
+      return switch (DecodingRules.kindOf(column.type())) {
+        case SMALLINT, INTEGER, BIGINT, REAL, DOUBLE, NUMERIC -> true;
+        default -> false;
+      };
+    }
+
     boolean exist() {
-      return documents || bytes || decimals;
+      return !documents.isEmpty() || bytes || !decimals.isEmpty();
+    }
+
+    private boolean isDocument(String name) {
+      return documents.stream().anyMatch(column -> column.name().equals(name));
     }
 
     private boolean concern(boolean wasCounted) {
@@ -82,35 +92,41 @@ public final class ValueProbe {
   private final Risks risks;
   private final Ambiguities found;
   private final TrialDecoder trial;
+  private final StringSigns signs;
 
-  ValueProbe(String source, Risks risks, Function<Ambiguities, RecordDecoder> decoders) {
+  ValueProbe(Risks risks, Ambiguities found, Supplier<RecordDecoder> reportingDecoders) {
     this.risks = risks;
-    Ambiguities listener = new Ambiguities(source);
-    found = listener;
-    trial = new TrialDecoder(() -> decoders.apply(listener));
+    this.found = found;
+    trial = new TrialDecoder(reportingDecoders);
+    // Debezium's documents are never in doubt, and only its decimals are.
+    signs = new StringSigns(risks.decimals.isEmpty() ? risks.documents : risks.decimals);
   }
 
   /** Returns whether a run of plain records surely has no such string. Its bytes begin at from. */
   public boolean clears(int partition, byte[] bytes, int from, ValueRun run, boolean wasCounted) {
     if (!risks.isJson || run.size == 0 || !risks.concern(wasCounted)) {
       return true;
+    } else if (!risks.bytes) {
+      return !mayHoldJson(bytes, from, run);
     }
-    if (!risks.bytes && !mayHoldJson(bytes, from, run)) {
-      return true;
-    }
-    begin(wasCounted, true);
+    found.begin(heard(wasCounted), true);
     var _ = trial.countReadable(partition, bytes, run);
     return found.reasonToStop() == null;
   }
 
   /** The quickest test takes many records at once, and their frames can pass it by chance. */
-  private static boolean mayHoldJson(byte[] bytes, int from, ValueRun run) {
+  private boolean mayHoldJson(byte[] bytes, int from, ValueRun run) {
     for (int first = 0; first < run.size; first += RECORDS_AT_ONCE) {
       int end = Math.min(run.size, first + RECORDS_AT_ONCE);
       int start = first == 0 ? from : run.endOfHeaders(first - 1);
-      if (StringSigns.needCloserLook(bytes, start, run.endOfHeaders(end - 1))) {
+      int last = run.endOfHeaders(end - 1);
+      boolean mayHaveSigns =
+          hasHeaders(run, first, end) && StringSigns.mayHaveUnderscores(bytes, start, last);
+      if (mayHaveSigns || StringSigns.needCloserLook(bytes, start, last)) {
         for (int i = first; i < end; i++) {
-          if (mayHoldJson(bytes, run.valueStarts[i], run.valueEnds[i], run.endOfHeaders(i))) {
+          int valueStart = run.valueStarts[i];
+          if ((mayHaveSigns || StringSigns.needCloserLook(bytes, valueStart, run.valueEnds[i]))
+              && mayHoldJson(bytes, valueStart, run.valueEnds[i], run.endOfHeaders(i))) {
             return true;
           }
         }
@@ -119,30 +135,51 @@ public final class ValueProbe {
     return false;
   }
 
+  /** Their count alone takes one byte. */
+  private static boolean hasHeaders(ValueRun run, int first, int end) {
+    int bytes = 0;
+    for (int i = first; i < end; i++) {
+      bytes += run.endOfHeaders(i) - run.valueEnds[i];
+    }
+    return bytes > end - first;
+  }
+
   /** Takes the value of a record that is no upsert. Its headers follow up to the record's end. */
-  private static boolean mayHoldJson(byte[] bytes, int from, int end, int recordEnd) {
-    return StringSigns.needCloserLook(bytes, from, recordEnd)
-        && StringSigns.mayHoldJson(
-            bytes, from, end, BytePairs.occurs(bytes, from, recordEnd, '_', '_'));
+  private boolean mayHoldJson(byte[] bytes, int from, int end, int recordEnd) {
+    return BytePairs.occurs(bytes, end, recordEnd, '_', '_')
+        ? signs.mayHoldJson(bytes, from, end)
+        : signs.mayHoldDocument(bytes, from, end);
   }
 
   /** Returns whether a record, for which its own decoder is ready, has to be probed. */
   public boolean suspects(RawRecord record, RecordDecoder own, boolean wasCounted) {
-    if (!risks.concern(wasCounted) || (record.valueLength < 0 && !risks.keys && !risks.decimals)) {
+    if (!risks.concern(wasCounted)) {
       return false;
-    } else if (risks.keys || !risks.isJson) {
-      return risks.keys || own.hasDoubtedStrings(record);
-    }
-    int end = record.valueStart + Math.max(0, record.valueLength);
-    if (risks.bytes) {
+    } else if (risks.keys || keyMayHoldDecimal(record)) {
       return true;
-    } else if (risks.decimals) {
-      int from = record.keyLength < 0 ? record.valueStart : record.keyStart;
-      return !isWrapped(record) && StringSigns.mayHoldJson(record.bytes, from, end, true);
+    } else if (record.valueLength < 0) {
+      return false;
+    } else if (!risks.isJson) {
+      return own.hasDoubtedStrings(record);
+    } else if (risks.bytes) {
+      return true;
+    }
+    int end = record.valueStart + record.valueLength;
+    if (!risks.decimals.isEmpty() && JsonDecoder.startsWithSchema(record.bytes, record.valueStart, end)) {
+      return false;
     }
     return risks.hasPrimaryKey
-        ? StringSigns.mayHoldJson(record.bytes, record.valueStart, end, true)
+        ? signs.mayHoldJson(record.bytes, record.valueStart, end)
         : mayHoldJson(record.bytes, record.valueStart, end, record.endOfHeaders());
+  }
+
+  /** A key has a converter of its own, so it may lack a schema although the value has one. */
+  private boolean keyMayHoldDecimal(RawRecord record) {
+    int end = record.keyStart + record.keyLength;
+    return !risks.decimals.isEmpty()
+        && record.keyLength > 0
+        && !JsonDecoder.startsWithSchema(record.bytes, record.keyStart, end)
+        && signs.mayHoldJson(record.bytes, record.keyStart, end);
   }
 
   public boolean isReadyFor(RawRecord record) {
@@ -151,13 +188,16 @@ public final class ValueProbe {
 
   /** Returns why the source must stop before a record that it suspects, or else null. */
   public @Nullable String reasonToStop(int partition, RawRecord record, boolean wasCounted) {
-    begin(wasCounted, mayBeCaptured(record));
+    Predicate<String> heard = heard(wasCounted);
+    found.begin(
+        VerbatimHeader.isOn(record) ? heard.and(column -> !risks.isDocument(column)) : heard,
+        mayBeCaptured(record));
     var _ = trial.rejectionOf(partition, record);
     return found.reasonToStop();
   }
 
-  private void begin(boolean wasCounted, boolean withScalars) {
-    found.begin(wasCounted ? risks.addedInUse::contains : _ -> true, withScalars);
+  private Predicate<String> heard(boolean wasCounted) {
+    return wasCounted ? risks.addedInUse::contains : _ -> true;
   }
 
   /**
@@ -165,19 +205,11 @@ public final class ValueProbe {
    * document. Among other events it is an ordinary string.
    */
   private boolean mayBeCaptured(RawRecord record) {
+    int end = record.valueStart + Math.max(0, record.valueLength);
     return risks.isJson
-        && !isWrapped(record)
+        && !FlattenedEvents.hasSchema(record.bytes, record.valueStart, end)
         && (risks.hasPrimaryKey
             || FlattenedEvents.isDebeziums(
-                record.bytes,
-                record.valueStart,
-                record.valueStart + Math.max(0, record.valueLength),
-                UpsertDecoder.headersOf(record)));
-  }
-
-  private static boolean isWrapped(RawRecord record) {
-    return record.valueLength >= 0
-        && JsonDecoder.mayBeWrapped(
-            record.bytes, record.valueStart, record.valueStart + record.valueLength);
+                record.bytes, record.valueStart, end, UpsertDecoder.headersOf(record)));
   }
 }

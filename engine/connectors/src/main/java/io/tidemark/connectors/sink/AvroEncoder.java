@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.avro.AvroRows;
 import io.tidemark.connectors.registry.SchemaRegistry;
@@ -89,6 +90,11 @@ final class AvroEncoder extends RecordEncoder {
           writeOptional(changes.rows(), changes.after()[change]);
           out.writeString(op);
         });
+  }
+
+  @Override
+  boolean hasMisleadingValue(byte @Nullable [] value) {
+    return value != null && BytePairs.occurs(value, 0, value.length, '_', '_');
   }
 
   private void writeOptional(Vector[] rows, int row) throws IOException {

@@ -2,6 +2,8 @@ package io.tidemark.connectors.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.connectors.json.PlaceholderTexts;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.plan.catalog.Sink;
@@ -26,6 +28,7 @@ final class JsonEncoder extends RecordEncoder {
   private final Fields rowFields;
   private final JsonWriter out = new JsonWriter();
   private final BytesVector text = new BytesVector();
+  private boolean wroteMisleadingValue;
 
   /** Each column's type, and all that comes before its value. */
   private record Fields(SqlType[] types, byte[][] leads) {
@@ -67,6 +70,13 @@ final class JsonEncoder extends RecordEncoder {
     return out.raw(op).raw("\"}").take();
   }
 
+  @Override
+  boolean hasMisleadingValue(byte @Nullable [] value) {
+    boolean found = wroteMisleadingValue;
+    wroteMisleadingValue = false;
+    return found;
+  }
+
   private JsonWriter object(Fields fields, Vector[] columns, int row) {
     if (row == Changes.NONE) {
       return out.raw("null");
@@ -74,7 +84,9 @@ final class JsonEncoder extends RecordEncoder {
     out.raw('{');
     for (int i = 0; i < columns.length; i++) {
       out.raw(fields.leads[i], 0, fields.leads[i].length);
+      int start = out.size();
       write(fields.types[i], columns[i], row);
+      wroteMisleadingValue |= PlaceholderTexts.matches(out.bytes(), start, out.size());
     }
     return out.raw('}');
   }
@@ -119,7 +131,9 @@ final class JsonEncoder extends RecordEncoder {
 
   /** A bare null would mean SQL's. */
   private JsonWriter document() {
-    return text.text(0).strip().equals("null") ? out.raw(AvroToJson.JSON_NULL) : bare();
+    String document = text.text(0).strip();
+    wroteMisleadingValue |= document.startsWith("\"");
+    return document.equals("null") ? out.raw(AvroToJson.JSON_NULL) : bare();
   }
 
   /** Respells a time of the years 1 to 9999 as ISO 8601 has it. */

@@ -3,6 +3,7 @@ package io.tidemark.connectors.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.records.VerbatimHeader;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
@@ -308,12 +309,17 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
   private void encode(Changes changes, KafkaTransaction out)
       throws ExecutionException, InterruptedException {
     RecordEncoder format = requireNonNull(encoder);
-    List<Header> headers =
-        List.of(new RecordHeader(EPOCH_HEADER, Long.toString(changes.epoch()).getBytes(UTF_8)));
+    Header epoch = new RecordHeader(EPOCH_HEADER, Long.toString(changes.epoch()).getBytes(UTF_8));
+    List<Header> usual = List.of(epoch);
     for (int i = 0; i < changes.size(); i++) {
       int row = Math.max(changes.before()[i], changes.after()[i]);
       byte[] key = changes.keys().length == 0 ? null : format.key(changes.keys(), row);
-      out.add(new ProducerRecord<>(sink.topic, null, key, format.value(changes, i), headers));
+      byte[] value = format.value(changes, i);
+      List<Header> headers =
+          format.mayMislead(key, value)
+              ? List.of(epoch, new RecordHeader(VerbatimHeader.NAME, VerbatimHeader.valueFor(key, value)))
+              : usual;
+      out.add(new ProducerRecord<>(sink.topic, null, key, value, headers));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.Vector;
@@ -9,7 +10,12 @@ import org.jspecify.annotations.Nullable;
 abstract class RecordEncoder {
   final boolean debezium;
 
+  /** Debezium adds such fields to a row that it flattens. */
+  private final boolean hasNamesOfDebezium;
+
   RecordEncoder(Sink sink) {
+    hasNamesOfDebezium =
+        sink.columns().stream().anyMatch(column -> column.name().startsWith("__"));
     debezium = sink.envelope() == Sink.Envelope.DEBEZIUM;
   }
 
@@ -25,6 +31,17 @@ abstract class RecordEncoder {
 
   /** Returns Debezium's event for a change. */
   abstract byte[] event(Changes changes, int change, String op);
+
+  /** Returns whether a value just encoded may hold a placeholder, or a string for a document. */
+  abstract boolean hasMisleadingValue(byte @Nullable [] value);
+
+  /** Returns whether a source could take the record that was just encoded for one of Debezium's. */
+  final boolean mayMislead(byte @Nullable [] key, byte @Nullable [] value) {
+    // MongoDB's keys are texts such as {"$oid": …}.
+    return hasMisleadingValue(value)
+        || hasNamesOfDebezium
+        || (debezium && key != null && BytePairs.occurs(key, 0, key.length, '"', '$'));
+  }
 
   /** Returns null for a delete. */
   final byte @Nullable [] value(Changes changes, int change) {

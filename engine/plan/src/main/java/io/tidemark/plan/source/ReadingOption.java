@@ -2,6 +2,7 @@ package io.tidemark.plan.source;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
@@ -80,9 +81,24 @@ public enum ReadingOption {
     return this != TIMESTAMP_UNIT && valueIn(options).equalsIgnoreCase(UNSET);
   }
 
-  /** Returns whether a source has always stopped at a key that this option would read otherwise. */
-  public boolean hasGuardedKeys(Map<String, String> options) {
-    return stopsIn(options) && DecodingVersion.of(options).guardsKeys();
+  /**
+   * Returns whether a source may have stored keys with two readings. Otherwise it has always
+   * stopped at a key that this option would read in another way.
+   */
+  public boolean isFixedByKeysOf(Relation.Source source) {
+    return !(stopsIn(source.options()) && DecodingVersion.of(source.options()).guardsKeys())
+        && source.primaryKey().stream().anyMatch(key -> appliesTo(source.columns().get(key).type()));
+  }
+
+  /**
+   * Returns whether a value may be the reading that Debezium's keys of bytes have had without the
+   * option. That depends on whether they have a schema, and the source's stop names it.
+   */
+  public boolean mayConfirmKeys(String value, Map<String, String> options) {
+    return this == BINARY_HANDLING_MODE
+        && stopsIn(options)
+        && "debezium".equals(options.get("envelope"))
+        && (value.equalsIgnoreCase("bytes") || value.equalsIgnoreCase("text"));
   }
 
   /** Returns whether it has a say in how a type's values are read. */

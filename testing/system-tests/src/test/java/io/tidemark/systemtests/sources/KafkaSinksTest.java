@@ -84,9 +84,7 @@ class KafkaSinksTest {
     all.run(
         "CREATE SINK %1$s_out FROM %1$s WITH (%2$s, key = 'id, name', parallelism = 2)"
             .formatted(name, options));
-    // Without a schema, the string "7" in an upsert could also be the document 7.
-    String strings = name.equals("json_upsert") ? ", json_strings = 'keep'" : "";
-    readBack(name + "_back", COLUMNS + ", PRIMARY KEY (id, name)", options + strings);
+    readBack(name + "_back", COLUMNS + ", PRIMARY KEY (id, name)", options);
     all.await("TABLE " + name + "_back", all.query("TABLE " + name));
 
     if (envelope.equals("upsert")) {
@@ -105,6 +103,47 @@ class KafkaSinksTest {
     all.run("UPDATE %s SET id = 9 WHERE id = 1".formatted(name));
     all.await("TABLE " + name + "_back", all.query("TABLE " + name));
     all.run("DROP TABLE %1$s CASCADE; DROP SOURCE %1$s_back_in CASCADE".formatted(name));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, upsert", "json, debezium", "avro, upsert", "avro, debezium"})
+  void aSourceReadsBackRowsThatLookLikeDebeziums(String format, String envelope) throws Exception {
+    String name = "like_" + format + "_" + envelope;
+    String values = "id TEXT PRIMARY KEY, note TEXT, bytes BYTEA, doc JSONB, docs JSON[]";
+    String flattened = "id TEXT PRIMARY KEY, n INT, __op TEXT, __lsn BIGINT, __source_ts_ms BIGINT";
+    readsBack(
+        name,
+        values,
+        newTopic(name, format) + ", envelope = '" + envelope + "'",
+        """
+        INSERT INTO %s VALUES ('a', 'first', '', '"{}"', NULL), ('b', '', 'first', NULL, ARRAY['"[1]"']::json[]),
+        ('{"$oid":"5f1d7f3e9b1e8b3a4c8d4567"}', '', '', NULL, NULL)\
+        """,
+        "UPDATE %s SET note = '__debezium_unavailable_value' WHERE id = 'a'",
+        "UPDATE %s SET bytes = '__debezium_unavailable_value', docs = NULL WHERE id = 'b'",
+        "DELETE FROM %s WHERE id LIKE '{%%'");
+    readsBack(
+        name + "_flat",
+        flattened,
+        newTopic(name + "_flat", format) + ", envelope = '" + envelope + "'",
+        "INSERT INTO %s VALUES ('a', 1, 'u', 7, 1000), ('b', 1, 'u', NULL, NULL)",
+        "UPDATE %s SET n = 2, __lsn = 8, __source_ts_ms = 2000",
+        "UPDATE %s SET n = 1, __lsn = 7, __source_ts_ms = 1000");
+  }
+
+  /** Changes a new table, and waits after each change until its sink's topic gives its rows. */
+  private void readsBack(String table, String columns, String options, String... changes)
+      throws Exception {
+    all.run("CREATE TABLE %s (%s)".formatted(table, columns));
+    all.run(
+        "CREATE SINK %1$s_out FROM %1$s WITH (%2$s, key = 'id', parallelism = 1)"
+            .formatted(table, options));
+    readBack(table + "_back", columns, options);
+    for (String change : changes) {
+      all.run(change.formatted(table));
+      all.await("TABLE " + table + "_back", all.query("TABLE " + table));
+    }
+    all.run("DROP TABLE %1$s CASCADE; DROP SOURCE %1$s_back_in CASCADE".formatted(table));
   }
 
   @Test

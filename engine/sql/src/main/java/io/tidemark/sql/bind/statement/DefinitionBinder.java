@@ -221,7 +221,8 @@ final class DefinitionBinder {
               && catalog.inputs().readersOf(source.id()).isEmpty())) {
         continue;
       }
-      if (!reading.hasGuardedKeys(source.options())
+      if (reading.isFixedByKeysOf(source)
+          && !reading.mayConfirmKeys(after, source.options())
           && source.primaryKey().stream()
               .anyMatch(key -> reading.differFor(source.columns().get(key), before, after))) {
         // New records would no longer find the stored rows.
