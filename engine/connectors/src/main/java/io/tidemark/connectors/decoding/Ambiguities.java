@@ -1,9 +1,9 @@
 package io.tidemark.connectors.decoding;
 
-import java.util.Locale;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.plan.source.WayOn;
+import java.util.Locale;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,8 @@ public final class Ambiguities {
     ReadingOption option = ReadingOption.BINARY_HANDLING_MODE;
     String readings = "base64, hexadecimal or the bytes themselves. ";
     if (option.isFixedByKeysOf(source)) {
-      note(column, readings + FIXED_BY_KEYS, option.option(), soFar.name().toLowerCase(Locale.ROOT));
+      note(
+          column, readings + FIXED_BY_KEYS, option.option(), soFar.name().toLowerCase(Locale.ROOT));
     } else {
       note(
           column,

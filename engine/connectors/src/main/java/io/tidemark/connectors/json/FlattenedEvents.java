@@ -91,8 +91,7 @@ public final class FlattenedEvents {
                 isOfMongo ? LOST_OF_MONGO : LOST_POSITION,
                 rules.accepting(DecodingRules.ON_FLATTENED));
       }
-      boolean hasSchema =
-context.arrays() != null || hasSchema(members);
+      boolean hasSchema = context.arrays() != null || hasSchema(members);
       if (rules.onDefault() != OnDoubt.ACCEPT && !hasSchema && !isOfMongo && !isDelete(row)) {
         return OnDoubt.reasonToStop(rules.whyDefaultsAreHidden());
       }

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.json;
 
-import java.nio.charset.StandardCharsets;
 import io.tidemark.connectors.decoding.FieldMatcher.Likeness;
 import io.tidemark.connectors.decoding.JsonStrings;
 import io.tidemark.connectors.json.JsonValue.Envelope;
@@ -14,6 +13,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -48,8 +48,8 @@ public final class StringSigns {
   }
 
   /**
-   * Plus five, the low bits are 0 for an opening bracket, 1 for a backslash, 4 for an underscore and
-   * 5 for a space. Letters, digits and what follows a string all give others.
+   * Plus five, the low bits are 0 for an opening bracket, 1 for a backslash, 4 for an underscore
+   * and 5 for a space. Letters, digits and what follows a string all give others.
    */
   private static long tellingQuotes(byte[] bytes, int at) {
     long next = ByteTests.within(bytes, at + 1) + ONES * 5;
@@ -87,7 +87,9 @@ public final class StringSigns {
         quote = nextTellingQuote(bytes, quote + 1, end)) {
       if (quote + 2 < end && bytes[quote + 1] == '_' && bytes[quote + 2] == '_') {
         return mayHoldJson(bytes, from, end);
-      } else if (bytes[quote] == '"' && mayBeginJson(bytes, quote + 1, end, false) && mayBeForColumn(bytes, from, quote)) {
+      } else if (bytes[quote] == '"'
+          && mayBeginJson(bytes, quote + 1, end, false)
+          && mayBeForColumn(bytes, from, quote)) {
         return true;
       }
     }

@@ -2,11 +2,11 @@ package io.tidemark.connectors.records;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.avro.AvroLanguage;
 import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.json.ChangeEvents;
 import io.tidemark.connectors.json.JsonDecoder;
@@ -264,7 +264,9 @@ public final class SourceFormat {
         }
         Ambiguities listener = new Ambiguities(source);
         return new ValueProbe(
-            risks, listener, () -> maker.apply(new WantedColumns(all), parser.reportingTo(listener)));
+            risks,
+            listener,
+            () -> maker.apply(new WantedColumns(all), parser.reportingTo(listener)));
       }
     };
   }

@@ -1,6 +1,5 @@
 package io.tidemark.connectors.records;
 
-import java.util.function.Supplier;
 import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.decoding.DecodingRules;
@@ -12,8 +11,8 @@ import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -165,7 +164,8 @@ public final class ValueProbe {
       return true;
     }
     int end = record.valueStart + record.valueLength;
-    if (!risks.decimals.isEmpty() && JsonDecoder.startsWithSchema(record.bytes, record.valueStart, end)) {
+    if (!risks.decimals.isEmpty()
+        && JsonDecoder.startsWithSchema(record.bytes, record.valueStart, end)) {
       return false;
     }
     return risks.hasPrimaryKey

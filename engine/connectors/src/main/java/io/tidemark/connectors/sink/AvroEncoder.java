@@ -1,8 +1,8 @@
 package io.tidemark.connectors.sink;
 
-import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.avro.AvroRows;
+import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.Vector;

@@ -2,10 +2,9 @@ package io.tidemark.connectors.sink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.connectors.json.PlaceholderTexts;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.avro.AvroToJson;
+import io.tidemark.connectors.json.PlaceholderTexts;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
@@ -19,6 +18,7 @@ import io.tidemark.types.Vector;
 import io.tidemark.types.text.TextFormat;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes rows as JSON objects that a source reads back exactly. */
 final class JsonEncoder extends RecordEncoder {

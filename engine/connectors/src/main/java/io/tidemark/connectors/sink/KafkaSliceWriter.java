@@ -3,10 +3,10 @@ package io.tidemark.connectors.sink;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.connectors.records.VerbatimHeader;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SinkTarget.Changes;
+import io.tidemark.connectors.records.VerbatimHeader;
 import io.tidemark.plan.catalog.SinkProgress.Identity;
 import java.time.Duration;
 import java.util.Iterator;
@@ -317,7 +317,8 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
       byte[] value = format.value(changes, i);
       List<Header> headers =
           format.mayMislead(key, value)
-              ? List.of(epoch, new RecordHeader(VerbatimHeader.NAME, VerbatimHeader.valueFor(key, value)))
+              ? List.of(
+                  epoch, new RecordHeader(VerbatimHeader.NAME, VerbatimHeader.valueFor(key, value)))
               : usual;
       out.add(new ProducerRecord<>(sink.topic, null, key, value, headers));
     }

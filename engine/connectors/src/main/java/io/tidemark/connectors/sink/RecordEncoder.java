@@ -1,7 +1,7 @@
 package io.tidemark.connectors.sink;
 
-import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.connectors.SinkTarget.Changes;
+import io.tidemark.connectors.decoding.BytePairs;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.types.Vector;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +14,7 @@ abstract class RecordEncoder {
   private final boolean hasNamesOfDebezium;
 
   RecordEncoder(Sink sink) {
-    hasNamesOfDebezium =
-        sink.columns().stream().anyMatch(column -> column.name().startsWith("__"));
+    hasNamesOfDebezium = sink.columns().stream().anyMatch(column -> column.name().startsWith("__"));
     debezium = sink.envelope() == Sink.Envelope.DEBEZIUM;
   }
 

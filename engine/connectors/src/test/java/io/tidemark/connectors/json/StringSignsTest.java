@@ -3,11 +3,11 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
-import io.tidemark.types.SqlType;
 import io.tidemark.types.Column;
 import io.tidemark.types.JsonParser;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -73,7 +73,8 @@ class StringSignsTest {
 
   @Test
   void theQuickestTestPassesOrdinaryEventsAndFindsDebeziumsFields() {
-    assertThat(needsCloserLook("{\"az\": \"09\", \"AZ\":[\"-1\",\"\"],\"_id\":{\"d\":\"é\"}}")).isFalse();
+    assertThat(needsCloserLook("{\"az\": \"09\", \"AZ\":[\"-1\",\"\"],\"_id\":{\"d\":\"é\"}}"))
+        .isFalse();
     assertThat(needsCloserLook("{\"a\":\"12\",\"__op\":\"c\"}")).isTrue();
   }
 

@@ -87,7 +87,8 @@ public enum ReadingOption {
    */
   public boolean isFixedByKeysOf(Relation.Source source) {
     return !(stopsIn(source.options()) && DecodingVersion.of(source.options()).guardsKeys())
-        && source.primaryKey().stream().anyMatch(key -> appliesTo(source.columns().get(key).type()));
+        && source.primaryKey().stream()
+            .anyMatch(key -> appliesTo(source.columns().get(key).type()));
   }
 
   /**
