@@ -1,5 +1,7 @@
 package io.tidemark.connectors.decoding;
 
+import java.util.List;
+import io.tidemark.types.Column;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.plan.source.WayOn;
@@ -16,12 +18,14 @@ public final class Ambiguities {
       "An earlier release has stored its keys by one reading, so any other needs a new source with this option. To keep that reading";
 
   private final Relation.Source source;
+  private final List<Column> primaryKey;
   private Predicate<String> columns = _ -> true;
   private boolean countsScalars;
   private @Nullable String first;
 
   public Ambiguities(Relation.Source source) {
     this.source = source;
+    primaryKey = source.primaryKey().stream().map(source.columns()::get).toList();
   }
 
   /**
@@ -47,7 +51,7 @@ public final class Ambiguities {
       return;
     }
     ReadingOption option = ReadingOption.JSON_STRINGS;
-    if (option.isFixedByKeysOf(source)) {
+    if (option.isFixedBy(primaryKey, source.options())) {
       note(column, "a document or just a string. " + FIXED_BY_KEYS, option.option(), "keep");
     } else {
       note(
@@ -62,7 +66,7 @@ public final class Ambiguities {
   public void noteBytes(String column, BinaryText soFar) {
     ReadingOption option = ReadingOption.BINARY_HANDLING_MODE;
     String readings = "base64, hexadecimal or the bytes themselves. ";
-    if (option.isFixedByKeysOf(source)) {
+    if (option.isFixedBy(primaryKey, source.options())) {
       note(
           column, readings + FIXED_BY_KEYS, option.option(), soFar.name().toLowerCase(Locale.ROOT));
     } else {
@@ -76,8 +80,7 @@ public final class Ambiguities {
   }
 
   private boolean isInPrimaryKey(String column) {
-    return source.primaryKey().stream()
-        .anyMatch(key -> source.columns().get(key).name().equals(column));
+    return primaryKey.stream().anyMatch(key -> key.name().equals(column));
   }
 
   public void noteDecimal(String column) {

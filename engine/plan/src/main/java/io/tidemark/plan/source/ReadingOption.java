@@ -2,7 +2,6 @@ package io.tidemark.plan.source;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.catalog.Relation;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.SqlType.Kind;
@@ -85,10 +84,9 @@ public enum ReadingOption {
    * Returns whether a source may have stored keys with two readings. Otherwise it has always
    * stopped at a key that this option would read in another way.
    */
-  public boolean isFixedByKeysOf(Relation.Source source) {
-    return !(stopsIn(source.options()) && DecodingVersion.of(source.options()).guardsKeys())
-        && source.primaryKey().stream()
-            .anyMatch(key -> appliesTo(source.columns().get(key).type()));
+  public boolean isFixedBy(List<Column> primaryKey, Map<String, String> options) {
+    return !(stopsIn(options) && DecodingVersion.of(options).guardsKeys())
+        && primaryKey.stream().anyMatch(key -> appliesTo(key.type()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.types.Column;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -221,10 +222,10 @@ final class DefinitionBinder {
               && catalog.inputs().readersOf(source.id()).isEmpty())) {
         continue;
       }
-      if (reading.isFixedByKeysOf(source)
+      List<Column> key = source.primaryKey().stream().map(source.columns()::get).toList();
+      if (reading.isFixedBy(key, source.options())
           && !reading.mayConfirmKeys(after, source.options())
-          && source.primaryKey().stream()
-              .anyMatch(key -> reading.differFor(source.columns().get(key), before, after))) {
+          && key.stream().anyMatch(column -> reading.differFor(column, before, after))) {
         // New records would no longer find the stored rows.
         throw SqlException.unsupported(
             "changing the option %s of a source whose primary key is read by it"
