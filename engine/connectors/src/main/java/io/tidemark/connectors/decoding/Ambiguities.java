@@ -1,10 +1,10 @@
 package io.tidemark.connectors.decoding;
 
-import java.util.List;
-import io.tidemark.types.Column;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.plan.source.WayOn;
+import io.tidemark.types.Column;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.types.Column;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -46,6 +45,7 @@ import io.tidemark.sql.grammar.SqlParser.ResetTimeContext;
 import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.sql.grammar.SqlParser.WidenColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
+import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
