@@ -206,10 +206,13 @@ class SinkHistoriesTest {
     topics.intrude("out");
     RestoreTest.restore(nodes.simulation, backup, 0, 1, 2);
 
-    String remedy = "ALTER SINK out SET (shared_topic = true)";
-    assertThatThrownBy(() -> run("ALTER SINK out RESUME")).hasMessageContaining(remedy);
+    run("ALTER SINK out RENAME TO \"Out\"");
+    String remedy = "ALTER SINK \"Out\" SET (shared_topic = true)";
+    String resume = "ALTER SINK \"Out\" RESUME";
+    assertThatThrownBy(() -> run(resume)).hasMessageContaining(remedy + "; " + resume);
     run(remedy);
-    run("ALTER SINK out RESUME");
+    run(resume);
+    run("ALTER SINK \"Out\" RENAME TO out");
     assertThatItSendsTheNextRow();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.sinks;
 
+import io.tidemark.types.text.Identifiers;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
@@ -161,8 +162,8 @@ public final class SinkChecks {
       return List.of(ofPositions);
     }
     String remedy =
-        "; if no other sink has taken its place since the backup, ALTER SINK %s SET (shared_topic = true) lets RESUME go on, and otherwise create it again on an empty topic"
-            .formatted(sink.name());
+        ". If another sink has taken its place since the backup, create it again on an empty topic. If none has, run ALTER SINK %1$s SET (shared_topic = true); ALTER SINK %1$s RESUME"
+            .formatted(Identifiers.quoted(sink.name()));
     return List.of(
         ofPositions,
         ask(

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.sources;
 
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -198,8 +199,8 @@ public final class Resumptions {
     }
     if (!gone.isEmpty()) {
       return new Refuse(
-          "unread events of source %s are gone from partitions %s; RESUME WITH (history = 'available') goes on without them"
-              .formatted(source.name(), gone));
+          "unread events of source %s are gone from partitions %s; %s"
+              .formatted(source.name(), gone, WayOn.pastGap(source.name())));
     }
     // Where no second reader can make a trial, the source stops again if the cause is still there.
     return stopped == null || watch.hasOneReader(source)

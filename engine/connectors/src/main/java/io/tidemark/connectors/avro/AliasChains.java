@@ -118,9 +118,24 @@ final class AliasChains {
     boolean isOnlyRow = at < 0 || versions.get(at).rows.size() == 1;
     List<Row> before = rowsLike(record, isOnlyRow, versions.subList(0, Math.max(0, at)).reversed());
     List<Row> after = rowsLike(record, isOnlyRow, versions.subList(at + 1, versions.size()));
+    // Any record of a later version that lacks this one may have taken its place.
+    List<Row> unlinked =
+        versions.subList(at + 1, versions.size()).stream()
+            .filter(version -> version.like(record, isOnlyRow).isEmpty())
+            .flatMap(version -> version.rows.stream())
+            .toList();
     Row own = new Row(record);
     return record.getFields().stream()
         .map(field -> follow(field, own, before, after, areAll && at >= 0))
+        .map(field -> field.doubting(heirsIn(unlinked, field), Set.of(), Set.of()))
+        .toList();
+  }
+
+  private static List<String> heirsIn(List<Row> rows, FieldHistory field) {
+    List<String> names = Stream.concat(Stream.of(field.name()), field.otherNames()).toList();
+    return rows.stream()
+        .flatMap(row -> row.heirsOf(names).stream())
+        .filter(heir -> !names.contains(heir))
         .toList();
   }
 
@@ -168,6 +183,7 @@ final class AliasChains {
         isComplete,
         free(later, field, own),
         List.of(),
+        Set.of(),
         Set.of());
   }
 

@@ -50,7 +50,13 @@ public record AvroLanguage(
                 .forEach(row.getField(field.name())::addAlias);
           }
         }
-        return new AvroSchema(schema, renames.reasonToStop(all), rows);
+        String doubt =
+            rows.values().stream()
+                .flatMap(fields -> renames.doubtAbout(fields).stream())
+                .findFirst()
+                .orElse(null);
+        return new AvroSchema(
+            schema, doubt == null ? renames.reasonToStop(all) : doubt, doubt != null, rows);
       }
 
       @Override

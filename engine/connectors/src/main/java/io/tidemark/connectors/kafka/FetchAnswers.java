@@ -376,8 +376,8 @@ final class FetchAnswers {
     if (index < ends.length && fetched.hasGapBetween(asked.offset(), ends[index])) {
       throw new UnreadableLog(
           SourceFailure.Kind.HISTORY_GONE,
-          "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard'); %s first"
-              .formatted(asked.offset(), GapRule.IF_REDPANDA));
+          "compaction has removed events after offset %d; to count only those that are left, create the view WITH (history = 'available') or replace it WITH (history = 'discard'). %s"
+              .formatted(asked.offset(), gapRule.adviceForRedpanda()));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
@@ -56,7 +57,7 @@ final class KafkaReader implements TopicReader {
       ErrorPolicy errors,
       SourceFormat.Widths widths,
       FetchBudget budget,
-      boolean skipsMissingOffsets,
+      GapRule.Options gaps,
       SourceType.Surroundings surroundings) {
     this.relation = relation;
     this.decoders = decoders;
@@ -66,7 +67,7 @@ final class KafkaReader implements TopicReader {
     Clock clock = surroundings.clock();
     topic = link.topic();
     partitions = new Partitions(budget, clock, link::wakeUp);
-    fetcher = new Fetcher(link, partitions, budget, skipsMissingOffsets, clock);
+    fetcher = new Fetcher(link, partitions, budget, gaps, clock);
     this.link = link;
     budget.countReaders(1);
     link.start(fetcher::step);

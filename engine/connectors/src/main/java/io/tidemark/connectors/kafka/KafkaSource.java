@@ -1,5 +1,6 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceType;
@@ -36,7 +37,6 @@ import org.apache.kafka.common.utils.Utils;
  *
  * @param seeds the brokers to ask first, with negative ids that no real broker has
  * @param startAt where its history begins, as the timestamp of a request for offsets
- * @param skipsMissingOffsets see {@link SourceGaps#MISSING_OFFSETS}
  */
 public record KafkaSource(
     RelationId relation,
@@ -45,7 +45,7 @@ public record KafkaSource(
     BrokerLogin login,
     SourceFormat format,
     long startAt,
-    boolean skipsMissingOffsets)
+    GapRule.Options gaps)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
@@ -60,9 +60,9 @@ public record KafkaSource(
         // Skipping lets a source read transactions from Redpanda, which begins each with an offset
         // that it never serves. It is off because a lost record looks the same.
         // See journal/stops-at-gaps.md.
-        options
+        new GapRule.Options(source.name(), options
             .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
-            .equals(SourceGaps.SKIP));
+            .equals(SourceGaps.SKIP)));
   }
 
   /** Reads the option {@code brokers}. */
@@ -113,7 +113,7 @@ public record KafkaSource(
             format.errors,
             format.widths(wanted, unfilled),
             FetchBudget.of(surroundings),
-            skipsMissingOffsets,
+            gaps,
             surroundings);
     // A process's first decoder loads hundreds of classes. A lane would do that at low priority,
     // within the epoch of the first event. Any failure is left for the lanes to meet.

@@ -299,7 +299,7 @@ public final class Slicer {
   /** Returns whether the record at hand, which the source has accepted, lets a replay go on. */
   private boolean mayPassAgain(Order order) throws UnreadableLog {
     String reason =
-        decoder.stopsReplays() && positions.isReplay() ? decoder.reasonToStop(record) : null;
+        positions.isReplay() ? decoder.reasonToStopReplay(record) : null;
     return goesOnUnless(order, reason);
   }
 

@@ -170,9 +170,8 @@ final class MessageVersions {
           field.number(),
           sure.doubting(
               likely.stream().filter(name -> !others.contains(name)).toList(),
-              elsewhere.stream()
-                  .filter(name -> !others.contains(name))
-                  .collect(Collectors.toSet())));
+              elsewhere,
+              others));
     }
     return fields;
   }

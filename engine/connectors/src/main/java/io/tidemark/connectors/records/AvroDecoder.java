@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rewrites Avro records as JSON. */
 final class AvroDecoder extends RewritingDecoder<AvroSchema> {
+  private final boolean isOfEvents;
   private final boolean keysHaveLengths;
   private final boolean stopsAtTruncate;
   private final OnDoubt onDefault;
@@ -22,6 +23,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   AvroDecoder(
       Schemas<AvroSchema> schemas,
       AvroToJson text,
+      boolean isOfEvents,
       boolean avroKeys,
       boolean keysHaveLengths,
       boolean stopsAtTruncate,
@@ -30,7 +32,7 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
       RecordDecoder json) {
     super(schemas, text, avroKeys, keyType, json);
     this.text = text;
-
+    this.isOfEvents = isOfEvents;
     this.keysHaveLengths = keysHaveLengths;
     this.stopsAtTruncate = stopsAtTruncate;
     this.onDefault = onDefault;
@@ -61,6 +63,17 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
       return mayStop ? readReasonToStop(record) : null;
     } catch (UnreadableRecord | IllegalArgumentException _) {
       // It is rejected when it is added, as is one whose schema has clashing aliases.
+      return null;
+    }
+  }
+
+  /** A later schema can put a field in doubt. Upserts are read again only for their keys. */
+  @Override
+  public @Nullable String reasonToStopReplay(RawRecord record) {
+    Framed value = isOfEvents ? valueOf(record) : null;
+    try {
+      return value != null && schemas.of(value).isInDoubt() ? schemas.of(value).reasonToStop() : null;
+    } catch (UnreadableRecord _) {
       return null;
     }
   }

@@ -68,8 +68,8 @@ final class ProtobufAppender implements RecordDecoder.OfRuns {
 
   /** A later schema can put a field in doubt. */
   @Override
-  public boolean stopsReplays() {
-    return true;
+  public @Nullable String reasonToStopReplay(RawRecord record) {
+    return reasonToStop(record);
   }
 
   @Override

@@ -43,8 +43,8 @@ final class ProtobufDecoder extends RewritingDecoder<ProtoSchema> {
 
   /** A later schema can put a field in doubt. Upserts are read again only for their keys. */
   @Override
-  public boolean stopsReplays() {
-    return judge.isOfEvents();
+  public @Nullable String reasonToStopReplay(RawRecord record) {
+    return judge.isOfEvents() ? reasonToStop(record) : null;
   }
 
   @Override

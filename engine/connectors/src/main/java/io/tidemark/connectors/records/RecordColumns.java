@@ -146,8 +146,8 @@ final class RecordColumns implements RecordDecoder {
   }
 
   @Override
-  public boolean stopsReplays() {
-    return fields.stopsReplays();
+  public @Nullable String reasonToStopReplay(RawRecord record) {
+    return fields.reasonToStopReplay(record);
   }
 
   @Override

@@ -30,9 +30,9 @@ public interface RecordDecoder {
     return null;
   }
 
-  /** Returns whether its reasons to stop also hold for a replay of events that were accepted. */
-  default boolean stopsReplays() {
-    return false;
+  /** Returns why a replay must stop before a record that its source has accepted, or else null. */
+  default @Nullable String reasonToStopReplay(RawRecord record) {
+    return null;
   }
 
   /**

@@ -316,6 +316,7 @@ public final class SourceFormat {
             new AvroDecoder(
                 new Schemas<>(lookups),
                 new AvroToJson(columns, rules),
+                primaryKey.isEmpty(),
                 framedKeys,
                 keysHaveLengths,
                 stopsAtTruncate,

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * The other names of a source's columns.
  *
  * @param declared by the option. They fill their columns whatever a schema says. A column that is
- *     given its own name has no other.
+ *     given its own name has no further one.
  * @param suspected by ADD COLUMN, which has made the values of older rows unknown
  */
 public record ColumnAliases(List<Alias> declared, List<Alias> suspected) {
@@ -50,9 +50,14 @@ public record ColumnAliases(List<Alias> declared, List<Alias> suspected) {
         .map(Alias::column);
   }
 
-  /** Returns whether the option says which fields fill a column. */
-  boolean settle(String column) {
+  /** Returns whether the option names any field for a column. */
+  boolean mention(String column) {
     return declared.stream().anyMatch(alias -> alias.column.equals(column));
+  }
+
+  /** Returns whether the option says that a column has no names beyond those that it lists. */
+  boolean settle(String column) {
+    return declared.contains(new Alias(column, column));
   }
 
   boolean include(Alias alias) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param later those of later versions
  * @param doubtful those of other versions' fields that may or may not be this one
  * @param strangers those of other messages' fields. Nothing links them to it, or rules that out.
+ * @param companions those that have stood beside it in one version, and so are other fields'
  */
 public record FieldHistory(
     String name,
@@ -22,14 +23,15 @@ public record FieldHistory(
     boolean isComplete,
     List<String> later,
     List<String> doubtful,
-    Set<String> strangers) {
+    Set<String> strangers,
+    Set<String> companions) {
   /** Makes that of a field which was never renamed. */
   public FieldHistory(String name) {
-    this(name, List.of(), List.of(), true, List.of(), List.of(), Set.of());
+    this(name, List.of(), List.of(), true, List.of(), List.of(), Set.of(), Set.of());
   }
 
-  /** Returns it with more doubtful names, and with its strangers. */
-  public FieldHistory doubting(List<String> more, Set<String> unlinked) {
+  /** Returns it with more doubtful names, and with its strangers and companions. */
+  public FieldHistory doubting(List<String> more, Set<String> unlinked, Set<String> beside) {
     return new FieldHistory(
         name,
         earlier,
@@ -37,7 +39,8 @@ public record FieldHistory(
         isComplete,
         later,
         Stream.concat(doubtful.stream(), more.stream()).distinct().toList(),
-        unlinked);
+        unlinked,
+        beside);
   }
 
   /** Returns the names, besides its own, whose columns it fills. */
@@ -58,7 +61,8 @@ public record FieldHistory(
         isComplete,
         List.of(),
         doubtful,
-        strangers);
+        strangers,
+        companions);
   }
 
   Stream<String> allNames() {

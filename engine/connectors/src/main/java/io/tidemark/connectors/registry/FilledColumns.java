@@ -140,7 +140,7 @@ final class FilledColumns<S> {
         Filler now = fillers.get(column);
         // A rename stays true although the version that showed it is deleted, unless it is denied.
         return now == null
-            ? then.isDeclared() || renames.isSettled(column)
+            ? then.isDeclared() || renames.isMentioned(column)
             : !now.field().equals(then.field());
       });
     }

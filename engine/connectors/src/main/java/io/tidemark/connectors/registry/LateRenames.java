@@ -1,5 +1,6 @@
 package io.tidemark.connectors.registry;
 
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * journal/added-columns-of-upserts.md. Safe from any thread.
  */
 public final class LateRenames {
+  private final String source;
   private final List<Column> columns;
   private final Set<String> keyColumns;
   private final FieldMatcher matcher;
@@ -37,6 +39,7 @@ public final class LateRenames {
     this.columns = columns;
     this.known = known;
     this.isGuarded = isGuarded;
+    source = rules.source();
     keyColumns = rules.keyColumns();
     matcher = new FieldMatcher(columns, rules);
   }
@@ -60,7 +63,7 @@ public final class LateRenames {
   /** Returns the columns that a type lacks which has a field without a column. */
   Stream<String> lackedBesideSpareFields(Stream<List<String>> types, boolean ofKey) {
     return types
-        .filter(names -> names.stream().anyMatch(name -> matcher.find(name) == null))
+        .filter(names -> names.stream().anyMatch(name -> columnsNamed(name).findAny().isEmpty()))
         .flatMap(names -> columnsWithout(names, ofKey));
   }
 
@@ -109,14 +112,19 @@ public final class LateRenames {
     return Stream.concat(field.allNames(), aliases.columnsOf(field.name())).flatMap(this::columnOf);
   }
 
-  /** Returns the option's value with one more entry. */
-  String optionWith(String column, String field) {
-    return known.optionWith(List.of(new Alias(column, field)));
+  /** Returns the columns that a field of this name fills, whatever its history. */
+  private Stream<String> columnsNamed(String field) {
+    return Stream.concat(columnOf(field), known.columnsOf(field));
   }
 
-  /** Returns whether the option says which fields fill a column. */
-  boolean isSettled(String column) {
-    return known.settle(column);
+  /** Words the statements that add some entries to the option, and resume the source. */
+  String wayOnWith(List<Alias> more) {
+    return WayOn.bySetting(source, ColumnAliases.OPTION, known.optionWith(more));
+  }
+
+  /** Returns whether the option names any field for a column. */
+  boolean isMentioned(String column) {
+    return known.mention(column);
   }
 
   /**
@@ -127,13 +135,16 @@ public final class LateRenames {
     Map<String, String> open = new LinkedHashMap<>();
     for (FieldHistory field : fields) {
       field.doubtful().stream()
-          .flatMap(this::columnOf)
+          .flatMap(this::columnsNamed)
           .forEach(column -> open.putIfAbsent(column, field.name()));
     }
     for (FieldHistory field : fields) {
       if (columnsOf(field, known).findAny().isEmpty()) {
+        Set<String> ofOthers =
+            field.companions().stream().flatMap(this::columnsNamed).collect(Collectors.toSet());
         field.strangers().stream()
-            .flatMap(this::columnOf)
+            .flatMap(this::columnsNamed)
+            .filter(column -> !ofOthers.contains(column))
             .forEach(column -> open.putIfAbsent(column, field.name()));
       }
     }
@@ -143,7 +154,7 @@ public final class LateRenames {
   }
 
   private Stream<String> columnsWithout(List<String> names, boolean ofKey) {
-    Set<String> filled = names.stream().flatMap(this::columnOf).collect(Collectors.toSet());
+    Set<String> filled = names.stream().flatMap(this::columnsNamed).collect(Collectors.toSet());
     return columns.stream()
         .map(Column::name)
         .filter(column -> !names.isEmpty() && keyColumns.contains(column) == ofKey)
@@ -155,7 +166,8 @@ public final class LateRenames {
     return doubtAbout(fields).or(() -> lossInStoredRows(fields)).orElse(null);
   }
 
-  private Optional<String> doubtAbout(List<FieldHistory> fields) {
+  /** Says which column one of a row's fields may or may not be for. */
+  public Optional<String> doubtAbout(List<FieldHistory> fields) {
     Map<String, String> open = doubtsIn(fields);
     if (open.isEmpty()) {
       return Optional.empty();
@@ -167,13 +179,13 @@ public final class LateRenames {
             .map(each -> new Alias(each.getKey(), each.getValue()))
             .toList();
     return Optional.of(
-        ("lacks \"%s\", which another schema or message has, and has a field \"%s\", which is either the same field or a different one; "
-                + "run ALTER SOURCE ... SET (aliases = '%s') for the first or SET (aliases = '%s') for the second, and RESUME or create the view again")
+        ("lacks \"%s\", which another schema or message has, and has a field \"%s\", which is either the same field or a different one. "
+                + "If it is the same, %s. If it is not, %s")
             .formatted(
                 String.join("\", \"", open.keySet()),
                 same.getFirst().field(),
-                known.optionWith(same),
-                known.optionWith(
+                wayOnWith(same),
+                wayOnWith(
                     open.keySet().stream().map(each -> new Alias(each, each)).toList())));
   }
 
@@ -189,8 +201,8 @@ public final class LateRenames {
         .map(first ->
             ("has a schema by which the field \"%s\" belongs in column \"%s\", so rows from before that rename may lack their value; "
                     + "create a source with aliases = '%s' and move the views to it, "
-                    + "or run ALTER SOURCE ... SET (aliases = '%3$s') and RESUME, and send any such records again")
-                .formatted(first.field(), first.column(), known.optionWith(late)));
+                    + "or send any such records again after you %s")
+                .formatted(first.field(), first.column(), known.optionWith(late), wayOnWith(late)));
   }
 
   /** A key needs none, since no row is stored without it. */

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.registry;
 
+import io.tidemark.connectors.registry.ColumnAliases.Alias;
 import io.tidemark.connectors.registry.Framed.SchemaId;
 import io.tidemark.plan.source.UnfilledColumn;
 import io.tidemark.runtime.Clock;
@@ -245,9 +246,9 @@ public final class SchemaLookups<S> {
       }
       if (lease != null && !lease.openColumns.isEmpty() && lease.heard.trouble() != null) {
         trouble = waitFor(lease.openColumns.getFirst(), lease.heard.trouble());
-      } else if (lease != null && lease.heard.isMissing() && !id.ofKey()) {
+      } else if (lease != null && !id.ofKey() && lease.heard.lacks(lease.texts.inOrder())) {
         // Producers may name their subjects in another way, or a proxy may hide this one.
-        String cause = "the registry has no subject " + lease.texts.subject();
+        String cause = "the registry does not list it in the subject " + lease.texts.subject();
         renames
             .lackedBesideSpareFields(lease.heard.subject().namesBeside(lease.schema), false)
             .findFirst()
@@ -259,14 +260,14 @@ public final class SchemaLookups<S> {
     }
 
     private String waitFor(String column, String cause) {
-      return ("it waits to hear whether a field of schema %s was renamed to column \"%s\", and %s; "
-              + "ALTER SOURCE ... SET (aliases = '%s') says that one was, and aliases = '%s' that none was")
+      return ("it waits to hear whether a field of schema %s was renamed to column \"%s\", and %s. "
+              + "If FIELD was, %s. If none was, %s")
           .formatted(
               id,
               column,
               cause,
-              renames.optionWith(column, "FIELD"),
-              renames.optionWith(column, column));
+              renames.wayOnWith(List.of(new Alias(column, "FIELD"))),
+              renames.wayOnWith(List.of(new Alias(column, column))));
     }
 
     private void fail(Throwable failure) {

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.registry;
 
+import java.util.List;
 import io.tidemark.connectors.registry.SchemaLanguage.Subject;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.runtime.Clock;
@@ -14,10 +15,15 @@ final class SubjectWatch<S> {
    *
    * @param edition how often the subject had changed
    * @param trouble why there was no answer, so that the subject is as it was last heard, or null
-   * @param isMissing whether the registry has said that it has no version
+   * @param versions those that the registry last gave, or null if it has never answered
    */
   record Heard<S>(
-      Subject<S> subject, int edition, long nanos, @Nullable String trouble, boolean isMissing) {}
+      Subject<S> subject, int edition, long nanos, @Nullable String trouble, @Nullable Versions versions) {
+    /** Returns whether the registry has said that a schema is none of the subject's. */
+    boolean lacks(List<String> texts) {
+      return versions != null && !versions.texts().contains(texts);
+    }
+  }
 
   private final SchemaRegistry registry;
   private final Clock clock;
@@ -67,7 +73,7 @@ final class SubjectWatch<S> {
     }
     last =
         new Heard<>(
-            subject, edition, clock.nanos(), trouble, known != null && known.texts().isEmpty());
+            subject, edition, clock.nanos(), trouble, known);
     return last;
   }
 }

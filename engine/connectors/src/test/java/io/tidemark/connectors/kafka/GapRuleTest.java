@@ -51,7 +51,7 @@ class GapRuleTest {
           return clock.wallMillis() + skewMillis;
         }
       };
-  private GapRule gapRule = new GapRule(null, false, readersClock);
+  private GapRule gapRule = new GapRule(null, new GapRule.Options("s", false), readersClock);
 
   @Test
   void onlyAnAnswerFromAfterAGapWasSeenStopsTheReader() throws UnreadableLog {
@@ -172,7 +172,7 @@ class GapRuleTest {
     answer("delete", 0);
     assertThat(hasGap(event(1, 7))).isTrue();
 
-    gapRule = new GapRule(null, true, readersClock);
+    gapRule = new GapRule(null, new GapRule.Options("s", true), readersClock);
     assertThat(gapRule.withoutSkippedGaps(0, fetched(event(1, 7)))).isNull();
     answer("delete", 0);
     assertThat(hasGap(event(2, 7), event(100, 8))).isFalse();

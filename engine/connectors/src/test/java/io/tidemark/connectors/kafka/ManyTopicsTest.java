@@ -129,7 +129,7 @@ class ManyTopicsTest implements SourceReader.Sink {
         any.login(),
         any.format(),
         any.startAt(),
-        false);
+        any.gaps());
   }
 
   @Override

@@ -187,6 +187,24 @@ class AvroDecoderTest {
     assertThat(read(KEY, VALUE)).isEqualTo("(7, null, 2)");
   }
 
+  /** Producers have gone over to subjects of other names, and the topic's own is left behind. */
+  @Test
+  void soItDoesIfTheSubjectLacksItsSchema() throws Exception {
+    answers.put("/schemas/types", List.of("AVRO"));
+    answers.put("/schemas/ids/1", Map.of("schema", record("cost", "units")));
+    answers.put(
+        "/subjects/orders-value/versions/latest",
+        Map.of("version", 1, "schema", record("old", "units")));
+    answers.put("/subjects/orders-value/versions?deleted=true", List.of(1));
+    keyVersion = 5;
+
+    assertThat(read(KEY, VALUE)).contains("waits", "renamed to column \"price\"");
+    context = " aliases=price=amount";
+    assertThat(read(KEY, VALUE)).as("with another field's alias").contains("waits");
+    context = " aliases=price=cost";
+    assertThat(read(KEY, VALUE)).isEqualTo("(7, 50, 2)");
+  }
+
   @Test
   void aStrayRecordThatLooksLikeAGuidCanBeRejectedThoughTheRegistryKnowsNoGuids() throws Exception {
     errorCode = 404;

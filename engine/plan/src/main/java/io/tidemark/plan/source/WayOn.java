@@ -11,4 +11,10 @@ public final class WayOn {
     return "run ALTER SOURCE %1$s SET (%2$s = '%3$s'); ALTER SOURCE %1$s RESUME"
         .formatted(Identifiers.quoted(source), option, value);
   }
+
+  /** Returns the clause that ends the report of records which are gone. */
+  public static String pastGap(String source) {
+    return "to go on without them, run ALTER SOURCE %s RESUME WITH (history = 'available')"
+        .formatted(Identifiers.quoted(source));
+  }
 }

@@ -2,6 +2,8 @@ package io.tidemark.connectors.kafka.gaps;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.tidemark.plan.source.WayOn;
+import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
@@ -33,6 +35,14 @@ import org.jspecify.annotations.Nullable;
  * setting may change unseen, so a gap also needs a {@link Clearance}.
  */
 public final class GapRule {
+  /**
+   * What a source's definition says of gaps.
+   *
+   * @param source its name, for the statements that errors advise
+   * @param skipsMissingOffsets see {@link SourceGaps#MISSING_OFFSETS}
+   */
+  public record Options(String source, boolean skipsMissingOffsets) {}
+
   /** What was asked of one partition. */
   public interface Fetch {
     /** Returns the partition's number. */
@@ -47,9 +57,6 @@ public final class GapRule {
   }
 
   private static final long SETTING_LASTS_NANOS = Cleanup.LASTS.toNanos();
-  private static final String GO_ON = "RESUME WITH (history = 'available') goes on without them";
-  public static final String IF_REDPANDA =
-      "if the broker is Redpanda, which hides an offset for each transaction, SET (missing_offsets = 'skip')";
   private static final String NEVER_COMPACTED =
       "the topic was never seen compacted, so the broker may also have lost them";
 
@@ -73,7 +80,7 @@ public final class GapRule {
   }
 
   private final TopicLink link;
-  private final boolean skipsMissingOffsets;
+  private final Options options;
   private final Clock clock;
   private volatile Needed needed;
 
@@ -88,8 +95,8 @@ public final class GapRule {
   private long outdatedNanos;
   private boolean asking;
 
-  public GapRule(TopicLink link, boolean skipsMissingOffsets, Clock clock) {
-    this.skipsMissingOffsets = skipsMissingOffsets;
+  public GapRule(TopicLink link, Options options, Clock clock) {
+    this.options = options;
     this.link = link;
     this.clock = clock;
     needed = new Needed(NeededRecords.NONE, Moment.now(clock));
@@ -119,7 +126,7 @@ public final class GapRule {
    * batches have to be fetched again.
    */
   public @Nullable FetchedBatches withoutSkippedGaps(long offset, FetchedBatches fetched) {
-    if (!skipsMissingOffsets
+    if (!options.skipsMissingOffsets
         || needed.deletes.wasEverCompacted()
         || !fetched.hasGapFrom(offset)
         || fetched.hasThinnedBatch()) {
@@ -162,7 +169,7 @@ public final class GapRule {
     throw new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
         "the last record read, at offset %d, has gone and a new leader has come while nobody watched, so the log may have been truncated and have had other events there; %s"
-            .formatted(offset - 1, GO_ON));
+            .formatted(offset - 1, WayOn.pastGap(options.source)));
   }
 
   /** Returns the topic's settings as last seen, and has them asked for if that is due. */
@@ -259,17 +266,23 @@ public final class GapRule {
         : "reading trailed by more than the topic's delete.retention.ms before that was raised, or while nobody could watch that setting";
   }
 
-  private static UnreadableLog loss(Fetch asked, String what) {
+  private UnreadableLog loss(Fetch asked, String what) {
     return new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
         "compaction has removed records after offset %d, and may have removed %s; %s"
-            .formatted(asked.offset(), what, GO_ON));
+            .formatted(asked.offset(), what, WayOn.pastGap(options.source)));
   }
 
-  private static UnreadableLog unserved(Fetch asked, String what) {
+  private UnreadableLog unserved(Fetch asked, String what) {
     return new UnreadableLog(
         SourceFailure.Kind.RECORDS_GONE,
-        "%s; %s and RESUME".formatted(loss(asked, what).getMessage(), IF_REDPANDA));
+        "%s. %s".formatted(loss(asked, what).getMessage(), adviceForRedpanda()));
+  }
+
+  /** Returns the sentence that ends the report of a gap which compaction may not have made. */
+  public String adviceForRedpanda() {
+    return "If the broker is Redpanda, which hides an offset for each transaction, "
+        + WayOn.bySetting(options.source, SourceGaps.MISSING_OFFSETS, SourceGaps.SKIP);
   }
 
   /** Asks a broker that is ready. */
