@@ -293,17 +293,21 @@ final class Partitions {
   /** A partition asks only once it has delivered all that lies before the gap. */
   synchronized GapReport gaps(long[] committed) {
     List<GapReport.Question> questions = new ArrayList<>();
+    List<GapReport.Witness> witnesses = new ArrayList<>();
     boolean trusted = false;
     for (PartitionBuffer partition : all()) {
       GapReport.Question question = partition.question();
       if (question != null && partition.position() == question.offset()) {
         questions.add(question);
       }
+      if (partition.continuity.witnessEpoch() >= 0) {
+        witnesses.add(new GapReport.Witness(partition.index, partition.continuity.witnessEpoch()));
+      }
       trusted |=
           partition.trustedBefore
               > (partition.index < committed.length ? committed[partition.index] : 0);
     }
-    return new GapReport(questions, trusted, all().stream().anyMatch(each -> each.survey != null));
+    return new GapReport(questions, trusted, all().stream().anyMatch(each -> each.survey != null), witnesses);
   }
 
   /** See {@link PartitionBuffer#review}. */

@@ -115,7 +115,22 @@ public final class TopicKeeper implements ProgressKeeper {
         gaps.areChecked(before),
         unfilled(epoch, before),
         gaps.oweComparison(before),
-        monitor.leaderProofs(read, before == null ? new TreeMap<>() : before.leaderProofs()));
+        monitor.leaderProofs(read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)));
+  }
+
+  /** Extends some proofs to the leaders at which readers have found the last record read. */
+  private static @Nullable SortedMap<Integer, LeaderProof> witnessed(
+      @Nullable SortedMap<Integer, LeaderProof> proofs, List<TopicReport> reports) {
+    if (proofs == null) {
+      return null;
+    }
+    SortedMap<Integer, LeaderProof> extended = new TreeMap<>(proofs);
+    reports.stream()
+        .flatMap(report -> report.gaps().witnesses().stream())
+        .forEach(witness ->
+            extended.computeIfPresent(
+                witness.partition(), (_, proof) -> proof.upTo(witness.leaderEpoch())));
+    return extended;
   }
 
   @Override

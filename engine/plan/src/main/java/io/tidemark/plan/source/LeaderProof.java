@@ -10,6 +10,11 @@ package io.tidemark.plan.source;
  * @param isOutdated whether a later leader has come that this does not cover
  */
 public record LeaderProof(long offset, int leaderEpoch, boolean isRecordGone, boolean isOutdated) {
+  /** Returns it for one more leader that has been seen to go on. */
+  public LeaderProof upTo(int epoch) {
+    return new LeaderProof(offset, Math.max(leaderEpoch, epoch), isRecordGone, isOutdated);
+  }
+
   /** Returns whether a leader may lack the record before an offset. */
   boolean covers(long nextOffset, int epoch) {
     return epoch <= leaderEpoch || (isRecordGone && nextOffset == offset);

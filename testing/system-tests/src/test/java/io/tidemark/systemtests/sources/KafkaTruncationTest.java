@@ -169,7 +169,7 @@ class KafkaTruncationTest extends TwoBrokers {
 
     await(() -> site.source("state", name), "stopped");
     assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))
-        .hasMessageContainingAll("while nobody watched", "RESUME WITH (history = 'available')");
+        .hasMessageContainingAll("while nobody watched", "ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
     assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
 
     site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
@@ -203,6 +203,31 @@ class KafkaTruncationTest extends TwoBrokers {
       put(name, "", 10);
       site.await("TABLE " + name + "_sum", "11");
     }
+  }
+
+  /** The word of a compacted log's leader is no proof, but the record that a reader finds is. */
+  @Test
+  void norDoesALaterExpiryIfTheNewLeaderOfACompactedLogHadTheRecord() throws Exception {
+    sumOneEvent("cleaned");
+    set("cleaned", "cleanup.policy", "compact,delete");
+    site.cluster.killAll();
+    move("cleaned", 1);
+    site.restart();
+    lookAndCommit("cleaned");
+    site.kafka.expire("cleaned", 1);
+    lookAndCommit("cleaned");
+    site.cluster.killAll();
+    site.restart();
+
+    put("cleaned", "b", 10);
+    site.await("TABLE cleaned_sum", "11");
+  }
+
+  /** A RESUME waits for a new look at the topic, and each new view for commits after that. */
+  private static void lookAndCommit(String name) throws Exception {
+    site.run("ALTER SOURCE " + name + " RESUME");
+    site.run("CREATE MATERIALIZED VIEW looked WITH (history = 'available') AS TABLE " + name);
+    site.run("DROP MATERIALIZED VIEW looked");
   }
 
   @Test

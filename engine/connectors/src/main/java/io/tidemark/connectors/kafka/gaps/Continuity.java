@@ -42,8 +42,15 @@ public final class Continuity {
   /** The epoch of a later leader that has nothing of the last record read, or -1. */
   private volatile int tracelessEpoch = TopicReader.NO_MARK;
 
+  /** The epoch of a later leader that has that very record, or -1. */
+  private int witnessEpoch = TopicReader.NO_MARK;
+
   public int tracelessEpoch() {
     return tracelessEpoch;
+  }
+
+  public int witnessEpoch() {
+    return witnessEpoch;
   }
 
   public int mark() {
@@ -56,6 +63,7 @@ public final class Continuity {
     leastNextEpoch = TopicReader.NO_MARK;
     looksBack = Marks.wasTruncated(mark);
     tracelessEpoch = TopicReader.NO_MARK;
+    witnessEpoch = TopicReader.NO_MARK;
     asksForStart = false;
   }
 
@@ -145,6 +153,8 @@ public final class Continuity {
         isGone && Marks.isExact(mark) && checkedEpoch > lastEpoch()
             ? checkedEpoch
             : TopicReader.NO_MARK;
+    boolean isSame = batch != null && !isGone && !isEarlier && !isLater;
+    witnessEpoch = isSame && Marks.isExact(mark) && checkedEpoch > lastEpoch() ? checkedEpoch : TopicReader.NO_MARK;
     // An epoch that had no record leaves no trace in any replica.
     asksForStart = isLater && Marks.isExact(mark);
     looksBack = false;

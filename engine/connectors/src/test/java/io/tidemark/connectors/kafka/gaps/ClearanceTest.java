@@ -109,7 +109,7 @@ class ClearanceTest implements SourceReader.Sink {
     log = "--.-.-.-" + ".-".repeat(20);
     answer(questions);
     readToEnd();
-    assertThat(reader.gaps()).isEqualTo(new GapReport(List.of(), true, false));
+    assertThat(reader.gaps()).isEqualTo(new GapReport(List.of(), true, false, List.of()));
 
     reader.watch(LogHoles.NONE, new long[] {log.length()});
     assertThat(reader.gaps()).isEqualTo(GapReport.NONE);
