@@ -21,7 +21,7 @@ final class SubjectWatch<S> {
       Subject<S> subject, int edition, long nanos, @Nullable String trouble, @Nullable Versions versions) {
     /** Returns whether the registry has said that a schema is none of the subject's. */
     boolean lacks(List<String> texts) {
-      return versions != null && !versions.texts().contains(texts);
+      return versions != null && versions.texts().stream().noneMatch(each -> each.getLast().equals(texts.getLast()));
     }
   }
 
