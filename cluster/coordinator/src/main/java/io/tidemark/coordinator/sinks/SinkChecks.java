@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.sinks;
 
-import io.tidemark.types.text.Identifiers;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget;
@@ -19,6 +18,7 @@ import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SinkPosition;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.SqlState;
+import io.tidemark.types.text.Identifiers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

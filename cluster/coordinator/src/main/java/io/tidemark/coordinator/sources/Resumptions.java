@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.source.WayOn;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -12,6 +11,7 @@ import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.source.SourceGaps;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.SourceProgress;

@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.topic;
 
-import io.tidemark.plan.source.WayOn;
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.topic.OpenGaps;
@@ -16,6 +15,7 @@ import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.GapReport.Question;
 import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.protocol.SourceProgress;
 import io.tidemark.protocol.ToCoordinator.KeyPage;
 import io.tidemark.runtime.Platform;

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param rows the fields of each record that may be a row, by its full name
  */
 public record AvroSchema(
-    Schema root, @Nullable String reasonToStop, boolean isInDoubt, Map<String, List<FieldHistory>> rows) {
+    Schema root,
+    @Nullable String reasonToStop,
+    boolean isInDoubt,
+    Map<String, List<FieldHistory>> rows) {
   /** Returns the full name of the type of a value's row, which may lie in Debezium's envelope. */
   public String typeOf(byte[] bytes, Framed value) {
     if (rows.size() == 1) {

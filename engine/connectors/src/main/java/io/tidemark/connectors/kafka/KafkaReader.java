@@ -1,11 +1,11 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.SourceMonitor.Places;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
 import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.connectors.records.SourceFormat;

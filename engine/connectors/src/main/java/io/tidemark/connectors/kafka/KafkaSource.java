@@ -1,6 +1,5 @@
 package io.tidemark.connectors.kafka;
 
-import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceType;
@@ -9,6 +8,7 @@ import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.kafka.client.LinkThreads;
 import io.tidemark.connectors.kafka.client.TopicAddress;
 import io.tidemark.connectors.kafka.client.TopicLink;
+import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.connectors.registry.RenamedFields;
@@ -60,9 +60,11 @@ public record KafkaSource(
         // Skipping lets a source read transactions from Redpanda, which begins each with an offset
         // that it never serves. It is off because a lost record looks the same.
         // See journal/stops-at-gaps.md.
-        new GapRule.Options(source.name(), options
-            .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
-            .equals(SourceGaps.SKIP)));
+        new GapRule.Options(
+            source.name(),
+            options
+                .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
+                .equals(SourceGaps.SKIP)));
   }
 
   /** Reads the option {@code brokers}. */

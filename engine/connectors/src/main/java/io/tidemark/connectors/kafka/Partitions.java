@@ -307,7 +307,8 @@ final class Partitions {
           partition.trustedBefore
               > (partition.index < committed.length ? committed[partition.index] : 0);
     }
-    return new GapReport(questions, trusted, all().stream().anyMatch(each -> each.survey != null), witnesses);
+    return new GapReport(
+        questions, trusted, all().stream().anyMatch(each -> each.survey != null), witnesses);
   }
 
   /** See {@link PartitionBuffer#review}. */

@@ -298,8 +298,7 @@ public final class Slicer {
 
   /** Returns whether the record at hand, which the source has accepted, lets a replay go on. */
   private boolean mayPassAgain(Order order) throws UnreadableLog {
-    String reason =
-        positions.isReplay() ? decoder.reasonToStopReplay(record) : null;
+    String reason = positions.isReplay() ? decoder.reasonToStopReplay(record) : null;
     return goesOnUnless(order, reason);
   }
 

@@ -49,7 +49,8 @@ record MessageLine(int first, List<FieldNumbers> versions) {
     List<String> doubtful = new ArrayList<>();
     List<String> earlier = namesOf(field, own, versions.subList(0, at).reversed(), false, doubtful);
     List<String> later = namesOf(field, own, versions.subList(at, versions.size()), true, doubtful);
-    return new FieldHistory(field.name(), earlier, List.of(), true, later, doubtful, Set.of(), Set.of());
+    return new FieldHistory(
+        field.name(), earlier, List.of(), true, later, doubtful, Set.of(), Set.of());
   }
 
   /**

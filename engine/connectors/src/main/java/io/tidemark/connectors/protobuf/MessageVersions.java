@@ -169,9 +169,7 @@ final class MessageVersions {
       fields.put(
           field.number(),
           sure.doubting(
-              likely.stream().filter(name -> !others.contains(name)).toList(),
-              elsewhere,
-              others));
+              likely.stream().filter(name -> !others.contains(name)).toList(), elsewhere, others));
     }
     return fields;
   }

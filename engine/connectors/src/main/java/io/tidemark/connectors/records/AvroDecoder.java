@@ -72,7 +72,9 @@ final class AvroDecoder extends RewritingDecoder<AvroSchema> {
   public @Nullable String reasonToStopReplay(RawRecord record) {
     Framed value = isOfEvents ? valueOf(record) : null;
     try {
-      return value != null && schemas.of(value).isInDoubt() ? schemas.of(value).reasonToStop() : null;
+      return value != null && schemas.of(value).isInDoubt()
+          ? schemas.of(value).reasonToStop()
+          : null;
     } catch (UnreadableRecord _) {
       return null;
     }

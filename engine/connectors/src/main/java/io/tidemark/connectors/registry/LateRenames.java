@@ -1,9 +1,9 @@
 package io.tidemark.connectors.registry;
 
-import io.tidemark.plan.source.WayOn;
 import io.tidemark.connectors.decoding.DecodingRules;
 import io.tidemark.connectors.decoding.FieldMatcher;
 import io.tidemark.connectors.registry.ColumnAliases.Alias;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.types.Column;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -185,8 +185,7 @@ public final class LateRenames {
                 String.join("\", \"", open.keySet()),
                 same.getFirst().field(),
                 wayOnWith(same),
-                wayOnWith(
-                    open.keySet().stream().map(each -> new Alias(each, each)).toList())));
+                wayOnWith(open.keySet().stream().map(each -> new Alias(each, each)).toList())));
   }
 
   /** Looks for a former name of a column's field, under which the stored rows were not read. */

@@ -1,9 +1,9 @@
 package io.tidemark.connectors.registry;
 
-import java.util.List;
 import io.tidemark.connectors.registry.SchemaLanguage.Subject;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import io.tidemark.runtime.Clock;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -18,10 +18,15 @@ final class SubjectWatch<S> {
    * @param versions those that the registry last gave, or null if it has never answered
    */
   record Heard<S>(
-      Subject<S> subject, int edition, long nanos, @Nullable String trouble, @Nullable Versions versions) {
+      Subject<S> subject,
+      int edition,
+      long nanos,
+      @Nullable String trouble,
+      @Nullable Versions versions) {
     /** Returns whether the registry has said that a schema is none of the subject's. */
     boolean lacks(List<String> texts) {
-      return versions != null && versions.texts().stream().noneMatch(each -> each.getLast().equals(texts.getLast()));
+      return versions != null
+          && versions.texts().stream().noneMatch(each -> each.getLast().equals(texts.getLast()));
     }
   }
 
@@ -71,9 +76,7 @@ final class SubjectWatch<S> {
     } catch (CompletionException | IllegalStateException | JacksonException e) {
       trouble = registry.trouble(e);
     }
-    last =
-        new Heard<>(
-            subject, edition, clock.nanos(), trouble, known);
+    last = new Heard<>(subject, edition, clock.nanos(), trouble, known);
     return last;
   }
 }

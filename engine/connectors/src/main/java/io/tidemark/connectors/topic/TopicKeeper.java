@@ -115,7 +115,8 @@ public final class TopicKeeper implements ProgressKeeper {
         gaps.areChecked(before),
         unfilled(epoch, before),
         gaps.oweComparison(before),
-        monitor.leaderProofs(read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)));
+        monitor.leaderProofs(
+            read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)));
   }
 
   /** Extends some proofs to the leaders at which readers have found the last record read. */

@@ -10,7 +10,8 @@ import java.util.List;
  * @param surveys whether it looks through a partition ahead of what it delivers
  * @param witnesses the later leaders that it has found to have the last record read
  */
-public record GapReport(List<Question> questions, boolean passedOnTrust, boolean surveys, List<Witness> witnesses) {
+public record GapReport(
+    List<Question> questions, boolean passedOnTrust, boolean surveys, List<Witness> witnesses) {
   public static final GapReport NONE = new GapReport(List.of(), false, false, List.of());
 
   /**

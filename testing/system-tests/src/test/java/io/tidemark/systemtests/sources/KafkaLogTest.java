@@ -435,7 +435,9 @@ class KafkaLogTest extends TwoBrokers {
 
     if (skips) {
       assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))
-          .hasMessageContaining("ALTER SOURCE %1$s SET (missing_offsets = 'skip'); ALTER SOURCE %1$s RESUME".formatted(name));
+          .hasMessageContaining(
+              "ALTER SOURCE %1$s SET (missing_offsets = 'skip'); ALTER SOURCE %1$s RESUME"
+                  .formatted(name));
       site.run("ALTER SOURCE " + name + " SET (missing_offsets = 'skip')");
       site.run("ALTER SOURCE " + name + " RESUME");
       site.run("CREATE MATERIALIZED VIEW later AS SELECT sum(n) FROM " + name);

@@ -169,7 +169,9 @@ class KafkaTruncationTest extends TwoBrokers {
 
     await(() -> site.source("state", name), "stopped");
     assertThatThrownBy(() -> site.run("ALTER SOURCE " + name + " RESUME"))
-        .hasMessageContainingAll("while nobody watched", "ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
+        .hasMessageContainingAll(
+            "while nobody watched",
+            "ALTER SOURCE " + name + " RESUME WITH (history = 'available')");
     assertThat(site.query("TABLE " + name + "_sum")).isEqualTo("1");
 
     site.run("ALTER SOURCE " + name + " RESUME WITH (history = 'available')");

@@ -154,7 +154,10 @@ public final class Continuity {
             ? checkedEpoch
             : TopicReader.NO_MARK;
     boolean isSame = batch != null && !isGone && !isEarlier && !isLater;
-    witnessEpoch = isSame && Marks.isExact(mark) && checkedEpoch > lastEpoch() ? checkedEpoch : TopicReader.NO_MARK;
+    witnessEpoch =
+        isSame && Marks.isExact(mark) && checkedEpoch > lastEpoch()
+            ? checkedEpoch
+            : TopicReader.NO_MARK;
     // An epoch that had no record leaves no trace in any replica.
     asksForStart = isLater && Marks.isExact(mark);
     looksBack = false;

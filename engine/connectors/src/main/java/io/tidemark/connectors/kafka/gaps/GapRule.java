@@ -2,8 +2,6 @@ package io.tidemark.connectors.kafka.gaps;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.source.WayOn;
-import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
 import io.tidemark.connectors.kafka.batch.UnreadableLog;
@@ -13,6 +11,8 @@ import io.tidemark.plan.source.GapReport;
 import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.plan.source.SourceGaps;
+import io.tidemark.plan.source.WayOn;
 import io.tidemark.runtime.Clock;
 import java.time.Duration;
 import java.util.Arrays;
