@@ -8,6 +8,7 @@ import io.tidemark.connectors.kafka.client.BlockingRequests;
 import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.plan.catalog.Sink;
+import io.tidemark.types.text.Identifiers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,8 @@ public final class KafkaSink implements SinkTarget {
   final String topic;
   final String progressTopic;
   final String identitySuffix;
+  final String quotedName;
+  final boolean sharesTopic;
   private final String brokers;
   private final BrokerLogin login;
   private final String compression;
@@ -53,6 +56,8 @@ public final class KafkaSink implements SinkTarget {
   public KafkaSink(Sink sink, Consumer<SliceWriter> onNewWriter) {
     this.onNewWriter = onNewWriter;
     identitySuffix = sink.identitySuffix();
+    quotedName = Identifiers.quoted(sink.name());
+    sharesTopic = sink.sharesTopic();
     SourceOptions options = new SourceOptions(sink.options());
     for (String common : Sink.COMMON_OPTIONS) {
       var _ = options.optionalText(common);

@@ -66,11 +66,15 @@ final class KafkaSliceWriter implements SinkTarget.SliceWriter {
               new TargetTopic(
                   sink, brokers, new SliceMarkers(sink, brokers, slice), this::endOrphan);
           encoder = sink.newEncoder();
+          TopicNeighbours others = new TopicNeighbours(sink, brokers);
+          List<String> listed = brokers.knownSlices(List.of());
+          List<String> known = others.slicesAmong(listed);
+          TopicNeighbours.Elsewhere elsewhere = others.positionsElsewhere(known, target.id());
+          new HiddenSuccessors(sink, brokers, slice, target.id())
+              .ruleOut(listed, !elsewhere.isWhole());
           ProgressTopic.Contents found = takeOver(new ProgressTopic(sink, brokers), target);
           requireSameKeys(found);
-          TopicNeighbours others = new TopicNeighbours(sink, brokers);
-          List<String> known = others.slices();
-          foundPositions.putAll(others.positionsElsewhere(known, target.id()));
+          foundPositions.putAll(elsewhere.positions());
           foundPositions.putAll(found.positions());
           committedPosition = found.positions().get(slice);
           SliceProgress own = found.progress().get(slice);

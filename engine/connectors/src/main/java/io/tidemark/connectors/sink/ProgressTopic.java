@@ -211,7 +211,12 @@ final class ProgressTopic {
     return contents;
   }
 
-  /** Reads likewise for the sink's own slices, which cannot go on in another topic. */
+  Contents readAll(String topicId, long endOffset) throws ExecutionException, InterruptedException {
+    // No slice has this name.
+    return read(List.of(""), topicId, endOffset);
+  }
+
+  /** Reads back for the sink's own slices, which cannot go on in another topic. */
   Contents readOwn(List<String> slices, String topicId, long endOffset)
       throws ExecutionException, InterruptedException {
     Contents contents = read(slices, topicId, endOffset);

@@ -109,20 +109,76 @@ class KafkaSliceWriterTest extends SliceWriterFixture {
     assertThat(doubtAboutEnd(sink, "tidemark-revived-0")).contains("at offset 2 in partition 0");
   }
 
-  /**
-   * No name leads to the other writer's progress topic. It is a sink of another cluster that shares
-   * the topic, or this one's successor in commits that the cluster does not know it has lost.
-   */
+  /** The other writer shares the topic, or succeeded this sink in commits that were lost. */
   @Test
-  void aRunningSinkGoesOnBehindAWriterWhosePositionsItCannotFind() {
-    KafkaSink sink = newSink("neighboured");
-    send(sink, "tidemark-neighboured-0", 1, "own");
-    send(sink(kafka.address(), sink.topic, "another"), "tidemark-untagged-0", 1, "later");
+  void aSinkThatTheBrokersHaveForgottenStopsBehindAnotherWriterUnlessItsTopicIsShared()
+      throws Exception {
+    KafkaSink sink = newSink("forgotten");
+    sendAndBeForgotten(sink, "tidemark-forgotten-0");
+    send(sink(kafka.address(), sink.topic, "another"), "tidemark-unlisted-0", 1, "later");
 
-    assertThat(opened(sink, "tidemark-neighboured-0").foundPositions())
-        .doesNotContainValue("later");
-    send(sink, "tidemark-neighboured-0", 1, "next");
-    assertThat(positionOf(sink, "tidemark-neighboured-0")).contains("next");
+    // Neither a second try nor a slice that has sent nothing gets past.
+    for (String slice :
+        List.of("tidemark-forgotten-0", "tidemark-forgotten-0", "tidemark-forgotten-1")) {
+      assertThatThrownBy(() -> positionOf(sink, slice))
+          .hasMessageContaining("another writer's record follows its own, at offset 2")
+          .hasMessageEndingWith(
+              "ALTER SINK forgotten SET (shared_topic = true); ALTER SINK forgotten RESUME");
+    }
+    assertThat(positionOf(sharing(sink), "tidemark-forgotten-0")).contains("own");
+  }
+
+  @Test
+  void butGoesOnIfNothingFollowsItsRecords() throws Exception {
+    KafkaSink sink = newSink("idle");
+    sendAndBeForgotten(sink, "tidemark-idle-0");
+
+    assertThat(positionOf(sink, "tidemark-idle-0")).contains("own");
+  }
+
+  @Test
+  void aSinkStopsBehindOneWhoseProgressTopicItCannotReadUnlessItsTopicIsShared() {
+    KafkaSink sink = newSink("neighboured");
+    String successor = "tidemark-b" + Sink.progressTag("unseen") + sink.identitySuffix + "-0";
+    send(sink, "tidemark-neighboured-0", 1, "own");
+    send(sink(kafka.address(), sink.topic, "another"), successor, 1, "later");
+
+    assertThatThrownBy(() -> positionOf(sink, "tidemark-neighboured-0"))
+        .hasMessageContainingAll("another writer's record follows its own", "shared_topic");
+    assertThat(positionOf(sharing(sink), "tidemark-neighboured-0")).contains("own");
+  }
+
+  /** The brokers would still know a successor, so the other writer is none. */
+  @Test
+  void aSinkThatTheBrokersKnowGoesOnBehindAnotherProgramsRecords() throws Exception {
+    KafkaSink sink = newSink("mixed");
+    send(sink, "tidemark-mixed-0", 1, "own");
+    try (var other = inTransaction(kafka, "program")) {
+      other.send(new ProducerRecord<>(sink.topic, new byte[1])).get();
+      other.commitTransaction();
+    }
+
+    assertThat(positionOf(sink, "tidemark-mixed-0")).contains("own");
+  }
+
+  private KafkaSink sharing(KafkaSink sink) {
+    return sink(kafka.address(), sink.topic, PROGRESS, Map.of("shared_topic", "true"));
+  }
+
+  /** Leaves a record and a position of a slice whose transactional id the brokers do not know. */
+  private static void sendAndBeForgotten(KafkaSink sink, String slice) throws Exception {
+    String writer = "tidemark-for" + sink.topic + "-0";
+    send(sink, writer, 1, "own");
+    // This waits for the marker.
+    opened(sink, writer);
+    try (SinkBrokers brokers = new SinkBrokers(sink);
+        var producer = inTransaction(kafka, "copier")) {
+      ProgressTopic progress = new ProgressTopic(sink, brokers);
+      String topicId = brokers.describeTarget().topicId().toString();
+      String text = progress.readAll(topicId, progress.claimedEnd()).progress().get(writer).text();
+      producer.send(ProgressTopic.record(sink, slice, text)).get();
+      producer.commitTransaction();
+    }
   }
 
   @Test

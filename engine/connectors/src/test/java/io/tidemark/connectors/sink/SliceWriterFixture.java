@@ -14,6 +14,7 @@ import io.tidemark.types.Vector;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -101,7 +102,12 @@ abstract class SliceWriterFixture {
   }
 
   KafkaSink sink(String brokers, String topic, String progress) {
-    Map<String, String> options =
+    return sink(brokers, topic, progress, Map.of());
+  }
+
+  KafkaSink sink(String brokers, String topic, String progress, Map<String, String> more) {
+    Map<String, String> options = new HashMap<>(more);
+    options.putAll(
         Map.of(
             "connector",
             "kafka",
@@ -114,7 +120,7 @@ abstract class SliceWriterFixture {
             "format",
             "json",
             "envelope",
-            "append");
+            "append"));
     return new KafkaSink(
         new Sink(topic, List.of(new Column("n", SqlType.BIGINT)), options), writers::add);
   }

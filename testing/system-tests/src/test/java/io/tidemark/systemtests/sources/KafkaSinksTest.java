@@ -154,6 +154,8 @@ class KafkaSinksTest {
           "CREATE SINK small FROM notes WITH (%s, envelope = 'upsert', key = 'id', parallelism = 1)"
               .formatted(options("small", "json")));
       all.run("INSERT INTO notes SELECT n, 'short' FROM generate_series(1, 5000) AS n");
+      // Otherwise one transaction may take both epochs, and be refused whole.
+      KafkaCluster.await(() -> topic.read().size(), 5000);
       all.run("INSERT INTO notes VALUES (0, repeat('x', 5000)), (-1, 'beside it')");
       all.await(
           "SELECT state, error LIKE '%too large%' FROM tidemark.sinks WHERE name = 'small'",
