@@ -87,6 +87,10 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
                 provenance.mayHaveBeenReadByFirstRelease(source),
                 whole(
                     "release 0.1.0 kept a key's old row if compaction had removed its delete unread, or if it rejected its update")),
+            when(
+                predates(V0_4, source.id()),
+                whole(
+                    "releases before 0.4.0 stored no positions, so a row goes back for a while if Debezium sends changes again that they have read")),
             inFields(
                 column ->
                     past.mayInclude(V0_4)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
+import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,11 +40,11 @@ class SourceBugsTest {
           4 | 1 | id text PRIMARY KEY, n int | json | upsert | | rows
           4 | 1 | id int PRIMARY KEY, payload text | json | upsert | | rows
           4 | 1 | id int PRIMARY KEY, x float8 | avro | upsert | | rows x
-          3 | 1 | id text PRIMARY KEY, n int | json | upsert | |
-          3 | 1 | id int PRIMARY KEY, at timestamptz | json | upsert | | at
+          3 | 1 | id text PRIMARY KEY, n int | json | upsert | | rows
+          3 | 1 | id int PRIMARY KEY, at timestamptz | json | upsert | | at rows
           3 | 1 | at timestamptz PRIMARY KEY | json | upsert | | rows
-          3 | 1 | id int PRIMARY KEY, at timestamptz | json | upsert | , timestamp_column = 'at' |
-          2 | 1 | id int PRIMARY KEY, n int | json | upsert | , key_version = '2' |
+          3 | 1 | id int PRIMARY KEY, at timestamptz | json | upsert | , timestamp_column = 'at' | rows
+          2 | 1 | id int PRIMARY KEY, n int | json | upsert | , key_version = '2' | rows
           1 | 1 | id int PRIMARY KEY, n int | json | upsert | | rows
           """)
   void anUpsertSourceIsMarkedByItsDefinition(
@@ -70,6 +71,28 @@ class SourceBugsTest {
                     .distinct()
                     .toList()))
         .isEqualTo(Objects.toString(marked, ""));
+  }
+
+  /** All of them lack Debezium's positions, which hides the other causes from the test above. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, id text PRIMARY KEY, false",
+    "3, at timestamptz PRIMARY KEY, true",
+    "2, id int PRIMARY KEY, false",
+    "1, id int PRIMARY KEY, true"
+  })
+  void anUpsertSourceFromBeforePositionsMayHaveFurtherMarks(
+      int release, String key, boolean hasMore) {
+    String options = "format = 'json', envelope = 'upsert'" + (release == 2 ? ", key_version = '2'" : "");
+    List<Defect> marks =
+        new OldCluster()
+            .under(release)
+            .withPartitions(1)
+            .run(UPSERTS.formatted("s", key, options))
+            .laterDefectsOf("s");
+
+    assertThat(marks).anyMatch(mark -> mark.cause().contains("stored no positions"));
+    assertThat(marks.size() > 1).isEqualTo(hasMore);
   }
 
   private static String scopeOf(Defect defect) {
@@ -151,7 +174,11 @@ class SourceBugsTest {
             .under(3)
             .run(UPSERTS.formatted("gapless", columns, JSON + ", envelope = 'upsert'"));
 
-    assertThat(cluster.doubted()).containsExactly("unnoted");
+    assertThat(List.of("unnoted", "gapless"))
+        .filteredOn(name ->
+            cluster.laterDefectsOf(name).stream()
+                .anyMatch(mark -> mark.cause().contains("delete.retention.ms")))
+        .containsExactly("unnoted");
   }
 
   @Test
