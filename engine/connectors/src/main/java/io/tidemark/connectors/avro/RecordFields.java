@@ -213,6 +213,20 @@ final class RecordFields {
     return doubts.computeIfAbsent(value, this::findDoubts);
   }
 
+  private void noteArray(String field, Schema array, ArrayFields arrays) {
+    String origin =
+        array.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters
+                && parameters.get(ArrayFields.ORIGIN_TYPE) instanceof String type
+            ? type
+            : "";
+    for (Schema element : branchesOf(array.getElementType())) {
+      if (element.getType() != Schema.Type.NULL) {
+        String name = requireNonNullElse(element.getProp("connect.name"), "");
+        arrays.add(field, connectsType(element), name, origin);
+      }
+    }
+  }
+
   private SchemaDoubts findDoubts(Schema value) {
     List<Field> row = fieldsOfRow(value);
     if (rules.debezium()) {
@@ -226,13 +240,7 @@ final class RecordFields {
     for (Field field : row) {
       branchesOf(field.schema()).stream()
           .filter(branch -> branch.getType() == Schema.Type.ARRAY)
-          .flatMap(array -> branchesOf(array.getElementType()).stream())
-          .filter(element -> element.getType() != Schema.Type.NULL)
-          .forEach(element ->
-              arrays.add(
-                  field.name().getValue(),
-                  connectsType(element),
-                  requireNonNullElse(element.getProp("connect.name"), "")));
+          .forEach(array -> noteArray(field.name().getValue(), array, arrays));
     }
     return new SchemaDoubts(
         row.stream().anyMatch(field -> field.ambiguous() != null),

@@ -2,6 +2,7 @@ package io.tidemark.connectors.decoding;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +10,19 @@ import org.jspecify.annotations.Nullable;
  * origin's type, which need not be the column's.
  */
 public final class ArrayFields {
+  /** The schema's parameter for the origin's type, which Debezium adds only if it is told to. */
+  public static final String ORIGIN_TYPE = "__debezium.source.column.type";
+
+  private static final Set<String> TEXTS = Set.of("_TEXT", "_VARCHAR", "_BPCHAR");
+
   private final Map<String, Boolean> lacksPlaceholder = new HashMap<>();
 
-  /** Notes an array by the type and the name, or "", that Kafka Connect has for its elements. */
-  public void add(String field, String type, String name) {
+  /**
+   * Notes an array by the type and the name, or "", that Kafka Connect has for its elements.
+   *
+   * @param origin its {@link #ORIGIN_TYPE}, or ""
+   */
+  public void add(String field, String type, String name, String origin) {
     Boolean lacks =
         switch (name.isEmpty() ? type : name) {
           case "int32",
@@ -22,8 +32,9 @@ public final class ArrayFields {
               "io.debezium.data.Uuid",
               "io.debezium.data.Json" ->
               false;
+          case "string" -> origin.isEmpty() || TEXTS.contains(origin) ? null : Boolean.TRUE;
           // These stand for several types, or depend on settings, so the column has to tell.
-          case "string", "bytes", "io.debezium.time.IsoDate" -> null;
+          case "bytes", "io.debezium.time.IsoDate" -> null;
           default -> true;
         };
     if (lacks != null) {

@@ -126,7 +126,8 @@ final class ChangePositions {
         place.step,
         Hashing.hash(identity, 0, identity.length),
         inLog == null || micros == 0,
-        readMicros);
+        readMicros,
+        ChangePosition.NO_RUN);
   }
 
   /** Reads a time from fields' texts, or gives 0. Debezium has had microseconds only since 2.6. */

@@ -225,7 +225,8 @@ final class ConnectJson {
         arrays.add(
             field.path("field").asString(""),
             items.path("type").asString(""),
-            items.path("name").asString(""));
+            items.path("name").asString(""),
+            field.path("parameters").path(ArrayFields.ORIGIN_TYPE).asString(""));
       }
     }
     return arrays;

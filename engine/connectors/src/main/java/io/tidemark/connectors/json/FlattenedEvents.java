@@ -22,6 +22,9 @@ public final class FlattenedEvents {
   /** Debezium names its kind of database there, in its later releases. */
   public static final String CONNECTOR_HEADER = "__debezium.context.connectorName";
 
+  /** It has the same value until Debezium restarts, from its release 3.4 on. */
+  public static final String RUN_HEADER = "__debezium.context.runId";
+
   static final String POSTGRES = "postgresql";
 
   private static final String CONNECTOR_FIELD = "__connector";
@@ -151,8 +154,16 @@ public final class FlattenedEvents {
     return row != null && isDebeziums(row, headers);
   }
 
+  /**
+   * Returns whether a record's connector sends a change twice only after a restart. MongoDB's
+   * resumes at a token, while a binary log's reads its transaction again when it reconnects.
+   */
+  public static boolean repeatsOnlyAfterRestart(ChangeHeaders headers) {
+    return valueOf(headers.connector).text().equals(MONGO);
+  }
+
   /** Other producers mark their deletes in Debezium's way too. */
-  private static boolean isDebeziums(Envelope row, ChangeHeaders headers) {
+  static boolean isDebeziums(Envelope row, ChangeHeaders headers) {
     return headers.connector != null
         || headers.operation != null
         || ADDED_FIELDS.stream()
@@ -165,15 +176,15 @@ public final class FlattenedEvents {
     return members != null && hasSchema(members);
   }
 
-  private static boolean hasSchema(Envelope members) {
+  static boolean hasSchema(Envelope members) {
     return members.isConnects() && members.field("schema").startsWith('{');
   }
 
-  private static JsonValue eventAt(byte[] bytes, int from, int end) {
+  static JsonValue eventAt(byte[] bytes, int from, int end) {
     return JsonValue.ofEvent(bytes, RegistryHeader.skip(bytes, from, end), end);
   }
 
-  private static boolean isEnvelope(Envelope row) {
+  static boolean isEnvelope(Envelope row) {
     return !row.field("op").isNull()
         && (row.field("after").startsWith('{') || row.field("source").startsWith('{'));
   }
@@ -196,7 +207,7 @@ public final class FlattenedEvents {
     return connector.isNull() ? !isOfMongo(row, headers) : connector.text().equals(POSTGRES);
   }
 
-  private static boolean isOfMongo(Envelope row, ChangeHeaders headers) {
+  static boolean isOfMongo(Envelope row, ChangeHeaders headers) {
     JsonValue connector = connectorOf(row, headers);
     return connector.isNull()
         ? !row.field(MONGO_POSITION_FIELD).isNull()

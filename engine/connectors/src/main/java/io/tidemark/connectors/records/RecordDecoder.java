@@ -3,6 +3,7 @@ package io.tidemark.connectors.records;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.decoding.ArrayFields;
 import io.tidemark.connectors.json.Events;
+import io.tidemark.connectors.json.HiddenDefaults;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.RegistryHeader;
 import io.tidemark.types.Batch;
@@ -88,14 +89,26 @@ public interface RecordDecoder {
     private final Events waiting = new Events();
     private final long[] offsets = new long[Events.CAPACITY];
 
-    Appending(JsonDecoder values) {
+    /** Null if the records have schemas, or the source accepts defaults. */
+    private final @Nullable HiddenDefaults defaults;
+
+    Appending(JsonDecoder values, @Nullable HiddenDefaults defaults) {
       this.values = values;
+      this.defaults = defaults;
     }
 
     @Override
     public @Nullable String reasonToStop(RawRecord record) {
-      return values.reasonToStop(
-          record.bytes, record.valueStart, record.valueStart + record.valueLength);
+      int end = record.valueStart + record.valueLength;
+      String reason =
+          defaults != null
+                  && record.valueLength >= 0
+                  && defaults.mayLieIn(record.bytes, record.valueStart, record.endOfHeaders())
+                  && !VerbatimHeader.isOn(record)
+              ? defaults.reasonToStop(
+                  record.bytes, record.valueStart, end, UpsertDecoder.headersOf(record))
+              : null;
+      return reason != null ? reason : values.reasonToStop(record.bytes, record.valueStart, end);
     }
 
     @Override
@@ -115,7 +128,18 @@ public interface RecordDecoder {
 
     @Override
     public int countPlain(byte[] bytes, ValueRun run) {
-      return JsonDecoder.countPlain(bytes, run.valueStarts, run.valueEnds, run.size);
+      int count = JsonDecoder.countPlain(bytes, run.valueStarts, run.valueEnds, run.size);
+      if (defaults == null
+          || count == 0
+          || !defaults.mayLieIn(bytes, run.valueStarts[0], run.endOfHeaders(count - 1))) {
+        return count;
+      }
+      int plain = 0;
+      while (plain < count
+          && !defaults.mayLieIn(bytes, run.valueStarts[plain], run.endOfHeaders(plain))) {
+        plain++;
+      }
+      return plain;
     }
 
     @Override

@@ -8,7 +8,9 @@ import io.tidemark.connectors.avro.AvroLanguage;
 import io.tidemark.connectors.avro.AvroToJson;
 import io.tidemark.connectors.decoding.Ambiguities;
 import io.tidemark.connectors.decoding.DecodingRules;
+import io.tidemark.connectors.decoding.OnDoubt;
 import io.tidemark.connectors.json.ChangeEvents;
+import io.tidemark.connectors.json.HiddenDefaults;
 import io.tidemark.connectors.json.JsonDecoder;
 import io.tidemark.connectors.json.KeyDecoder;
 import io.tidemark.connectors.json.ValueParser;
@@ -355,7 +357,10 @@ public final class SourceFormat {
                 new WantedColumns.Path(fields.indexOf(path.column()), path.names(), path.type()))
             .toList();
     return new RecordDecoder.Appending(
-        new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), values));
+        new JsonDecoder(read, new WantedColumns(wantedFields, paths), List.of(), values),
+        registry == null && values.rules().onDefault() != OnDoubt.ACCEPT
+            ? new HiddenDefaults(read, values.rules())
+            : null);
   }
 
   private RecordDecoder upserting(List<Column> read, ValueParser values) {

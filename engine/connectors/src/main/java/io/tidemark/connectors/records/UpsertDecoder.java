@@ -43,6 +43,9 @@ final class UpsertDecoder implements RecordDecoder {
   private static final ByteBuffer CONNECTOR_HEADER =
       StandardCharsets.US_ASCII.encode(FlattenedEvents.CONNECTOR_HEADER);
 
+  private static final ByteBuffer RUN_HEADER =
+      StandardCharsets.US_ASCII.encode(FlattenedEvents.RUN_HEADER);
+
   private final List<Column> columns;
   private final int[] keyColumns;
   private final int addedColumns;
@@ -259,8 +262,16 @@ final class UpsertDecoder implements RecordDecoder {
             record.keyHash(),
             addedColumns,
             unread ? OtherFields.ANY : deletes ? OtherFields.NONE : otherFields(record),
-            positionOf(record, unread));
+            inItsRun(positionOf(record, unread), record));
     ((BytesVector) positions[Upserts.NOTE]).add(note.toBytes(idTypeOf(record)));
+  }
+
+  private static @Nullable ChangePosition inItsRun(
+      @Nullable ChangePosition position, RawRecord record) {
+    ByteBuffer id = position == null ? null : record.inLog().header(RUN_HEADER);
+    return position == null || id == null || !FlattenedEvents.repeatsOnlyAfterRestart(headersOf(record))
+        ? position
+        : position.readAt(position.readMicros(), id.hashCode() | Integer.MIN_VALUE);
   }
 
   private IdType idTypeOf(RawRecord record) {

@@ -214,7 +214,7 @@ final class RepeatedChanges {
     // What a replay reads right after a change like the latest may be a repeat too.
     known =
         last != null && next != null && isLatest(next) && !next.wasReadRightAfter(last)
-            ? next.readAt(last.readMicros())
+            ? next.readAt(last.readMicros(), last.run())
             : next;
   }
 

@@ -17,6 +17,8 @@ import java.util.Comparator;
  *     have the fingerprint of an old one.
  * @param readMicros when Debezium read the change. A copy of a record keeps that, and a replay does
  *     not.
+ * @param run a hash of the id that Debezium takes at each start, or {@link #NO_RUN} if a
+ *     change may be sent twice under one id
  */
 public record ChangePosition(
     int log,
@@ -27,9 +29,11 @@ public record ChangePosition(
     long step,
     long fingerprint,
     boolean isPartial,
-    long readMicros) {
+    long readMicros,
+    int run) {
   public static final long UNKNOWN = -1;
   public static final long NO_FINGERPRINT = 0;
+  public static final int NO_RUN = 0;
 
   private static final Comparator<ChangePosition> IN_LOG =
       Comparator.comparingLong(ChangePosition::change)
@@ -49,7 +53,7 @@ public record ChangePosition(
       long step,
       long fingerprint,
       boolean isPartial) {
-    this(log, micros, transaction, commit, change, step, fingerprint, isPartial, UNKNOWN);
+    this(log, micros, transaction, commit, change, step, fingerprint, isPartial, UNKNOWN, NO_RUN);
   }
 
   /** Returns the position of a row that a snapshot has read, which has only a time. */
@@ -65,19 +69,21 @@ public record ChangePosition(
 
   public ChangePosition withFingerprint(long other) {
     return new ChangePosition(
-        log, micros, transaction, commit, change, step, other, isPartial, readMicros);
+        log, micros, transaction, commit, change, step, other, isPartial, readMicros, run);
   }
 
-  public ChangePosition readAt(long otherMicros) {
+  public ChangePosition readAt(long otherMicros, int otherRun) {
     return new ChangePosition(
-        log, micros, transaction, commit, change, step, fingerprint, isPartial, otherMicros);
+        log, micros, transaction, commit, change, step, fingerprint, isPartial, otherMicros, otherRun);
   }
 
   /** Returns whether Debezium has read this change after another, with no restart between them. */
   public boolean wasReadRightAfter(ChangePosition other) {
     return other.readMicros > 0
         && readMicros > other.readMicros
-        && readMicros - other.readMicros < LEAST_RESTART_MICROS;
+        && (run == NO_RUN && other.run == NO_RUN
+            ? readMicros - other.readMicros < LEAST_RESTART_MICROS
+            : run == other.run);
   }
 
   public boolean isOfSnapshot() {

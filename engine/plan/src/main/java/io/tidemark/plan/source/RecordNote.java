@@ -32,6 +32,7 @@ public record RecordNote(
   // The flags of a position.
   private static final int IS_PARTIAL = 1;
   private static final int HAS_READ_TIME = 2;
+  private static final int HAS_RUN = 4;
 
   /** Is stored with the number of added columns. Release 0.4.0 had only short hashes. */
   private static final int HAS_LONG_HASHES = 1 << 19;
@@ -39,7 +40,7 @@ public record RecordNote(
   private static final IdType[] ID_TYPES = IdType.values();
   private static final int ANY_FIELDS = OtherFields.MOST + 1;
   private static final int MOST_BYTES_BESIDES_FIELDS =
-      3 + 2 * Integer.BYTES + Long.BYTES + 8 * Varints.MAX_BYTES;
+      3 + 3 * Integer.BYTES + Long.BYTES + 8 * Varints.MAX_BYTES;
 
   /** Makes the note of a record that has just been read. */
   public RecordNote(
@@ -115,7 +116,8 @@ public record RecordNote(
         step,
         fingerprint,
         (flags & IS_PARTIAL) != 0,
-        readMicros);
+        readMicros,
+        (flags & HAS_RUN) == 0 ? ChangePosition.NO_RUN : in.getInt());
   }
 
   @SuppressWarnings("EnumOrdinal")
@@ -152,11 +154,15 @@ public record RecordNote(
       writeNumber(out, position.change());
       writeNumber(out, position.step());
       boolean hasReadTime = position.readMicros() > 0;
+      boolean hasRun = position.run() != ChangePosition.NO_RUN;
       out.putLong(position.fingerprint())
           .put(
-              (byte) ((position.isPartial() ? IS_PARTIAL : 0) | (hasReadTime ? HAS_READ_TIME : 0)));
+              (byte) ((position.isPartial() ? IS_PARTIAL : 0) | (hasReadTime ? HAS_READ_TIME : 0) | (hasRun ? HAS_RUN : 0)));
       if (hasReadTime) {
         writeNumber(out, position.readMicros());
+      }
+      if (hasRun) {
+        out.putInt(position.run());
       }
       writeNumber(out, history.length);
       out.put(history);
