@@ -63,5 +63,6 @@ That option does not switch off the check of the positions in the sink's own pro
 
 **What is left.** A cluster does not know when it has lost commits, so there is no `RESUME` to refuse. A writer that opens therefore still searches the other progress topics.
 Reading the tail at every opening was not chosen: a sink that shares its topic, or follows a dropped one in a partition that it has yet to write, would stop at some later failover.
+It is read [only where that search may be incomplete](ending-the-wrong-answers.md#the-second-reading).
 
 **Tests.** `KafkaSliceWriterTest.onlyMarkersAbortedRecordsAndItsOwnOpenTransactionMayFollowASinksLastRecord`, `retentionMayTakeASinksLastRecordAndItsMarkerButNoMore` and `SinkHistoriesTest.norIfAnyOtherRecordFollowsItsOwnUnlessItsTopicIsShared`.

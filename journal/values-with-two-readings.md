@@ -23,7 +23,7 @@ Producers with default settings must need no new option. The first plan had stri
 | A null for any array or `jsonb` is in doubt. | Most updates of a table with such a column, under Debezium's defaults | The default converter sends a schema, which names the origin's type. So `ArrayFields` stays, and the strict rule holds without one. | An array of strings can be a `text[]` that is NULL, or an unchanged `citext[]`. |
 | Any JSON text in a string is in doubt. | A postcode or `"true"` in a column for any value | Objects, arrays and quoted strings always stop. Scalars do where a table's row can come without a schema: in an upsert source, or beside Debezium's header or fields. | A source that only appends keeps a scalar document as a string, if nothing shows Debezium. A plain upsert producer's `"12"` does stop. |
 | Any string without `\x` is in doubt for a `bytea`. | Text | It stops only if another mode can decode it. | Nothing |
-| Any change event without a schema is in doubt. | Tidemark's own sinks, and others that write Debezium's format without Kafka Connect | It must name its `connector`, or have Debezium's header or fields. `__deleted` alone is any producer's. | Flattened rows with no such sign, and sources that only append |
+| Any change event without a schema is in doubt. | Tidemark's own sinks, and others that write Debezium's format without Kafka Connect | It must name its `connector`, or have Debezium's header or fields. `__deleted` alone is any producer's. | Flattened rows with no such sign |
 
 ## One probe for all formats
 

@@ -25,6 +25,11 @@ public final class SimulatedDisk {
     private Image(Map<String, byte[]> files) {
       this.files = files;
     }
+
+    /** Returns the bytes of each file, by its path. */
+    public Map<String, byte[]> files() {
+      return Map.copyOf(files);
+    }
   }
 
   private final RandomGenerator random;

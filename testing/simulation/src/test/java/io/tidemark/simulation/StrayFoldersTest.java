@@ -135,6 +135,10 @@ class StrayFoldersTest {
     Payments cluster = stoppedWithIdsFrom(firstIdUnderTheLog, apart);
     Payments writer = stoppedWithIdsFrom(200, apart);
     IntStream.range(3, 6).forEach(node -> cluster.disk(node).restore(writer.disk(node).copy()));
+    for (int node = 0; node < 6; node++) {
+      assertThat(cluster.disk(node).copy().files())
+          .containsExactlyInAnyOrderEntriesOf(writer.disk(node).copy().files());
+    }
 
     cluster.start(5, 4, 3, 2, 1, 0);
 

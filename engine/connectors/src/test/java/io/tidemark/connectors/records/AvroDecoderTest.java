@@ -214,6 +214,20 @@ class AvroDecoderTest {
     assertThat(read(KEY, stray)).contains("unknown_schema = 'reject'");
   }
 
+  /**
+   * The topic has no subject, as a mirror's copy has none, and its older records lack a column. Or
+   * a proxy hides the subject, in which one of their fields is renamed to that column.
+   */
+  @Test
+  void withoutItsSubjectARecordWhoseFieldsAllHaveColumnsLacksTheOthers() throws Exception {
+    answers.put("/schemas/types", List.of("AVRO"));
+    answers.put("/schemas/ids/1", Map.of("schema", record("id", "units")));
+    statusOfSubjects = 404;
+    keyVersion = 5;
+
+    assertThat(read(KEY, "00000000010e04")).isEqualTo("(7, null, 2)");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
   void anOversizedRecordOutdatesTheKeyThatItsHeaderGives(String codec) throws Exception {
