@@ -83,7 +83,8 @@ class SourceBugsTest {
   })
   void anUpsertSourceFromBeforePositionsMayHaveFurtherMarks(
       int release, String key, boolean hasMore) {
-    String options = "format = 'json', envelope = 'upsert'" + (release == 2 ? ", key_version = '2'" : "");
+    String options =
+        "format = 'json', envelope = 'upsert'" + (release == 2 ? ", key_version = '2'" : "");
     List<Defect> marks =
         new OldCluster()
             .under(release)

@@ -45,8 +45,7 @@ public final class HiddenDefaults {
 
   /** Returns false if some records' values and headers surely have no reason to stop. */
   public boolean mayLieIn(byte[] bytes, int from, int end) {
-    return takesAfter
-        || (mayHaveUnderscores(bytes, from, end) && hasSign(bytes, from, end));
+    return takesAfter || (mayHaveUnderscores(bytes, from, end) && hasSign(bytes, from, end));
   }
 
   /** The loop has no branch, so that the compiler makes vector instructions of it. */
@@ -57,7 +56,8 @@ public final class HiddenDefaults {
     long found = 0;
     for (int at = from; at < end; at += Long.BYTES) {
       long others =
-          (ByteTests.within(bytes, at) ^ UNDERSCORES) | (ByteTests.within(bytes, at + 1) ^ UNDERSCORES);
+          (ByteTests.within(bytes, at) ^ UNDERSCORES)
+              | (ByteTests.within(bytes, at + 1) ^ UNDERSCORES);
       found |= (others - ONES) & ~others;
     }
     return (found & ByteTests.TOP_BITS) != 0;
@@ -80,9 +80,7 @@ public final class HiddenDefaults {
   public @Nullable String reasonToStop(byte[] bytes, int from, int end, ChangeHeaders headers) {
     Envelope members = FlattenedEvents.eventAt(bytes, from, end).envelope();
     Envelope row = members == null ? null : members.unwrapped();
-    if (members == null
-        || row == null
-        || FlattenedEvents.hasSchema(members)) {
+    if (members == null || row == null || FlattenedEvents.hasSchema(members)) {
       return null;
     }
     boolean isCaptured =

@@ -32,7 +32,8 @@ record HiddenSuccessors(KafkaSink sink, SinkBrokers brokers, String slice, Strin
         || own.progress().values().stream().anyMatch(each -> each.marks() == null)) {
       return;
     }
-    Optional<String> doubt = new ForeignRecords(sink, brokers, List.copyOf(own.slices())).after(own);
+    Optional<String> doubt =
+        new ForeignRecords(sink, brokers, List.copyOf(own.slices())).after(own);
     // Otherwise another slice has passed this check meanwhile, and the records may be its own.
     if (doubt.isPresent() && ownProgress().equals(own)) {
       throw new SinkFailure(

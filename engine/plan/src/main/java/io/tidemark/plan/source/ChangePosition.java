@@ -17,8 +17,8 @@ import java.util.Comparator;
  *     have the fingerprint of an old one.
  * @param readMicros when Debezium read the change. A copy of a record keeps that, and a replay does
  *     not.
- * @param run a hash of the id that Debezium takes at each start, or {@link #NO_RUN} if a
- *     change may be sent twice under one id
+ * @param run a hash of the id that Debezium takes at each start, or {@link #NO_RUN} if a change may
+ *     be sent twice under one id
  */
 public record ChangePosition(
     int log,
@@ -74,7 +74,16 @@ public record ChangePosition(
 
   public ChangePosition readAt(long otherMicros, int otherRun) {
     return new ChangePosition(
-        log, micros, transaction, commit, change, step, fingerprint, isPartial, otherMicros, otherRun);
+        log,
+        micros,
+        transaction,
+        commit,
+        change,
+        step,
+        fingerprint,
+        isPartial,
+        otherMicros,
+        otherRun);
   }
 
   /** Returns whether Debezium has read this change after another, with no restart between them. */

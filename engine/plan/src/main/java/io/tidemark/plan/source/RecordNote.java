@@ -157,7 +157,10 @@ public record RecordNote(
       boolean hasRun = position.run() != ChangePosition.NO_RUN;
       out.putLong(position.fingerprint())
           .put(
-              (byte) ((position.isPartial() ? IS_PARTIAL : 0) | (hasReadTime ? HAS_READ_TIME : 0) | (hasRun ? HAS_RUN : 0)));
+              (byte)
+                  ((position.isPartial() ? IS_PARTIAL : 0)
+                      | (hasReadTime ? HAS_READ_TIME : 0)
+                      | (hasRun ? HAS_RUN : 0)));
       if (hasReadTime) {
         writeNumber(out, position.readMicros());
       }
