@@ -65,6 +65,10 @@ final class FetchAnswers {
       return partition.continuity.firstUnread(offset);
     }
 
+    long from() {
+      return searchOffset >= 0 ? searchOffset : offset - (looksBack ? 1 : 0);
+    }
+
     static Asked forSearch(PartitionBuffer partition) {
       return new Asked(
           partition,
@@ -120,6 +124,14 @@ final class FetchAnswers {
 
   void expectBefore(Places places) {
     expected = places;
+  }
+
+  /** See {@link Drought#note}. */
+  void noteYield(Asked asked, PartitionData data, boolean hadRoom, long tookNanos) {
+    long end = asked.searchOffset() >= 0 ? data.highWatermark() : data.lastStableOffset();
+    synchronized (partitions) {
+      asked.partition().drought.note(data, asked.from(), end, hadRoom, tookNanos);
+    }
   }
 
   Next take(Layout layout, Node leader, Moment sent, Asked asked, PartitionData data)
@@ -227,10 +239,13 @@ final class FetchAnswers {
 
   private Next lookBack(Asked asked, PartitionData data) throws UnreadableLog {
     RecordBatch batch = ((MemoryRecords) FetchResponse.recordsOrFail(data)).firstBatch();
-    // Other partitions may have left no room for a whole batch.
-    if (batch != null
-        || (FetchResponse.recordsSize(data) == 0 && data.lastStableOffset() <= asked.offset())) {
-      synchronized (partitions) {
+    synchronized (partitions) {
+      // Other partitions may have left no room for a whole batch, or tiered storage may be slow.
+      boolean hasNone =
+          data.lastStableOffset() < asked.offset()
+              || (data.lastStableOffset() == asked.offset()
+                  && asked.partition().drought.isLasting());
+      if (batch != null || (FetchResponse.recordsSize(data) == 0 && hasNone)) {
         asked.partition().lookedBack(batch, data.errorCode() == Errors.NONE.code());
       }
     }

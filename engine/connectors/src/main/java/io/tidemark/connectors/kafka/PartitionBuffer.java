@@ -72,6 +72,7 @@ public final class PartitionBuffer {
   long trustedBefore;
 
   final Continuity continuity = new Continuity();
+  final Drought drought = new Drought();
 
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
@@ -160,6 +161,9 @@ public final class PartitionBuffer {
   /** See {@link Continuity#lookedBack}. */
   void lookedBack(@Nullable RecordBatch batch, boolean isInLog) throws UnreadableLog {
     continuity.lookedBack(batch, isInLog, fetchOffset);
+    if (batch == null) {
+      drought.end();
+    }
     deliveredMark = Marks.withTruncation(deliveredMark, false);
   }
 

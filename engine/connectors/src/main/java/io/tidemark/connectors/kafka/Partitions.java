@@ -272,6 +272,11 @@ final class Partitions {
     }
   }
 
+  /** Returns for how long a fetch of some partitions has to be willing to wait. */
+  synchronized int waitMillisFor(Collection<FetchAnswers.Asked> fetch) {
+    return fetch.stream().mapToInt(each -> each.partition().drought.waitMillis()).max().orElse(0);
+  }
+
   /** Notes why a partition cannot be fetched. */
   synchronized void trouble(PartitionBuffer partition, String reason) {
     partition.troubleNanos = partition.trouble == null ? clock.nanos() : partition.troubleNanos;
@@ -337,7 +342,12 @@ final class Partitions {
     if (partition.stuck) {
       return decoderObstacle;
     }
-    return isInLastingTrouble(partition) ? partition.trouble : null;
+    if (isInLastingTrouble(partition)) {
+      return partition.trouble;
+    }
+    return partition.drought.isLasting() && !partition.isHeldBack()
+        ? partition.drought.describe(partition.index)
+        : null;
   }
 
   private boolean isInLastingTrouble(PartitionBuffer partition) {

@@ -101,7 +101,8 @@ final class StartSearch {
     return Fetcher.requestFor(
         wanted,
         committed ? IsolationLevel.READ_COMMITTED : IsolationLevel.READ_UNCOMMITTED,
-        0,
+        // The records exist, so only tiered storage makes it wait.
+        Drought.LONGEST_WAIT_MILLIS,
         FETCH_BYTES);
   }
 

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class BrokerLogs implements AutoCloseable {
   private static final short LAST_FETCH_WITH_TOPIC_NAMES = 12;
 
+  /** Kafka 3.6 and 3.7 read tiered storage only while a fetch waits. A request may take 5 s. */
+  private static final int WAIT_MILLIS = 4000;
+
   private final BlockingRequests requests;
 
   BrokerLogs(KafkaSink sink) {
@@ -55,7 +58,7 @@ final class BrokerLogs implements AutoCloseable {
     return requests.ask(
         leader,
         FetchRequest.Builder.forConsumer(
-                LAST_FETCH_WITH_TOPIC_NAMES, 0, 1, Map.of(partition, wanted))
+                LAST_FETCH_WITH_TOPIC_NAMES, WAIT_MILLIS, 1, Map.of(partition, wanted))
             .isolationLevel(isolation),
         FetchResponse.class,
         answer ->
@@ -100,13 +103,12 @@ final class BrokerLogs implements AutoCloseable {
   }
 
   private static Optional<Boolean> isAbortedIn(PartitionData answer, long offset) {
-    if (answer.lastStableOffset() <= offset) {
+    var batches = FetchResponse.recordsOrFail(answer).batchIterator();
+    if (answer.lastStableOffset() <= offset || !batches.hasNext()) {
       return Optional.empty();
     }
-    var batches = FetchResponse.recordsOrFail(answer).batchIterator();
     return Optional.of(
-        batches.hasNext()
-            && batches.peek().baseOffset() <= offset
+        batches.peek().baseOffset() <= offset
             && Stream.ofNullable(answer.abortedTransactions())
                 .flatMap(List::stream)
                 .anyMatch(aborted ->
