@@ -32,7 +32,7 @@ public final class RegistryMonitor implements TopicMonitor {
       probedNanos = clock.nanos();
       probe =
           registry
-              .probe()
+              .probe(probe == null ? RegistryQueue.Kind.LOOK_UP : RegistryQueue.Kind.PROBE)
               .whenComplete(
                   (_, failure) -> trouble = failure == null ? null : registry.trouble(failure));
     }

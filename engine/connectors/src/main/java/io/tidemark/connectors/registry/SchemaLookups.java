@@ -217,6 +217,11 @@ public final class SchemaLookups<S> {
         isAwaited = old == null || clock.nanos() - recentUntilNanos >= 0;
         answer = CompletableFuture.supplyAsync(() -> fetch(id, old), Thread::startVirtualThread);
       }
+      if (trouble == null && waitsLongForItsTurn()) {
+        trouble =
+            "it waits to ask for schema %s, since the registry limits its requests (status 429)"
+                .formatted(id);
+      }
       if (trouble != null) {
         obstacle = this;
         obstacleNanos = clock.nanos();
@@ -228,12 +233,19 @@ public final class SchemaLookups<S> {
               && (clock.nanos() - recentUntilNanos < 0 || !needsRecentAnswer(lease));
     }
 
+    private boolean waitsLongForItsTurn() {
+      return answer != null
+          && clock.nanos() - askedNanos > OBSTACLE_LIFE_NANOS
+          && (lease == null || needsRecentAnswer(lease))
+          && registry.isSlowed();
+    }
+
     /** For a column that only some versions lack, a registry that fails is not waited for. */
     private boolean needsRecentAnswer(Lease<S> held) {
       return !held.openColumns.isEmpty()
           || (held.leftUnfilled.get()
               && held.heard.trouble() == null
-              && clock.nanos() - askedNanos < RETRY_NANOS / 2);
+              && (clock.nanos() - askedNanos < RETRY_NANOS / 2 || registry.isSlowed()));
     }
 
     private void take(Future<Answer<S>> done) {

@@ -10,10 +10,13 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.WebService;
+import io.tidemark.connectors.registry.RegistryQueue.Kind;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -35,20 +38,25 @@ public final class SchemaRegistry {
   private final String url;
   private final boolean rejectsUnknown;
   private final WebService service;
+  private final List<String> login;
 
   /** With {@code rejectsAmbiguous}, an id that may mean several schemas is not guessed at. */
   public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous) {
+    Optional<String> user =
+        options
+            .optionalText("registry_username")
+            .map(name -> name + ":" + options.text("registry_password"));
     service =
         new WebService(
             options,
             "registry",
             "registry_ca",
-            options
-                .optionalText("registry_username")
-                .map(user -> user + ":" + options.text("registry_password")),
+            user,
             "registry_username and registry_password");
     String given = service.url().replaceAll("/+$", "");
     url = given.replaceFirst(DEFAULT_CONTEXT, "");
+    login =
+        List.of(user.orElse(""), options.optionalText("registry_ca").orElse(""));
     topic = options.text("topic");
     checksContexts = rejectsAmbiguous && !given.contains("/contexts/");
     // Rejecting keeps one stray record from blocking its partition; no other gain was measured. It
@@ -70,7 +78,16 @@ public final class SchemaRegistry {
 
   /** Fails if the registry cannot be asked. */
   public CompletableFuture<?> probe() {
-    return get("/schemas/types").thenApply(SchemaRegistry::succeeded);
+    return probe(Kind.LOOK_UP);
+  }
+
+  CompletableFuture<?> probe(Kind kind) {
+    return ask(kind, "/schemas/types", "").thenApply(SchemaRegistry::succeeded);
+  }
+
+  /** Returns whether questions wait their turn, since the registry has lately refused too many. */
+  boolean isSlowed() {
+    return RegistryQueue.of(URI.create(url), false).isSlowed();
   }
 
   public String trouble(Throwable failure) {
@@ -86,12 +103,7 @@ public final class SchemaRegistry {
     String body = JsonMapper.shared().writeValueAsString(Map.of("schema", schema.toString()));
     try {
       HttpResponse<String> response =
-          service
-              .send(
-                  HttpRequest.newBuilder(URI.create(url + "/subjects/" + subject + "/versions"))
-                      .header("Content-Type", "application/vnd.schemaregistry.v1+json")
-                      .POST(HttpRequest.BodyPublishers.ofString(body)))
-              .join();
+          ask(Kind.WRITE, "/subjects/" + subject + "/versions", body).join();
       if (response.statusCode() == HTTP_CONFLICT) {
         throw new SinkFailure(
             SinkFailure.Kind.LASTING,
@@ -110,7 +122,21 @@ public final class SchemaRegistry {
   }
 
   CompletableFuture<HttpResponse<String>> get(String path) {
-    return service.send(HttpRequest.newBuilder(URI.create(url + path)));
+    return ask(Kind.LOOK_UP, path, "");
+  }
+
+  private CompletableFuture<HttpResponse<String>> ask(Kind kind, String path, String body) {
+    URI uri = URI.create(url + path);
+    HttpRequest.Builder request = HttpRequest.newBuilder(uri);
+    if (kind == Kind.WRITE) {
+      request
+          .header("Content-Type", "application/vnd.schemaregistry.v1+json")
+          .POST(HttpRequest.BodyPublishers.ofString(body));
+    }
+    return RegistryQueue.of(uri, kind == Kind.WRITE)
+        .ask(
+            new RegistryQueue.Question(kind, uri, body, login),
+            () -> service.send(request.copy()).join());
   }
 
   /**
@@ -118,7 +144,11 @@ public final class SchemaRegistry {
    * it is silent, or forbids the call.
    */
   JsonNode bodyIfItExists(String path) {
-    HttpResponse<String> answer = get(path).join();
+    return bodyIfItExists(Kind.LOOK_UP, path);
+  }
+
+  JsonNode bodyIfItExists(Kind kind, String path) {
+    HttpResponse<String> answer = ask(kind, path, "").join();
     return isRefusal(answer)
             && answer.statusCode() != HTTP_UNAUTHORIZED
             && answer.statusCode() != HTTP_FORBIDDEN

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.registry;
 
+import io.tidemark.connectors.registry.RegistryQueue.Kind;
 import io.tidemark.connectors.registry.SchemaLanguage.Versions;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ final class SubjectVersions {
   private final Map<Integer, List<String>> byNumber = new HashMap<>();
   private JsonNode latest = MissingNode.getInstance();
   private Versions known = Versions.NONE;
+  private Kind kind = Kind.LOOK_UP;
 
   SubjectVersions(SchemaRegistry registry, String subject, String format) {
     this.registry = registry;
@@ -28,7 +30,8 @@ final class SubjectVersions {
   /** Fails unless the registry gives the versions, or says that it has none. */
   Versions ask() {
     String prefix = SchemaSearch.versionsOf(subject);
-    JsonNode newest = registry.bodyIfItExists(prefix + "latest");
+    JsonNode newest = registry.bodyIfItExists(kind, prefix + "latest");
+    kind = Kind.POLL;
     if (!newest.isMissingNode() && newest.equals(latest)) {
       return known;
     }
