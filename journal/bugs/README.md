@@ -479,3 +479,6 @@ Further work on older bugs is on their pages above.
 - [A backup did not work on an S3 directory bucket](directory-buckets.md)
 - [A gateway could send a malformed `Confirm`](malformed-confirm.md)
 - [An export could call a sound log damaged](export-of-a-relogged-delta.md)
+- [Events in the tiered storage of Kafka 3.6 and 3.7 were never read](tiered-storage.md)
+- [Sinks and backups met the limits of managed services](limits-of-managed-services.md)
+- [Sixteen Avro sources used up a registry's quota](registry-quota.md)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
@@ -45,8 +46,12 @@ final class S3ObjectStore implements ObjectStore {
   private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
   private static final int MISSING = 404;
   private static final int EXISTS = 412;
+  private static final int TOO_MANY_REQUESTS = 429;
   private static final int NOT_IMPLEMENTED = 501;
-  private static final Set<Integer> BUSY = Set.of(408, 409, 429);
+  private static final Set<Integer> BUSY = Set.of(408, 409, TOO_MANY_REQUESTS);
+
+  /** R2 takes one write of a name a second. The client's own retries may all come sooner. */
+  private static final Duration BETWEEN_WRITES = Duration.ofSeconds(1);
 
   private final String bucket;
   private final String prefix;
@@ -112,7 +117,7 @@ final class S3ObjectStore implements ObjectStore {
         name,
         s3 -> {
           try {
-            var _ = with(Extra.CONTENT_MD5, md5, sum -> put(s3, name, contents, sum));
+            var _ = with(Extra.CONTENT_MD5, md5, sum -> putPatiently(s3, name, contents, sum));
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() != EXISTS) {
@@ -121,6 +126,19 @@ final class S3ObjectStore implements ObjectStore {
             return false;
           }
         });
+  }
+
+  private PutObjectResponse putPatiently(
+      S3Client s3, String name, byte[] contents, @Nullable String md5) {
+    try {
+      return put(s3, name, contents, md5);
+    } catch (S3Exception e) {
+      if (e.statusCode() != TOO_MANY_REQUESTS) {
+        throw e;
+      }
+      Uninterruptibles.sleepUninterruptibly(BETWEEN_WRITES);
+      return put(s3, name, contents, md5);
+    }
   }
 
   private PutObjectResponse put(S3Client s3, String name, byte[] contents, @Nullable String md5) {

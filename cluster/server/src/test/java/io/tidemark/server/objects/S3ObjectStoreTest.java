@@ -27,6 +27,11 @@ class S3ObjectStoreTest {
   /** The headers and parameters that the server answers with 501. */
   private final List<String> lacking = new CopyOnWriteArrayList<>();
 
+  /** Whether it answers 429 to the next write, and to all of the client's own retries of that. */
+  private volatile boolean isNameBusy;
+
+  private volatile String refusedCall = "";
+
   S3ObjectStoreTest() throws IOException {
     server =
         HttpServer.create(
@@ -71,6 +76,13 @@ class S3ObjectStoreTest {
   }
 
   @Test
+  void aNameThatWasJustWrittenIsTriedAgainLater() {
+    isNameBusy = true;
+
+    assertThat(store("token").create("f/a", "abc".getBytes(UTF_8))).isTrue();
+  }
+
+  @Test
   void aTokenThatCannotBeSentIsNotShown() {
     assertThatThrownBy(() -> store("upper\nlower").read("f/a"))
         .isInstanceOf(ObjectStoreFailure.class)
@@ -95,6 +107,13 @@ class S3ObjectStoreTest {
         return;
       }
       if (exchange.getRequestMethod().equals("PUT")) {
+        String call = exchange.getRequestHeaders().getFirst("Amz-sdk-invocation-id");
+        if (isNameBusy || call.equals(refusedCall)) {
+          isNameBusy = false;
+          refusedCall = call;
+          exchange.sendResponseHeaders(429, -1);
+          return;
+        }
         checksums.addAll(exchange.getRequestHeaders().getOrDefault("Content-md5", List.of()));
         exchange.sendResponseHeaders(200, -1);
         return;

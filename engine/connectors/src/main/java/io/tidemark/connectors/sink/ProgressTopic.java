@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.requests.FetchResponse;
@@ -126,14 +127,22 @@ final class ProgressTopic {
   }
 
   void create(int replicas) throws ExecutionException, InterruptedException {
-    NewTopic topic =
-        new NewTopic(partition.topic(), 1, (short) replicas)
-            .configs(
-                Map.of(
-                    TopicConfig.CLEANUP_POLICY_CONFIG,
-                    TopicConfig.CLEANUP_POLICY_COMPACT,
-                    TopicConfig.SEGMENT_BYTES_CONFIG,
-                    Integer.toString(SEGMENT_BYTES)));
+    try {
+      create(replicas, Map.of(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES)));
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RetriableException) {
+        throw e;
+      }
+      // Services refuse a setting with various errors. One with another cause comes again.
+      create(replicas, Map.of());
+    }
+  }
+
+  private void create(int replicas, Map<String, String> wishes)
+      throws ExecutionException, InterruptedException {
+    Map<String, String> settings = new HashMap<>(wishes);
+    settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+    NewTopic topic = new NewTopic(partition.topic(), 1, (short) replicas).configs(settings);
     var _ =
         SinkBrokers.unless(
             brokers.admin.createTopics(List.of(topic)).topicId(topic.name()),

@@ -1,6 +1,7 @@
 package io.tidemark.connectors.sink;
 
 import io.tidemark.connectors.SinkFailure;
+import io.tidemark.connectors.kafka.client.BlockingRequests;
 import io.tidemark.plan.catalog.SinkProgress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTransactionsResult;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -33,13 +35,19 @@ import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.internals.Topic;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** Asks a sink's brokers about topics and writers. All calls block. */
 final class SinkBrokers implements AutoCloseable {
   /** An open transaction may be the one that writes a lost commit again. A fence would abort it. */
   private static final Duration GRACE = Duration.ofSeconds(1);
+
+  /** Of the partitions that hold the state of transactions. Brokers have 50 by default. */
+  private static final int MOST_COORDINATORS = 1000;
 
   final Admin admin;
   private final KafkaSink sink;
@@ -118,12 +126,50 @@ final class SinkBrokers implements AutoCloseable {
   }
 
   private boolean mayCoordinate(int broker) throws ExecutionException, InterruptedException {
-    return describe(Topic.TRANSACTION_STATE_TOPIC_NAME)
-        .map(topic ->
-            topic.partitions().stream()
-                .anyMatch(
-                    partition -> partition.leader() != null && partition.leader().id() == broker))
-        .orElse(true);
+    try {
+      return describe(Topic.TRANSACTION_STATE_TOPIC_NAME)
+          .map(topic ->
+              topic.partitions().stream()
+                  .anyMatch(
+                      partition -> partition.leader() != null && partition.leader().id() == broker))
+          .orElse(true);
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof AuthorizationException) {
+        return mayCoordinateAnyName(broker);
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * Needs no more rights than a slice has. A name's hash chooses its coordinator, and these names
+   * have consecutive hashes.
+   */
+  private boolean mayCoordinateAnyName(int broker) throws ExecutionException, InterruptedException {
+    Optional<Node> other =
+        admin.describeCluster().nodes().get().stream().filter(n -> n.id() != broker).findAny();
+    if (other.isEmpty()) {
+      return true;
+    }
+    var names =
+        new FindCoordinatorRequestData()
+            .setKeyType(FindCoordinatorRequest.CoordinatorType.TRANSACTION.id())
+            .setCoordinatorKeys(
+                IntStream.range(0, MOST_COORDINATORS)
+                    .mapToObj(i -> SinkProgress.Identity.SLICE_PREFIX + (char) ('a' + i))
+                    .toList());
+    try (BlockingRequests requests = sink.newRequests()) {
+      return requests.ask(
+          other.get(),
+          new FindCoordinatorRequest.Builder(names),
+          FindCoordinatorResponse.class,
+          answer ->
+              answer.coordinators().stream()
+                  .anyMatch(each ->
+                      each.errorCode() == Errors.NONE.code()
+                          ? each.nodeId() == broker
+                          : each.errorCode() != Errors.COORDINATOR_NOT_AVAILABLE.code()));
+    }
   }
 
   /**
