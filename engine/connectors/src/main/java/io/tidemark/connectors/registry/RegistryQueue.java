@@ -70,7 +70,9 @@ final class RegistryQueue {
   synchronized CompletableFuture<HttpResponse<String>> ask(
       Question question, Supplier<HttpResponse<String>> send) {
     long nowNanos = System.nanoTime();
-    turns.values().removeIf(turn -> turn.sentNanos instanceof Long at && nowNanos - at > RECENT_NANOS);
+    turns
+        .values()
+        .removeIf(turn -> turn.sentNanos instanceof Long at && nowNanos - at > RECENT_NANOS);
     Turn last = turns.get(question);
     Long lastNanos = last == null ? null : last.sentNanos;
     if (last != null && (lastNanos == null || question.kind == Kind.PROBE)) {

@@ -62,8 +62,7 @@ final class RequestPace {
     double rate = sentNanos - pausedUntilNanos < SECOND_NANOS ? perSecond(nowNanos) : sent.size();
     slowedPerSecond = Math.max(LEAST_PER_SECOND, rate / 2);
     refusedNanos = nowNanos;
-    pausedUntilNanos =
-        nowNanos + Math.clamp(pauseSeconds, 1, LONGEST_PAUSE_SECONDS) * SECOND_NANOS;
+    pausedUntilNanos = nowNanos + Math.clamp(pauseSeconds, 1, LONGEST_PAUSE_SECONDS) * SECOND_NANOS;
   }
 
   private double perSecond(long nowNanos) {

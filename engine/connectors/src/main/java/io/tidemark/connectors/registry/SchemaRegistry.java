@@ -48,15 +48,10 @@ public final class SchemaRegistry {
             .map(name -> name + ":" + options.text("registry_password"));
     service =
         new WebService(
-            options,
-            "registry",
-            "registry_ca",
-            user,
-            "registry_username and registry_password");
+            options, "registry", "registry_ca", user, "registry_username and registry_password");
     String given = service.url().replaceAll("/+$", "");
     url = given.replaceFirst(DEFAULT_CONTEXT, "");
-    login =
-        List.of(user.orElse(""), options.optionalText("registry_ca").orElse(""));
+    login = List.of(user.orElse(""), options.optionalText("registry_ca").orElse(""));
     topic = options.text("topic");
     checksContexts = rejectsAmbiguous && !given.contains("/contexts/");
     // Rejecting keeps one stray record from blocking its partition; no other gain was measured. It

@@ -112,14 +112,14 @@ class TieredStorageTest implements SourceReader.Sink {
   @Test
   void theStartAtATimeIsFound() {
     storeMillis = 3000;
-      front.change =
-          front.change.andThen((request, answer) -> {
-            if (request instanceof ListOffsetsRequestData asked
-                && answer instanceof ListOffsetsResponseData found
-                && asked.topics().getFirst().partitions().getFirst().timestamp() >= 0) {
-              found.topics().getFirst().partitions().forEach(each -> each.setOffset(0));
-            }
-          });
+    front.change =
+        front.change.andThen((request, answer) -> {
+          if (request instanceof ListOffsetsRequestData asked
+              && answer instanceof ListOffsetsResponseData found
+              && asked.topics().getFirst().partitions().getFirst().timestamp() >= 0) {
+            found.topics().getFirst().partitions().forEach(each -> each.setOffset(0));
+          }
+        });
     try (SourceMonitor monitor =
         UnusualBrokersTest.source(front, " start_at=2020-01-01").monitor(surroundings)) {
       TestTopic.await(

@@ -67,10 +67,7 @@ class RegistryQuotaTest {
     id.set(2);
 
     List<CompletableFuture<Integer>> slices =
-        IntStream.range(0, 16)
-            .mapToObj(_ -> registry())
-            .toList()
-            .stream()
+        IntStream.range(0, 16).mapToObj(_ -> registry()).toList().stream()
             .map(registry ->
                 CompletableFuture.supplyAsync(
                     () -> registry.register("t-value", SCHEMA), Thread::startVirtualThread))
