@@ -48,6 +48,11 @@ final class RegistryQueue {
   private static final class Turn {
     final CompletableFuture<HttpResponse<String>> answer = new CompletableFuture<>();
     volatile @Nullable Long sentNanos;
+
+    boolean wasSentBefore(long nanos) {
+      Long sent = sentNanos;
+      return sent != null && sent - nanos < 0;
+    }
   }
 
   private final RequestPace pace = new RequestPace(System.nanoTime());
@@ -70,9 +75,7 @@ final class RegistryQueue {
   synchronized CompletableFuture<HttpResponse<String>> ask(
       Question question, Supplier<HttpResponse<String>> send) {
     long nowNanos = System.nanoTime();
-    turns
-        .values()
-        .removeIf(turn -> turn.sentNanos instanceof Long at && nowNanos - at > RECENT_NANOS);
+    turns.values().removeIf(turn -> turn.wasSentBefore(nowNanos - RECENT_NANOS));
     Turn last = turns.get(question);
     Long lastNanos = last == null ? null : last.sentNanos;
     if (last != null && (lastNanos == null || question.kind == Kind.PROBE)) {
