@@ -2,6 +2,7 @@ package io.tidemark.router;
 
 import static java.util.function.Predicate.not;
 
+import io.tidemark.runtime.Trace;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator;
@@ -275,7 +276,7 @@ final class EpochConfirmer {
       startsNext = (arriving != null || !groups.isEmpty()) && isDueElseSchedule();
     }
     if (told != null) {
-      served.forEach(group -> serve(group, told));
+      if (!served.isEmpty()) {Trace.at("served", told.epoch(), 0);}served.forEach(group -> serve(group, told));
     }
     if (startsNext) {
       startRound();
@@ -383,7 +384,7 @@ final class EpochConfirmer {
       lease.confirming(started.request.knowledge().epoch());
     }
     lease.renewIfOverdue();
-    ask(started.asked, started);
+    Trace.at("ask", 0, 0);ask(started.asked, started);
   }
 
   private void ask(List<NodeId> nodes, Round asking) {

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.runtime.Trace;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.builds.Backfills;
 import io.tidemark.coordinator.builds.WatermarkPlanner;
@@ -405,7 +406,7 @@ public final class EpochDriver {
             List.copyOf(addressees),
             state.stoppedSources(),
             clock.nanos()));
-    broadcast.send(addressees, barrier);
+    Trace.at("close", barrier.previousEpoch(), number);broadcast.send(addressees, barrier);
     inviteToWarmUp(planned);
   }
 
@@ -487,7 +488,7 @@ public final class EpochDriver {
       return false;
     }
     handOn(CutOffWorkers.in(epoch.assignment.members(), epoch.results, proposed, watch));
-    commits.commit(proposed.stamp(), next, written);
+    Trace.at("propose", next.epoch(), 0);commits.commit(proposed.stamp(), next, written);
     planner
         .cutPacing()
         .committed(epoch.planned.plan(), epoch.assignment, epoch.results, proposed, next);

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.runtime.Trace;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.coordinator.cuts.Cut;
 import io.tidemark.coordinator.cuts.CutTaker;
@@ -236,7 +237,7 @@ public final class ClusterState {
           if (commit.change() != null) {
             change(commit.change(), replies);
           }
-          history.commit(commit);
+          history.commit(commit);Trace.at("commit", commit.epoch().epoch(), 0);
         }
       }
       case CommitLogRecord.Changed(CatalogChange change) -> {

@@ -2,6 +2,7 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.runtime.Trace;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.gateway.admission.Habit;
 import io.tidemark.gateway.execution.Executions;
@@ -32,7 +33,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   private @Nullable Future<?> timeout;
   private @Nullable ShortRead read;
   private byte @Nullable [] earlyReply;
-  private boolean isConfirmed;
+  private boolean isConfirmed;private long confirmedNanos;private final boolean traced = java.util.concurrent.ThreadLocalRandom.current().nextInt(32) == 0;private long[] from = NONE;private static final long[] NONE = new long[3];
   private boolean over;
 
   ShortQuery(
@@ -49,7 +50,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   }
 
   void start() {
-    Duration limit = profile.statementTimeout();
+    if (traced) {from = Trace.now();}Duration limit = profile.statementTimeout();
     if (!limit.isZero()) {
       timeout = shared.loop.schedule(path::timeOut, limit.toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -87,7 +88,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
     if (over) {
       return;
     }
-    isConfirmed = true;
+    isConfirmed = true;if (traced) {confirmedNanos = System.nanoTime();}
     if (!suits(snapshot)) {
       path.handOver(false);
       return;
@@ -182,7 +183,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   private void finish() {
     end();
     GatewayMetrics.REQUESTS.observe(Unit.nanosToSeconds(System.nanoTime() - beganNanos));
-    shared.replies.readyForQuery(Session.Status.IMPLICIT);
+    if (traced) {var _ = Trace.span("query", 0, confirmedNanos, from);}shared.replies.readyForQuery(Session.Status.IMPLICIT);
     path.answered(request.parsed());
     shared.replies.finish(path);
   }

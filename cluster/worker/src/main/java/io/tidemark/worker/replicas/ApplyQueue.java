@@ -1,5 +1,6 @@
 package io.tidemark.worker.replicas;
 
+import io.tidemark.runtime.Trace;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.Delta;
 import io.tidemark.worker.context.ReplicaContext;
@@ -59,7 +60,7 @@ final class ApplyQueue {
       for (long oldest = epochOf(run);
           run != null && epochOf(run) <= oldest;
           run = takeBefore(epoch)) {
-        run.forEach(delta -> context.shard(delta.shard()).apply(delta));
+        long[] from = Trace.now();run.forEach(delta -> context.shard(delta.shard()).apply(delta));var _ = Trace.span("apply", epochOf(run), run.getFirst().shard(), from);
         heads.add(run.getLast());
       }
       context.scope().onControlLoop(() -> onApplied.accept(heads));

@@ -1,5 +1,6 @@
 package io.tidemark.storage.file;
 
+import io.tidemark.runtime.Trace;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.format.Output;
 import java.io.IOException;
@@ -125,8 +126,7 @@ public final class WriteAheadLog {
   /** Writes all queued records, and makes them durable. */
   public void sync() {
     changeFiles(() -> {
-      writeQueue();
-      syncFile();
+      long[] from = Trace.now();writeQueue();from = Trace.span("logwrite", 0, 0, from);syncFile();var _ = Trace.span("fsync", 0, 0, from);
     });
   }
 
