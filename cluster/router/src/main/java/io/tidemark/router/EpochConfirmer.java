@@ -2,7 +2,6 @@ package io.tidemark.router;
 
 import static java.util.function.Predicate.not;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.protocol.CoordinatorList;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ToCoordinator;
@@ -276,7 +275,7 @@ final class EpochConfirmer {
       startsNext = (arriving != null || !groups.isEmpty()) && isDueElseSchedule();
     }
     if (told != null) {
-      if (!served.isEmpty()) {Trace.at("served", told.epoch(), 0);}served.forEach(group -> serve(group, told));
+      served.forEach(group -> serve(group, told));
     }
     if (startsNext) {
       startRound();
@@ -384,7 +383,7 @@ final class EpochConfirmer {
       lease.confirming(started.request.knowledge().epoch());
     }
     lease.renewIfOverdue();
-    Trace.at("ask", 0, 0);ask(started.asked, started);
+    ask(started.asked, started);
   }
 
   private void ask(List<NodeId> nodes, Round asking) {

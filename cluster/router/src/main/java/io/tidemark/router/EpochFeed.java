@@ -1,6 +1,5 @@
 package io.tidemark.router;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.HistoryPoint;
@@ -104,7 +103,7 @@ final class EpochFeed {
     if (catalog != null) {
       firstEpoch = last == null ? update.epoch().epoch() : firstEpoch;
       lastUnleasedEpoch = update.unleased() ? update.epoch().epoch() : lastUnleasedEpoch;
-      newest = snapshots.apply(new Heard(update.epoch(), catalog, update.pinned()));Trace.at("heard", update.epoch().epoch(), 0);
+      newest = snapshots.apply(new Heard(update.epoch(), catalog, update.pinned()));
       changed = true;
     }
     return changed;

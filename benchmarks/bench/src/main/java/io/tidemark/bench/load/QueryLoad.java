@@ -1,6 +1,5 @@
 package io.tidemark.bench.load;
 
-import io.tidemark.runtime.Trace;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.tidemark.bench.wire.Gateway;
@@ -200,7 +199,7 @@ public final class QueryLoad implements AutoCloseable {
           query,
           rows,
           error -> {
-            listener.tried(System.nanoTime() - sentNanos);if (number % 31 == 0) {Trace.add("client", 0, 0, dueNanos(number), sentNanos, System.nanoTime());}
+            listener.tried(System.nanoTime() - sentNanos);
             if (error == null && rows != null) {
               results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
             } else if (error != null && RETRIED_STATES.stream().anyMatch(error::startsWith)) {

@@ -2,7 +2,6 @@ package io.tidemark.bench.marrowgate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.bench.backup.Backup;
 import io.tidemark.bench.backup.Transfers;
 import io.tidemark.bench.check.Checker;
@@ -310,7 +309,7 @@ final class Run {
       if (!scenario.expectsFaults() && !testbed.deadNodes().isEmpty()) {
         throw new IllegalStateException("these node processes died: " + testbed.deadNodes());
       }
-      Trace.at("tick", second - options.warmupSeconds, 0);queries.checkConnected();
+      queries.checkConnected();
       Offsets shown =
           watcher.latest().map(Sighting::offsets).orElseGet(() -> Offsets.dueBy(schedule, 0));
       long nowMillis = System.currentTimeMillis();

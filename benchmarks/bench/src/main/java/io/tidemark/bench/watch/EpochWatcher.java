@@ -1,6 +1,5 @@
 package io.tidemark.bench.watch;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.bench.wire.Gateway;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -101,7 +100,7 @@ public final class EpochWatcher implements AutoCloseable {
     }
     Sighting last = position < 0 ? null : sightings.get(position);
     if (last == null || (offsets.epoch() > last.epoch() && offsets.includes(last.offsets()))) {
-      if (position == sightings.size() - 1) {Trace.at("seen", offsets.epoch(), 0);
+      if (position == sightings.size() - 1) {
         sightings.add(
             new Sighting(offsets, System.currentTimeMillis(), System.nanoTime(), askedNanos));
       }

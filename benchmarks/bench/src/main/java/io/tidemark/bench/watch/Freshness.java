@@ -1,6 +1,5 @@
 package io.tidemark.bench.watch;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.util.List;
@@ -16,7 +15,7 @@ public final class Freshness {
   /** Returns milliseconds, with one count for each event that was due between two instants. */
   public static Histogram of(
       List<Sighting> sightings, Schedule schedule, long fromMillis, long toMillis) {
-    Histogram freshness = new Histogram(NEVER_MILLIS, 3);sightings.forEach(each -> Trace.at("lag", each.epoch(), each.lagMillis(schedule)));
+    Histogram freshness = new Histogram(NEVER_MILLIS, 3);
     for (EventStream stream : EventStream.values()) {
       for (int partition = 0; partition < schedule.partitions(); partition++) {
         long offset = schedule.endOffset(stream, partition, fromMillis);

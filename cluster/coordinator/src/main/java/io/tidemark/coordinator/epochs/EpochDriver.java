@@ -2,7 +2,6 @@ package io.tidemark.coordinator.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.builds.Backfills;
 import io.tidemark.coordinator.builds.WatermarkPlanner;
@@ -406,7 +405,7 @@ public final class EpochDriver {
             List.copyOf(addressees),
             state.stoppedSources(),
             clock.nanos()));
-    Trace.at("close", barrier.previousEpoch(), number);broadcast.send(addressees, barrier);
+    broadcast.send(addressees, barrier);
     inviteToWarmUp(planned);
   }
 
@@ -488,7 +487,7 @@ public final class EpochDriver {
       return false;
     }
     handOn(CutOffWorkers.in(epoch.assignment.members(), epoch.results, proposed, watch));
-    Trace.at("propose", next.epoch(), 0);commits.commit(proposed.stamp(), next, written);
+    commits.commit(proposed.stamp(), next, written);
     planner
         .cutPacing()
         .committed(epoch.planned.plan(), epoch.assignment, epoch.results, proposed, next);

@@ -2,7 +2,6 @@ package io.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Trace;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.coordinator.cuts.Cut;
 import io.tidemark.coordinator.cuts.CutTaker;
@@ -237,7 +236,7 @@ public final class ClusterState {
           if (commit.change() != null) {
             change(commit.change(), replies);
           }
-          history.commit(commit);Trace.at("commit", commit.epoch().epoch(), 0);
+          history.commit(commit);
         }
       }
       case CommitLogRecord.Changed(CatalogChange change) -> {

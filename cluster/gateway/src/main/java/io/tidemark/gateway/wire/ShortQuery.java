@@ -2,7 +2,6 @@ package io.tidemark.gateway.wire;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Trace;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.tidemark.gateway.admission.Habit;
 import io.tidemark.gateway.execution.Executions;
@@ -33,7 +32,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   private @Nullable Future<?> timeout;
   private @Nullable ShortRead read;
   private byte @Nullable [] earlyReply;
-  private boolean isConfirmed;private long confirmedNanos;private final boolean traced = java.util.concurrent.ThreadLocalRandom.current().nextInt(32) == 0;private long[] from = NONE;private static final long[] NONE = new long[3];
+  private boolean isConfirmed;
   private boolean over;
 
   ShortQuery(
@@ -50,7 +49,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   }
 
   void start() {
-    if (traced) {from = Trace.now();}Duration limit = profile.statementTimeout();
+    Duration limit = profile.statementTimeout();
     if (!limit.isZero()) {
       timeout = shared.loop.schedule(path::timeOut, limit.toNanos(), TimeUnit.NANOSECONDS);
     }
@@ -88,7 +87,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
     if (over) {
       return;
     }
-    isConfirmed = true;if (traced) {confirmedNanos = System.nanoTime();}
+    isConfirmed = true;
     if (!suits(snapshot)) {
       path.handOver(false);
       return;
@@ -183,7 +182,7 @@ final class ShortQuery implements QueryBatcher.EarlyReader {
   private void finish() {
     end();
     GatewayMetrics.REQUESTS.observe(Unit.nanosToSeconds(System.nanoTime() - beganNanos));
-    if (traced) {var _ = Trace.span("query", 0, confirmedNanos, from);}shared.replies.readyForQuery(Session.Status.IMPLICIT);
+    shared.replies.readyForQuery(Session.Status.IMPLICIT);
     path.answered(request.parsed());
     shared.replies.finish(path);
   }

@@ -2,7 +2,6 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Assignment;
@@ -227,7 +226,7 @@ public final class EpochPipeline {
     Assignment assignment = barrier.assignment();
     WorkerEpoch closing = open;
     if (closing != null) {
-      closing.timeMicros = barrier.timeMicros();Trace.at("barrier", closing.stamp().epoch(), 0);
+      closing.timeMicros = barrier.timeMicros();
       closing.closedNanos = context.clock().nanos();
     }
     opened = plan.stamp().epoch();
@@ -310,7 +309,7 @@ public final class EpochPipeline {
     }
 
     Map<Integer, List<byte[]>> parcels = epoch.exchange.take(epoch.stage);
-    Trace.at("begin", epoch.stamp().epoch(), epoch.stage);epoch.duties.heat().observe(parcels);
+    epoch.duties.heat().observe(parcels);
     StageRun run =
         new StageRun(
             context,
@@ -369,7 +368,7 @@ public final class EpochPipeline {
     if (epoch.partsLeft > 0) {
       return;
     }
-    Trace.at("end", epoch.stamp().epoch(), epoch.stage);epoch.exchange.finish(epoch.stage);
+    epoch.exchange.finish(epoch.stage);
     epoch.stage = epoch.exchange.routes().lastStageWith(epoch.stage);
     if (epoch.stage < epoch.program.plan().lastStage()) {
       advance();

@@ -2,7 +2,6 @@ package io.tidemark.worker.epochs;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
@@ -214,7 +213,7 @@ final class SourcePump {
     ReadingEffort effort =
         new ReadingEffort(
             1, events, Math.max(roomShare, readingTime == null ? 0 : readingTime.share()));
-    long[] from = Trace.now();Dataflow.Output output = closing.program.forSources(index).flush();var _ = Trace.span("flush", closing.stamp().epoch(), events, from);
+    Dataflow.Output output = closing.program.forSources(index).flush();
     List<EpochResult.Reading> readings = lane.workerSources().takeReadings(closing.stamp());
     context.scope().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, effort));
   }
@@ -271,7 +270,7 @@ final class SourcePump {
     if (epoch == null || workerSources == null) {
       return false;
     }
-    int before = events;long[] from = Trace.now();
+    int before = events;
     Dataflow dataflow = epoch.program.forSources(index);
     int read;
     Overruns.Watch watch = lane.overruns().watch();
@@ -291,7 +290,7 @@ final class SourcePump {
       Dataflow.Output output = dataflow.flush();
       context.scope().onControlLoop(() -> listener.produced(epoch, output));
     }
-    var _ = Trace.span("read", epoch.stamp().epoch(), read, from);boolean polled = polling != Polling.NEVER;
+    boolean polled = polling != Polling.NEVER;
     if (read >= (polled ? busyEvents : 1)) {
       wake();
     } else if (polled && (index == 0 || !epoch.resting)) {

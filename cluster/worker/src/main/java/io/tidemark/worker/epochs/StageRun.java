@@ -1,6 +1,5 @@
 package io.tidemark.worker.epochs;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.ViewFailure;
 import io.tidemark.plan.source.RejectedOffsets;
@@ -126,7 +125,7 @@ final class StageRun {
         i = next.getAndIncrement()) {
       // An earlier epoch's commit must not wait for the whole of this stage.
       replicas.applyBefore(epoch.stamp().epoch());
-      long[] from = Trace.now();Shard shard = context.shard(shards[i]);
+      Shard shard = context.shard(shards[i]);
       running.put(i, dataflow);
       if (writes != null && shards[i] == Dataflow.SINGLETON_SHARD) {
         writes.run(
@@ -148,12 +147,12 @@ final class StageRun {
         List<byte[]> input = each == stage ? parcels.getOrDefault(shards[i], List.of()) : List.of();
         dataflow.runStage(each, shards[i], input, shard.writer(), epochContext);
       }
-      from = Trace.span("stage" + stage, epoch.stamp().epoch(), shards[i], from);if (lastStage == epoch.program.plan().lastStage()) {
+      if (lastStage == epoch.program.plan().lastStage()) {
         if (epoch.listsStoredRejections) {
           storedRejections.add(dataflow.storedRejections(shard.writer()));
         }
 
-        deltas.add(shard.seal(epoch.stamp()));var _ = Trace.span("seal", epoch.stamp().epoch(), shards[i], from);
+        deltas.add(shard.seal(epoch.stamp()));
       }
       running.remove(i);
       done++;

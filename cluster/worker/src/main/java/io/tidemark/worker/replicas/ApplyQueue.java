@@ -1,6 +1,5 @@
 package io.tidemark.worker.replicas;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.runtime.Loop;
 import io.tidemark.storage.Delta;
 import io.tidemark.worker.context.ReplicaContext;
@@ -60,7 +59,7 @@ final class ApplyQueue {
       for (long oldest = epochOf(run);
           run != null && epochOf(run) <= oldest;
           run = takeBefore(epoch)) {
-        long[] from = Trace.now();run.forEach(delta -> context.shard(delta.shard()).apply(delta));var _ = Trace.span("apply", epochOf(run), run.getFirst().shard(), from);
+        run.forEach(delta -> context.shard(delta.shard()).apply(delta));
         heads.add(run.getLast());
       }
       context.scope().onControlLoop(() -> onApplied.accept(heads));

@@ -2,7 +2,6 @@ package io.tidemark.worker.replicas;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.Timings;
@@ -153,7 +152,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
           .holders()
           .forEach(node -> byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(delta));
     }
-    byNode.remove(context.self());if (!deltas.isEmpty()) {Trace.at("ship", deltas.getFirst().stamp().epoch(), deltas.stream().mapToLong(d -> d.changes().length).sum());}
+    byNode.remove(context.self());
     byNode.forEach((node, its) ->
         context
             .network()
@@ -170,7 +169,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   /** Takes deltas from their leader. */
   public void receive(List<Delta> deltas) {
 
-    List<ReplicaProgress> touched = new ArrayList<>();if (!deltas.isEmpty()) {Trace.at("got", deltas.getFirst().stamp().epoch(), deltas.size());}
+    List<ReplicaProgress> touched = new ArrayList<>();
     for (Delta delta : deltas) {
       ReplicaProgress replica = replicas.get(delta.shard());
       if (replica != null && (unsyncedBytes < roomBytes || replica.inSync)) {
@@ -347,7 +346,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
             .filter(replica -> !replica.transferring)
             .map(replica -> new Synced(replica, replica.applied, replica.attempts))
             .toList();
-    long bytes = unsyncedBytes;long whole = syncedEpoch;Trace.at("whole", whole, 0);
+    long bytes = unsyncedBytes;
     syncsRunning++;
     syncedNanos = context.clock().nanos();
     context
@@ -355,7 +354,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
         .afterSync(
             context.store(),
             () -> {
-              syncsRunning--;Trace.at("durable", whole, 0);
+              syncsRunning--;
               unsyncedBytes = Math.max(0, unsyncedBytes - bytes);
               for (Synced synced : heads) {
                 ReplicaProgress replica = synced.replica;

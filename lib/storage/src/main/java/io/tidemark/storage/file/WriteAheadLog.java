@@ -1,6 +1,5 @@
 package io.tidemark.storage.file;
 
-import io.tidemark.runtime.Trace;
 import io.tidemark.runtime.Disk;
 import io.tidemark.storage.format.Output;
 import java.io.IOException;
@@ -126,7 +125,8 @@ public final class WriteAheadLog {
   /** Writes all queued records, and makes them durable. */
   public void sync() {
     changeFiles(() -> {
-      long[] from = Trace.now();writeQueue();from = Trace.span("logwrite", 0, 0, from);syncFile();var _ = Trace.span("fsync", 0, 0, from);
+      writeQueue();
+      syncFile();
     });
   }
 
