@@ -32,7 +32,7 @@ public final class ArrayFields {
               "io.debezium.data.Uuid",
               "io.debezium.data.Json" ->
               false;
-          case "string" -> origin.isEmpty() || TEXTS.contains(origin) ? null : Boolean.TRUE;
+          case "string" -> (origin.isEmpty() || TEXTS.contains(origin)) ? null : Boolean.TRUE;
           // These stand for several types, or depend on settings, so the column has to tell.
           case "bytes", "io.debezium.time.IsoDate" -> null;
           default -> true;

@@ -269,9 +269,9 @@ final class UpsertDecoder implements RecordDecoder {
   private static @Nullable ChangePosition inItsRun(
       @Nullable ChangePosition position, RawRecord record) {
     ByteBuffer id = position == null ? null : record.inLog().header(RUN_HEADER);
-    return position == null
+    return (position == null
             || id == null
-            || !FlattenedEvents.repeatsOnlyAfterRestart(headersOf(record))
+            || !FlattenedEvents.repeatsOnlyAfterRestart(headersOf(record)))
         ? position
         : position.readAt(position.readMicros(), id.hashCode() | Integer.MIN_VALUE);
   }

@@ -90,7 +90,7 @@ public record ChangePosition(
   public boolean wasReadRightAfter(ChangePosition other) {
     return other.readMicros > 0
         && readMicros > other.readMicros
-        && (run == NO_RUN && other.run == NO_RUN
+        && ((run == NO_RUN && other.run == NO_RUN)
             ? readMicros - other.readMicros < LEAST_RESTART_MICROS
             : run == other.run);
   }
