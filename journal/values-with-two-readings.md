@@ -35,22 +35,40 @@ record once more, with a parser that reports to `Ambiguities`. The real decoder 
 - A source that only appends and has no view takes its first value without a former one. At first it did not, and a first view that had been refused was refused again.
 - A source with `key_version = '6'` has never stored a key with two readings, so its first option may apply to its primary key. An older one can only confirm.
 
+## A sink's own rows
+
+A sink's row can look like Debezium's: by a string document, a column `__op`, the placeholder as a value, or a key like MongoDB's. A source must read it back with no option.
+
+| Option | Why not |
+| --- | --- |
+| Trust the header `tidemark-epoch` | Stream processors hand headers on with records that they rewrite, so it would be one more guess. |
+| Mark the value itself, as for JSON's `null` | Other consumers would get another value. |
+| Put a checksum on every record | Each would grow by 27 bytes, and a sink's text that a source reads as `jsonb` would never stop it. |
+
+So only such rows get the header `tidemark-verbatim`, with a checksum of their key and value. Where it fits, the source applies none of those conventions.
+
 ## Cost
 
-A source without a column of JSON or bytes has no probe. With JSON, `StringSigns` first looks through the bytes, and an event is decoded twice only if some string may hold JSON.
-Avro and Protobuf go by their schemas. One thread cut and decoded uncompressed batches from memory, beside release 0.5.0 on a busy machine, four times. Each figure is a run's median of CPU time, in ns an event.
+A source without a column of JSON or bytes has no probe. With JSON, `StringSigns` first looks through the bytes, and an event is decoded twice only if a string that may hold JSON follows the name of such a column.
+Avro and Protobuf go by their schemas. One thread cut and decoded uncompressed batches of 200-byte events from memory, three times for each version, on a busy machine. A run counts with the tenth percentile of its
+passes' CPU time, and the table has the best and worst run, in ns an event. The first two columns were timed alternately, and the third a minute later for the nested rows.
 
-| Events | 0.5.0, best and worst | With one long loop, best of three | Now, best and worst |
+| Events | 0.5.0 | Three loops, and any string | One loop, and only the column's strings |
 | --- | --- | --- | --- |
-| Plain, of four fields | 50, 90 | 53 | 53, 53 |
-| Nested, of 190 bytes, read by a path | 219, 394 | 289 | 256, 261 |
-| The same, with the whole document | 617, 1,262 | 743 | 727, 1,111 |
-| Plain upserts | 357, 658 | 379 | 366, 661 |
-| Nested upserts | 1,168, 2,109 | 1,416 | 1,388, 1,455 |
+| Plain | 36, 53 | 35, 50 | 35, 54 |
+| Nested, read by paths | 148, 149 | 161, 168 | 156, 162 |
+| With a header for tracing | 147, 154 | 172, 175 | 168, 175 |
+| With a field `_id` | 143, 148 | 161, 167 | 156, 163 |
+| One in a hundred has the text `[SALE] cup` | 141, 257 | 679, 1,856 | 161, 168 |
+| Each has JSON in a text column | 198, 207 | 793, 815 | 314, 316 |
+| Nested upserts | 1,036, 1,044 | 1,140, 1,179 | 1,108, 1,171 |
+| Those with a price in quotes | 1,005, 1,043 | 2,449, 4,552 | 1,111, 1,152 |
 
-**So nested JSON is about a sixth slower to decode,** unless `json_strings` is set, which removes the probe. Plain JSON is as before.
+**So nested JSON takes about 7% longer to decode, and up to 18% with headers.** JSON inside a text column of each event costs half as much again. Setting `json_strings` removes the probe. Plain JSON is as before.
 
-- **A wrong guess** was that any loop without branches is vectorised. Four tests in one loop took 66 ns for 190 bytes, and a loop with one test takes 6 ns. So there are three short loops.
+- **A wrong guess** was that any loop without branches is vectorised. Four tests in one loop took 66 ns for 190 bytes, and a loop with one test takes 6 ns. One mask now covers all five bytes that matter.
+- **Another** was that suspect strings are rare. One of them had its whole slice decoded twice, with every document built, and while the partition was held.
+- A mask that took any underscore for Debezium's was about 5 ns quicker, but cost events with `_id` 45 ns. A test of each record's headers cost more than a second loop over records that have any.
 - A slice nearly always has a chance match in its records' frames, so the bytes are tested 32 records at a time, and then by value.
 - To test inside the decoder would cost nothing. But the partition's position has moved by then, so the stop would need a rollback, which would take the earlier events of that epoch along.
 - Not timed: a `bytea` column without a mode has every JSON event decoded twice. Debezium's events without a schema are opened twice until both of their options accept.
