@@ -77,6 +77,8 @@ without hitting producers with default settings, and does a test feed that input
 | O5: a key that 0.3.0 or earlier read last | The topic may still have the earlier changes. Nor did the guarantees name the case, or any test. | Mark, on every upsert source that old |
 | R26 after lost commits | Tidemark can tell when its search for a successor is incomplete. With default settings every sink has the same progress topic, so no search fails. | Stop (`HiddenSuccessors`), unless `shared_topic` is set |
 
+**Cost.** A source that only appends now searches its JSON for two underscores, unless it accepts defaults. Timed alone, that takes 2.4 to 2.7 ns for an event of 101 bytes, beside some 53 ns to decode a plain one. The full load was not run with it.
+
 **R26.** Brokers forget the transactional ids that have been idle longest. While they know one of the sink's own, they therefore know any successor's, and its name leads to its position.
 So a writer looks at the topic's tail, as the `RESUME` after a restore does, only if they know none, or if a listed sink's progress topic cannot be read. To look at every opening would have stopped sinks at ordinary failovers.
 The look comes before the writer's fence, since that makes the id known again, and a second try would pass. A position of 0.4.0 has no offsets to look from, but that sink is marked.
