@@ -318,7 +318,7 @@ public final class Sorts {
   }
 
   /** A computed column settles no tie that its arguments leave, and must not fail for trying. */
-  static Set<Expr.ColumnRef> infallible(LogicalNode rows, Set<Expr.ColumnRef> columns) {
+  private static Set<Expr.ColumnRef> infallible(LogicalNode rows, Set<Expr.ColumnRef> columns) {
     Set<Expr.ColumnRef> safe = new HashSet<>(columns);
     replaceFallible(rows, safe);
     return Sets.intersection(LogicalNodes.columns(rows), safe);

@@ -68,8 +68,6 @@ public final class WindowTies {
     List<ColumnRef> rest = new ArrayList<>(carried);
     rest.removeAll(rank.partition());
     rank.order().forEach(key -> rest.remove(key.column()));
-    // A key is always computed, and a column that can fail settles no tie that its arguments leave.
-    rest.retainAll(Sorts.infallible(rank.input(), Set.copyOf(rest)));
     Set<ColumnRef> keys = new LinkedHashSet<>();
     while (!Comparators.isInOrder(rest, AS_IN_RELATIONS)) {
       ColumnRef first = Collections.min(rest, AS_IN_RELATIONS);
