@@ -47,7 +47,7 @@ final class LaterDefects {
           case Relation.Source source when Upserts.feed(source) ->
               bugsOf(source).stream().flatMap(bugs -> bugs.inRows().stream());
           case Relation.View view when view.graph() != null ->
-              view.isSink() ? inSink(view) : inView(view);
+              view.isSink() ? inSink(runningVersionOf(view)) : inView(view);
           case Relation.PlainView _, Relation.SqlFunction _ when past.mayInclude(V0_4) ->
               plans.inCallsOf((Relation.Derived) relation).stream();
           default -> Stream.empty();
@@ -81,6 +81,15 @@ final class LaterDefects {
     return Stream.concat(
         Stream.of(LOST_RECORDS).filter(_ -> isOfFourthRelease),
         inEventsOf(view).map(each -> new Defect(each.cause(), 0, each.column(), true)));
+  }
+
+  /** A sink's next version takes over the topic of the one that it is to replace. */
+  private Relation.View runningVersionOf(Relation.View sink) {
+    return catalog
+        .buildOf(sink.id())
+        .flatMap(build -> build.predecessorOf(sink.id()))
+        .map(id -> (Relation.View) catalog.get(id))
+        .orElse(sink);
   }
 
   private Stream<Defect> inEventsOf(Relation.View view) {

@@ -7,6 +7,8 @@ import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.KeptState;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.catalog.Sink;
+import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.CatalogChanges;
 import io.tidemark.plan.ddl.Transactions;
@@ -38,6 +40,7 @@ final class OldCluster {
 
   private final SortedMap<RelationId, SourceProgress> sources = new TreeMap<>();
   private final List<RelationStatus> errors = new ArrayList<>();
+  private final List<SinkProgress> sinks = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private int release = 1;
   private int partitions = 1;
@@ -193,6 +196,24 @@ final class OldCluster {
     return this;
   }
 
+  /** Gives a sink the identity that this release gave them. */
+  OldCluster start(String sink) {
+    RelationId id = idOf(sink);
+    String identity = sink + (release < 5 ? "" : Sink.of(catalog.get(id)).identitySuffix());
+    sinks.add(
+        new SinkProgress(
+            id,
+            id,
+            new SinkProgress.Identity(identity, 1, new TreeMap<>()),
+            0,
+            0,
+            List.of(),
+            new TreeMap<>(),
+            null,
+            List.of()));
+    return this;
+  }
+
   private RelationId idOf(String name) {
     return catalog.find(name).orElseThrow().id();
   }
@@ -208,7 +229,7 @@ final class OldCluster {
             new TreeMap<>(sources),
             new TreeMap<>(),
             errors);
-    return new RestorePoint(2, epoch, catalog, StateFormat.UNMIGRATED);
+    return new RestorePoint(2, epoch.withSinks(sinks), catalog, StateFormat.UNMIGRATED);
   }
 
   Catalog upgraded() {

@@ -101,6 +101,23 @@ class UpgradeTest {
   }
 
   @Test
+  void aSinkKeepsItsMarkThroughAReplacementThatBeganBeforeTheUpgrade() {
+    String sink =
+        "CREATE SINK %s FROM v WITH ($TOPIC, format = 'json', envelope = 'upsert', key = 'sum')";
+    cluster.under(4).run(sink.formatted("older")).start("older");
+    cluster.under(5).run(sink.formatted("newer")).start("newer");
+    Catalog catalog =
+        cluster
+            .stage(
+                "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT sum(x::numeric) + 1 AS sum FROM items")
+            .judged();
+
+    assertThat(OldCluster.spoiledIn(catalog.publishing(catalog.builds().getFirst())))
+        .contains("older")
+        .doesNotContain("newer");
+  }
+
+  @Test
   void aViewThatOnlyAnEarlierCatalogHasIsMarkedToo() {
     cluster.under(3).run("CREATE TABLE t (name text, n int)");
     cluster.run("CREATE MATERIALIZED VIEW sums AS SELECT name, sum(n) FROM t GROUP BY name");
