@@ -27,7 +27,6 @@ None recorded that. The cluster's version says which ran last, and 0.5.0 raised 
 | Did 0.3.0 run on it? | A folder's log still has the format of 0.2.0 if not. | A backup does not say, so sums of 0.1.0 and 0.2.0 are marked there. Neither does a log that a first leader had begun to migrate. |
 | Was it restored from a backup of 0.1.0 or 0.2.0? | A lineage that starts at epoch 0 was never restored. | Any other counts as so restored, if its sources are that old. |
 | Has the user accepted this before? | Nothing: acceptance left no trace. | It is marked once more. |
-| What did a view read before it moved to its source? | Nothing, once the former source is dropped. | The operators that are older than their source are marked. |
 
 A plain view has no state, but can hold the wrong overload (R34). It now has marks too, which fail its own reads and those of the views that are made of it.
 A sink's mark is about its topic, so it is the only one that a replacement passes on.
@@ -63,6 +62,6 @@ Its upsert source has read only one partition. Release 0.5.0 marked none of thes
 
 A pin from before the upgrade keeps its marks, so it cannot read those relations even after they are accepted. Clearing them there was not chosen: a user may repair a source first and accept it then, and the pin would show the unrepaired rows.
 
-**Wrong guesses.** The rule for padded texts at first marked a view over the built-in generator, which reads no texts from outside. And we meant to tell the operators of 0.1.0 by a flag that 0.3.0 set on kept state, but the next replacement drops it.
+**Wrong guesses.** The rule for padded texts at first marked a view over the built-in generator, which reads no texts from outside. And we meant to tell the operators of 0.1.0 by a flag that 0.3.0 set on kept state, but the next replacement drops it. A rule for views that had moved to another source could never apply, since no release kept an operator through a move.
 
 **Tests.** `SourceBugsTest`, `DefectsTest`, `WidenedColumnsTest`, `OutdatedPlansTest` and `UpgradeTest` have the rules. The `Stored*Test` classes open what each release really stored, as a folder, under a pin and from both kinds of backup, and expect exactly these marks.

@@ -39,4 +39,11 @@ Since old state is [marked by its definitions](../marking-by-definition.md), a m
 
 **Where the rule cannot be kept,** and the page now says so. A ranking over events has dropped the rows that lost a tie, so a replacement that keeps it, and reads fewer columns, keeps that choice. And a shared `WITH` query is settled before its uses are bound, so all its outputs count as read, as they do for other windows.
 
+**Computed columns.** The fix at first gave no key to a column that can fail, as `price + 1` can, lest it be computed for rows that are dropped. Those then went by the select list's order.
+But a ranking computes all that it carries anyway, so the exception saved no row from failing, and is gone.
+
+**The input's order.** A ranking by itself keeps it only where it continues the ranking's own `ORDER BY`, as the manual's rule for the order of rows says. A window with other functions keeps it always.
+The page on ties promised the latter for both, and now names the difference. One rule is possible, and was not built: each stored `row_number` over `UNION ALL`, `unnest` or another ranking
+that can tie would be marked and need its history, although its rows follow the rule for the order of rows.
+
 **Test.** `row-number-ties.case`.

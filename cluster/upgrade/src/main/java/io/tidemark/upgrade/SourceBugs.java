@@ -46,11 +46,6 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
 
   /** Returns what may be wrong in the events that a relation has taken since it was made. */
   Stream<Defect> inEventsOf(RelationId taker) {
-    if (taker.compareTo(source.id()) < 0) {
-      return Stream.of(
-          whole(
-              "an earlier release moved it here from another source, whose definition no longer shows what that may have misread"));
-    }
     return Stream.of(
             when(
                 predates(V0_3, taker) && past.mayBeRestored(),
