@@ -160,7 +160,7 @@ final class KafkaMonitor implements TopicMonitor {
   }
 
   private long step() {
-    long tickNanos = (Math.floorDiv(clock.nanos(), PERIOD_NANOS) + 1) * PERIOD_NANOS;
+    long tickNanos = tickAfter(clock.nanos());
     if (clock.nanos() - secondOpinionNanos > SECOND_OPINION_NANOS) {
       secondOpinionNanos = clock.nanos();
       link.refreshElsewhere();
@@ -174,10 +174,19 @@ final class KafkaMonitor implements TopicMonitor {
     if (layout == null) {
       String problem = link.problem();
       publish(problem == null ? latest : new Unreachable(problem, link.isTopicMissing()));
-    } else if (clock.nanos() - nextRoundNanos >= 0 && advance(layout)) {
-      nextRoundNanos = tickNanos;
+    } else if (isDue() && advance(layout) && isDue()) {
+      // Slow rounds follow each other at once, which also brings those of all topics together.
+      advance(layout);
     }
     return tickNanos;
+  }
+
+  private boolean isDue() {
+    return clock.nanos() - nextRoundNanos >= 0;
+  }
+
+  private static long tickAfter(long nanos) {
+    return (Math.floorDiv(nanos, PERIOD_NANOS) + 1) * PERIOD_NANOS;
   }
 
   /** Returns whether the round is over. One about leaders that have since changed starts again. */
@@ -197,6 +206,7 @@ final class KafkaMonitor implements TopicMonitor {
       }
       publish(current.finding);
       round = null;
+      nextRoundNanos = tickAfter(current.startNanos);
       if (current.finding instanceof Unreachable) {
         link.refreshElsewhere();
       } else {

@@ -26,6 +26,7 @@ public final class BrokerFront implements AutoCloseable {
   public volatile BiConsumer<ApiMessage, ApiMessage> change = (_, _) -> {};
 
   private volatile boolean hidesTruncation;
+  private volatile boolean readsAhead;
 
   public BrokerFront(String broker) throws IOException {
     brokerPort = Integer.parseInt(broker.substring(broker.lastIndexOf(':') + 1));
@@ -35,6 +36,11 @@ public final class BrokerFront implements AutoCloseable {
   /** Has fetches report no truncation from now on, as Redpanda's do not. */
   public void hideTruncation() {
     hidesTruncation = true;
+  }
+
+  /** Answers a request for offsets only once the next request has come, as over a long link. */
+  public void readAhead() {
+    readsAhead = true;
   }
 
   /** Has metadata name no leader epochs from now on, as the protocol allows. */
@@ -56,8 +62,13 @@ public final class BrokerFront implements AutoCloseable {
   private void serve() {
     try (Socket near = accept();
         Socket far = new Socket(server.getInetAddress(), brokerPort)) {
+      ByteBuffer next = null;
       while (true) {
-        ByteBuffer request = receive(near);
+        ByteBuffer request = next == null ? receive(near) : next;
+        next =
+            readsAhead && RequestHeader.parse(request.duplicate()).apiKey() == ApiKeys.LIST_OFFSETS
+                ? receive(near)
+                : null;
         send(far, hidesTruncation ? withoutLastEpochs(request) : request);
         send(near, changed(request, receive(far)));
       }

@@ -68,6 +68,15 @@ class ManyTopicsTest implements SourceReader.Sink {
   }
 
   @Test
+  void theRequestsOfARoundDoNotWaitForEachOther() {
+    front.readAhead();
+    List<SourceMonitor> monitors = IntStream.range(0, TOPICS).mapToObj(this::monitor).toList();
+
+    TestTopic.await(() ->
+        monitors.stream().allMatch(monitor -> monitor.latest() instanceof SourceMonitor.Found));
+  }
+
+  @Test
   void aTopicThatIsRefusedLeavesTheOthersFound() {
     front.change =
         (_, answer) -> {

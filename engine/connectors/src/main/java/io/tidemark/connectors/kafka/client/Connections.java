@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.kafka.batch.ReceiveBuffers;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,7 @@ import org.slf4j.helpers.NOPLogger;
 public final class Connections implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Connections.class);
   private static final String CLIENT_ID = "tidemark";
-  private static final int REQUESTS_PER_BROKER = 1;
+  private static final int REQUESTS_PER_CONNECTION = 16;
   private static final long FIRST_RECONNECT_MILLIS = 50;
   private static final long LAST_RECONNECT_MILLIS = 1000;
 
@@ -131,7 +132,7 @@ public final class Connections implements AutoCloseable {
             /* metadata= */ null,
             selector,
             CLIENT_ID,
-            REQUESTS_PER_BROKER,
+            REQUESTS_PER_CONNECTION,
             FIRST_RECONNECT_MILLIS,
             LAST_RECONNECT_MILLIS,
             Selectable.USE_DEFAULT_BUFFER_SIZE,
@@ -208,11 +209,11 @@ public final class Connections implements AutoCloseable {
     }
   }
 
-  /** One connection to a broker, for one request at a time. */
+  /** One connection to a broker, which answers its requests one by one and in their order. */
   public final class Connection {
     private final Node node;
     private final Runnable onNews;
-    private @Nullable ClientRequest inFlight;
+    private final List<ClientRequest> inFlight = new ArrayList<>();
 
     /** When the last byte of what is awaited came or was due, and how many have come. */
     private long heardMillis;
@@ -231,14 +232,19 @@ public final class Connections implements AutoCloseable {
     }
 
     boolean isInFlight() {
-      return inFlight != null;
+      return !inFlight.isEmpty();
+    }
+
+    /** Returns whether a request can follow those that are under way. */
+    boolean takesMore() {
+      return isInFlight() && client().isReady(node, Time.SYSTEM.milliseconds());
     }
 
     boolean leadsTo(Node broker) {
       return node.port() == broker.port() && node.host().equals(broker.host());
     }
 
-    /** Returns whether it can take a request now, and starts to connect if need be. */
+    /** Returns whether it is free for a request now, and starts to connect if need be. */
     public boolean ready() {
       if (network == null || isInFlight()) {
         return false;
@@ -285,7 +291,7 @@ public final class Connections implements AutoCloseable {
     }
 
     /**
-     * Sends a request once it is {@link #ready}. A later poll always calls the handler.
+     * Sends a request once it is {@link #ready} or {@link #takesMore}. A later poll always calls the handler.
      *
      * @param waitMillis for how long the broker may hold the request
      */
@@ -294,8 +300,13 @@ public final class Connections implements AutoCloseable {
       long wallMillis = Time.SYSTEM.milliseconds();
       RequestCompletionHandler noting =
           response -> {
-            inFlight = null;
-            awaited.remove(this);
+            inFlight.removeIf(
+                each -> each.correlationId() == response.requestHeader().correlationId());
+            if (isInFlight()) {
+              expectIn(0);
+            } else {
+              awaited.remove(this);
+            }
             oversizedBytes = response.hasResponse() ? 0 : Math.max(oversizedBytes, refusedBytes);
             onNews.run();
             handler.onComplete(response);
@@ -305,13 +316,15 @@ public final class Connections implements AutoCloseable {
               .newClientRequest(
                   node.idString(), request, wallMillis, true, Integer.MAX_VALUE, noting);
       client().send(sent, wallMillis);
-      inFlight = sent;
-      expectIn(waitMillis);
+      if (!isInFlight()) {
+        expectIn(waitMillis);
+      }
+      inFlight.add(sent);
     }
 
     private void failIfForgotten() {
-      ClientRequest sent = inFlight;
-      if (sent != null && !client().hasInFlightRequests(node.idString())) {
+      int forgotten = inFlight.size() - client().inFlightRequestCount(node.idString());
+      for (ClientRequest sent : inFlight.stream().limit(Math.max(0, forgotten)).toList()) {
         sent.callback()
             .onComplete(
                 new ClientResponse(
@@ -376,7 +389,7 @@ public final class Connections implements AutoCloseable {
           && client().hasInFlightRequests(node.idString())) {
         hangUp();
       }
-      boolean isOver = failed() || client().isReady(node, Time.SYSTEM.milliseconds());
+      boolean isOver = failed() || (!isInFlight() && client().isReady(node, Time.SYSTEM.milliseconds()));
       if (isOver) {
         onNews.run();
       }

@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks brokers about many topics at once. Questions wait for one connection to their broker, and
- * all of a kind then go in one request. Those of one link are sent in their order. It belongs to a
- * {@link LinkThread}.
+ * all of a kind then go in one request. Those of one link are sent in their order. The requests for
+ * all that have waited follow each other at once, so that a far broker costs one round trip. It
+ * belongs to a {@link LinkThread}.
  */
 public final class SharedQuestions {
   private static final Logger LOG = LoggerFactory.getLogger(SharedQuestions.class);
@@ -45,6 +46,9 @@ public final class SharedQuestions {
   private static final class Line {
     final Connection connection;
     final List<Question<?, ?>> waiting = new ArrayList<>();
+
+    /** How many of the first of those need not wait for the answers that are under way. */
+    int admitted;
 
     /** Whether those that wait have seen an attempt to connect begin. */
     boolean hasTried;
@@ -77,15 +81,20 @@ public final class SharedQuestions {
   boolean send() {
     boolean waits = false;
     for (Line line : List.copyOf(lines.values())) {
+      if (line.admitted > 0 && line.connection.takesMore()) {
+        sendAll(line, line.waiting.getFirst().kind);
+      }
       if (line.waiting.isEmpty() || line.connection.isInFlight()) {
         continue;
       }
+      line.admitted = line.waiting.size();
       // Asking for readiness starts the next attempt to connect, and would hide a failure.
       if (!(line.hasTried && line.connection.failed()) && line.connection.ready()) {
         sendAll(line, line.waiting.getFirst().kind);
       } else if (line.connection.failed()) {
         List<Question<?, ?>> failed = List.copyOf(line.waiting);
         line.waiting.clear();
+        line.admitted = 0;
         failed.forEach(question -> answer(question, null));
       } else {
         waits = true;
@@ -100,9 +109,9 @@ public final class SharedQuestions {
     Map<String, Q> parts = new LinkedHashMap<>();
     Set<TopicLink> passedOver = new HashSet<>();
     List<Question<Q, A>> sent = new ArrayList<>();
-    List<Question<?, ?>> all = List.copyOf(line.waiting);
-    line.waiting.clear();
-    for (Question<?, ?> question : all) {
+    List<Question<?, ?>> admitted = line.waiting.subList(0, line.admitted);
+    for (var each = admitted.iterator(); each.hasNext(); ) {
+      Question<?, ?> question = each.next();
       // A broker refuses a request that names a partition twice.
       if (question.kind.equals(kind)
           && !passedOver.contains(question.link)
@@ -110,11 +119,12 @@ public final class SharedQuestions {
               .computeIfAbsent(question.link.topic(), _ -> (Q) question.part)
               .equals(question.part)) {
         sent.add((Question<Q, A>) question);
+        each.remove();
       } else {
         passedOver.add(question.link);
-        line.waiting.add(question);
       }
     }
+    line.admitted = admitted.size();
     line.connection.send(
         kind.request(List.copyOf(parts.values())),
         0,
