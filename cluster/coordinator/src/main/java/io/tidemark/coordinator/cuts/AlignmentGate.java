@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 public final class AlignmentGate {
+  /** The two clocks are not read at one instant. */
+  private static final long UNNOTICED_FALL_MILLIS = 100;
+
   private final Clock clock;
   private final CutTaker taker;
   private final Predicate<RelationId> isUnreachable;
@@ -47,6 +50,12 @@ public final class AlignmentGate {
 
   /** For each source, those that it meets in a view of that epoch's catalog. */
   private SortedMap<RelationId, SortedSet<RelationId>> partners;
+
+  /** The time of day at the last commit, less the monotonic time. */
+  private long clockLeadMillis = Long.MAX_VALUE;
+
+  /** Moments up to this one may be of another leader's clock, or of one that has since fallen. */
+  private long doubtedMillis;
 
   /** Goes on from a commit with its catalog. */
   public AlignmentGate(
@@ -67,6 +76,11 @@ public final class AlignmentGate {
       CommittedEpoch epoch, Catalog catalog, long openedNanos, Timings timings) {
     SortedMap<RelationId, SortedSet<RelationId>> meeting =
         epoch.catalogVersion() == previous.catalogVersion() ? partners : partnersIn(catalog);
+    long leadMillis = epoch.wallMillis() - clock.nanos() / 1_000_000;
+    if (leadMillis < clockLeadMillis - UNNOTICED_FALL_MILLIS) {
+      doubtedMillis = epoch.wallMillis();
+    }
+    clockLeadMillis = leadMillis;
     List<Skew> skews = new ArrayList<>();
     Verdicts verdicts = new Verdicts(epoch, catalog, openedNanos, timings.alignedMillis());
     meeting.forEach((source, others) -> {
@@ -114,7 +128,7 @@ public final class AlignmentGate {
 
     @Nullable Skew skewOf(RelationId source, Set<RelationId> others) {
       SourceProgress progress = epoch.sources().get(source);
-      if (progress != null && progress.completeMillis() >= epoch.wallMillis() - toleratedMillis) {
+      if (progress != null && progress.completeMillis() > doubtedMillis && progress.completeMillis() >= epoch.wallMillis() - toleratedMillis) {
         return null;
       }
       boolean isStopped = epoch.stoppedSources().containsKey(source);
@@ -128,7 +142,7 @@ public final class AlignmentGate {
       for (RelationId other : others) {
         long held = holding.computeIfAbsent(other, this::holdingCutOf);
         if (held > reached
-            && !keepsUp(reached, held)
+            && !keepsUp(source, reached, other, held)
             && (before.containsKey(other) || !staysInStep(source, other))) {
           ahead.put(
               other, Math.min(epoch.timeMicros(), before.getOrDefault(other, Long.MAX_VALUE)));
@@ -149,9 +163,9 @@ public final class AlignmentGate {
     }
 
     /** It does not count how long the epoch has taken to commit, if a cut shows what it read. */
-    private boolean keepsUp(long reached, long held) {
-      CutTaker.Span complete = taker.spanOf(reached);
-      CutTaker.Span read = taker.spanOf(held);
+    private boolean keepsUp(RelationId source, long reached, RelationId other, long held) {
+      CutTaker.Span complete = taker.spanOf(source, reached);
+      CutTaker.Span read = taker.spanOf(other, held);
       long readNanos = read == null ? clock.nanos() : read.toNanos();
       return complete != null
           && Math.max(openedNanos - complete.fromNanos(), readNanos - complete.fromNanos())

@@ -4,10 +4,13 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Timings;
 import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -20,14 +23,21 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a {@link Cut} of each round in which the monitors ask for their logs' ends. It belongs to
- * the leader's loop.
+ * Makes a {@link Cut} of each round in which the monitors ask for their logs' ends. It has each
+ * log's first answer to a question of that round or a later one. Rounds overlap, so that a far
+ * broker gives cuts too, and delays those of no other. It belongs to the leader's loop.
  */
 public final class CutTaker {
   private static final long ROUND_NANOS = SourceMonitor.ROUND.toNanos();
 
-  /** An answer that comes later is no part of its round's cut, since it may hold later events. */
-  private static final long LONGEST_NANOS = Duration.ofMillis(500).toNanos();
+  /**
+   * An answer that comes later is no part of a round's cut, since it may hold events that are
+   * further ahead than {@link Timings#alignedMillis} allows.
+   */
+  private static final long LONGEST_NANOS = Duration.ofMillis(1800).toNanos();
+
+  /** If this thread stands still for longer, the open rounds end, so that cuts stay narrow. */
+  private static final long STANDSTILL_NANOS = Duration.ofMillis(500).toNanos();
 
   /** Monitors state their times in whole milliseconds, and by another clock. */
   private static final long ROUNDING_NANOS = Duration.ofMillis(3).toNanos();
@@ -45,18 +55,35 @@ public final class CutTaker {
   private final Consumer<Cut> log;
   private final Cuts cuts;
   private final Map<RelationId, long[]> logged = new HashMap<>();
-  private final Map<Long, Span> spans = new HashMap<>();
+  private final Map<Long, Round> recent = new HashMap<>();
+
+  /** Those whose answers are being gathered, oldest first. */
+  private final Deque<Round> open = new ArrayDeque<>();
 
   private Set<RelationId> sources = Set.of();
   private long catalogVersion = -1;
+  private long lookedNanos;
 
-  /** When the round began, or will begin, whose answers are being gathered. */
-  private long roundNanos;
-
-  private SortedMap<RelationId, Cut.LogEnd> gathered = new TreeMap<>();
-
-  /** The time, on the monotonic clock, in which the logs had a cut's ends. */
+  /** The time, on the monotonic clock, in which a log had its end of a cut. */
   record Span(long fromNanos, long toNanos) {}
+
+  private static final class Round {
+    final long nanos;
+    final SortedMap<RelationId, Cut.LogEnd> ends = new TreeMap<>();
+
+    /** When the last answer came that took less than a round, and when each of the others did. */
+    long answeredNanos;
+
+    final Map<RelationId, Long> lateNanos = new HashMap<>();
+
+    /** It gets one with its first answer. */
+    long number = Cuts.NONE;
+
+    Round(long nanos) {
+      this.nanos = nanos;
+      answeredNanos = nanos;
+    }
+  }
 
   /** Goes on from the cuts that earlier leaders have logged, and logs some for later ones. */
   public CutTaker(
@@ -68,7 +95,8 @@ public final class CutTaker {
     this.findings = findings;
     this.log = log;
     cuts = new Cuts(inherited);
-    roundNanos = roundAt(clock.nanos());
+    lookedNanos = clock.nanos();
+    open.add(new Round(roundAt(lookedNanos)));
   }
 
   /** Returns the sources that a view reads, or will once it is built. No others need cuts. */
@@ -85,9 +113,12 @@ public final class CutTaker {
     return cuts;
   }
 
-  /** Returns null unless this leader has taken the cut lately. */
-  @Nullable Span spanOf(long number) {
-    return spans.get(number);
+  /** Of a cut that has the source. Returns null unless this leader has taken it lately. */
+  @Nullable Span spanOf(RelationId source, long number) {
+    Round round = recent.get(number);
+    return round == null
+        ? null
+        : new Span(round.nanos, round.lateNanos.getOrDefault(source, round.answeredNanos));
   }
 
   /** Takes the answers that have come. No epoch may roll back behind the one that is given. */
@@ -97,49 +128,63 @@ public final class CutTaker {
       sources = sourcesReadIn(catalog);
       logged.keySet().retainAll(sources);
     }
-    if (clock.nanos() - roundNanos > LONGEST_NANOS) {
-      finish(committed);
-      roundNanos = roundAt(clock.nanos());
+    long lastNanos = lookedNanos;
+    lookedNanos = clock.nanos();
+    if (roundAt(lookedNanos) != roundAt(lastNanos)) {
+      open.add(new Round(roundAt(lookedNanos)));
     }
-    if (clock.nanos() - roundNanos >= 0 && gather()) {
-      finish(committed);
-      roundNanos = roundAt(clock.nanos()) + ROUND_NANOS;
+    if (open.isEmpty()) {
+      return;
     }
-  }
-
-  /** Returns whether no further answer is worth waiting for. */
-  private boolean gather() {
-    boolean isWhole = true;
+    Map<RelationId, SourceMonitor.Found> answers = new TreeMap<>();
     for (RelationId source : sources) {
-      if (!gathered.containsKey(source)
-          && findings.apply(source) instanceof SourceMonitor.Found found) {
-        long ageMillis = clock.wallMillis() - found.askedMillis();
-        if (ageMillis >= 0
-            && ageMillis <= (clock.nanos() - roundNanos + ROUNDING_NANOS) / 1_000_000) {
-          gathered.put(source, new Cut.LogEnd(found.identity(), found.ends()));
-        } else {
-          isWhole = false;
-        }
+      if (!open.getLast().ends.containsKey(source) && findings.apply(source) instanceof SourceMonitor.Found found) {
+        answers.put(source, found);
       }
     }
-    // This thread may have stood still between two of the answers.
-    if (clock.nanos() - roundNanos > LONGEST_NANOS) {
-      gathered.clear();
+    long wallMillis = clock.wallMillis();
+    long nowNanos = clock.nanos();
+    boolean hasStood = nowNanos - lastNanos > STANDSTILL_NANOS;
+    while (!open.isEmpty()
+        && nowNanos - open.getFirst().nanos > (hasStood ? STANDSTILL_NANOS : LONGEST_NANOS)) {
+      finish(open.remove(), committed);
     }
-    return isWhole;
+    for (Round round : open) {
+      answers.forEach((source, found) -> {
+        long ageMillis = wallMillis - found.askedMillis();
+        if (!round.ends.containsKey(source)
+            && ageMillis >= 0
+            && ageMillis <= (nowNanos - round.nanos + ROUNDING_NANOS) / 1_000_000) {
+          enter(round, source, new Cut.LogEnd(found.identity(), found.ends()), nowNanos);
+        }
+      });
+    }
+    while (!open.isEmpty() && open.getFirst().ends.keySet().containsAll(answers.keySet())) {
+      finish(open.remove(), committed);
+    }
   }
 
-  private void finish(CommittedEpoch committed) {
-    if (!gathered.isEmpty()) {
-      Cut cut = new Cut(cuts.lastNumber() + 1, gathered);
-      gathered = new TreeMap<>();
-      cuts.add(cut);
-      spans.put(cut.number(), new Span(roundNanos, clock.nanos()));
-      spans.remove(cut.number() - TIMED_CUTS);
-      if (cut.number() % LOGGED_EVERY == 0 && isNews(cut)) {
-        cut.logs().forEach((source, end) -> logged.put(source, end.offsets()));
-        log.accept(cut);
-      }
+  private void enter(Round round, RelationId source, Cut.LogEnd end, long nowNanos) {
+    if (round.number == Cuts.NONE) {
+      round.number = cuts.lastNumber() + 1;
+      recent.put(round.number, round);
+      recent.remove(round.number - TIMED_CUTS);
+    }
+    round.ends.put(source, end);
+    if (nowNanos - round.nanos < ROUND_NANOS) {
+      round.answeredNanos = nowNanos;
+    } else {
+      round.lateNanos.put(source, nowNanos);
+    }
+    cuts.add(round.number, source, end);
+  }
+
+  private void finish(Round round, CommittedEpoch committed) {
+    Cut cut = new Cut(round.number, new TreeMap<>(round.ends));
+    round.ends.clear();
+    if (cut.number() % LOGGED_EVERY == 0 && isNews(cut)) {
+      cut.logs().forEach((source, end) -> logged.put(source, end.offsets()));
+      log.accept(cut);
     }
     cuts.retain(sources, committed.sources());
   }

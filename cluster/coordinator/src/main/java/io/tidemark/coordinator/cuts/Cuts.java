@@ -67,12 +67,14 @@ public final class Cuts {
 
   /** Adds a cut whose number is the highest so far. */
   public void add(Cut cut) {
-    lastNumber = cut.number();
     cut.logs().keySet().forEach(source -> sources.computeIfAbsent(source, _ -> new TreeMap<>()));
-    cut.logs().forEach((source, end) -> add(of(source), cut, end));
+    cut.logs().forEach((source, end) -> add(cut.number(), source, end));
   }
 
-  private void add(NavigableMap<Long, Stretch> stretches, Cut cut, Cut.LogEnd end) {
+  /** Adds one source's end to a cut, which is later than all that have that source. */
+  void add(long number, RelationId source, Cut.LogEnd end) {
+    lastNumber = Math.max(lastNumber, number);
+    NavigableMap<Long, Stretch> stretches = sources.computeIfAbsent(source, _ -> new TreeMap<>());
     // An end that the log has lost may never be reached.
     while (!stretches.isEmpty() && !follows(end, stretches.lastEntry().getValue().end)) {
       stretches.pollLastEntry();
@@ -80,8 +82,8 @@ public final class Cuts {
     Stretch last = stretches.isEmpty() ? null : stretches.lastEntry().getValue();
     Stretch next =
         last != null && Arrays.equals(last.end.offsets(), end.offsets())
-            ? new Stretch(last.first, cut.number(), last.end)
-            : new Stretch(cut.number(), cut.number(), end);
+            ? new Stretch(last.first, number, last.end)
+            : new Stretch(number, number, end);
     stretches.put(next.first, next);
     int most =
         Math.clamp(

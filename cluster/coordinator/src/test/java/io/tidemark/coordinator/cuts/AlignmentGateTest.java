@@ -75,14 +75,56 @@ class AlignmentGateTest {
   }
 
   @Test
-  void anAnswerThatTakesLongIsInNoCut() {
+  void anAnswerThatTakesLongerThanSourcesMayDifferIsInNoCut() {
     watch(1000);
-    answerMillisOfB = 600;
+    answerMillisOfB = 1900;
     watch(5000);
     assertThat(taker.cuts().firstWith(List.of(A, B), 7)).isEqualTo(Cuts.FUTURE);
     answerMillisOfB = 300;
     watch(1000);
     assertThat(taker.cuts().firstWith(List.of(A, B), 7)).isNotEqualTo(Cuts.FUTURE);
+  }
+
+  @Test
+  void aFarBrokerGivesCutsAndDelaysThoseOfNoOther() {
+    answerMillisOfB = 1200;
+    watch(20_000);
+
+    assertThat(taker.cuts().reached(A, at(20_000, 0))).isEqualTo(taker.cuts().lastNumber());
+    assertThat(taker.cuts().endsAt(A, taker.cuts().lastNumber())).containsExactly(20_000);
+    assertThat(trailing(4000, 4000)).isEmpty();
+    assertThat(trailing(4201, 4200)).containsExactly(B);
+    assertThat(logged).hasSizeGreaterThan(20).allMatch(cut -> cut.logs().size() == 2);
+  }
+
+  @Test
+  void aLeaderThatStandsStillLeavesOutTheAnswersOfThatTime() {
+    answerMillisOfB = 100;
+    watch(1000);
+    clock.advance(Duration.ofMillis(1000));
+    watch(1000);
+    assertThat(taker.cuts().endsAt(A, 6)).containsExactly(1000);
+    assertThat(taker.cuts().endsAt(B, 6)).isNull();
+  }
+
+  @Test
+  void aProofByAnotherLeadersClockShowsNoSourceToKeepUp() {
+    watch(1000);
+    CommittedEpoch before = epoch(1000, 1000, true).withSkews(List.of());
+    clock.advance(Duration.ofSeconds(20));
+    taker = takerFrom(Cuts.Image.EMPTY);
+    gate = gateFrom(before);
+
+    assertThat(trailing(epoch(20_000, 1000, true).withWallMillis(1500))).contains(B);
+  }
+
+  @Test
+  void norDoesOneFromBeforeTheClockFell() {
+    watch(20_000);
+    assertThat(trailing(epoch(20_000, 1000, true))).containsExactly(B);
+    assertThat(trailing(epoch(20_000, 1200, true).withWallMillis(1500))).containsExactly(B);
+    clock.advance(Duration.ofMillis(100));
+    assertThat(trailing(epoch(20_000, 1400, true).withWallMillis(1600))).containsExactly(B);
   }
 
   @Test
@@ -136,8 +178,12 @@ class AlignmentGateTest {
   }
 
   private List<RelationId> trailing(long ofA, long ofB) {
+    return trailing(epoch(ofA, ofB, false));
+  }
+
+  private List<RelationId> trailing(CommittedEpoch epoch) {
     return gate
-        .addTo(epoch(ofA, ofB, false), CATALOG, clock.nanos(), Timings.DIRECT)
+        .addTo(epoch, CATALOG, clock.nanos(), Timings.DIRECT)
         .knownSkews()
         .stream()
         .map(Skew::source)
