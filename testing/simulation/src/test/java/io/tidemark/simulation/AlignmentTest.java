@@ -91,6 +91,32 @@ class AlignmentTest {
     assertServedThroughout(catchUp());
   }
 
+  /** The sales would keep up by themselves, and have a view of their own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsGoOnAfterASpikeInOneSource(boolean leaderDies) {
+    int leader = nodes.nodesWhere("is_leader")[0];
+    spike();
+    if (leaderDies) {
+      nodes.kill(leader);
+      trade(2);
+      nodes.start(leader);
+      trade(2);
+    }
+    List<Look> looks = catchUp();
+    assertNeverApart(looks);
+    assertThat(looks).hasSizeGreaterThan(12 * TICKS_PER_SECOND).noneMatch(Look::isRefused);
+  }
+
+  @Test
+  void aViewThatAllowsSkewLetsTheOtherSourceStayFreshInASpike() {
+    nodes.runAndWait("ALTER MATERIALIZED VIEW stock SET (skew = 'allow')");
+    nodes.runAndWait("CREATE MATERIALIZED VIEW shown AS SELECT * FROM stock");
+    spike();
+    assertThat(look().isInBacklog()).isTrue();
+    assertThat(ticks - value("all_sales", latest())).isLessThan(2 * TICKS_PER_SECOND);
+  }
+
   @Test
   void readsGoOnWhenASourceIsUnreachableForAMomentInTheBacklog() {
     gatherABacklog();
@@ -195,6 +221,15 @@ class AlignmentTest {
       tick();
       nodes.simulation.runFor(Duration.ofMillis(200));
       assertThat(look()).isEqualTo(new Look(false, 0L, 0));
+    }
+  }
+
+  private void spike() {
+    for (int t = 0; t < 9 * TICKS_PER_SECOND; t++) {
+      for (int i = 0; i < 7 * DELIVERIES_PER_TICK[0]; i++) {
+        deliveries.append(0, nowMillis(), 0, 0, 0L);
+      }
+      tick();
     }
   }
 

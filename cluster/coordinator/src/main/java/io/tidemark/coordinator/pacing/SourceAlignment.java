@@ -96,10 +96,13 @@ final class SourceAlignment {
         return new TreeSet<>();
       }
       RelationId last = hindrance(late, group);
-      Set<RelationId> kept = new HashSet<>(group);
-      kept.removeIf(id -> !id.equals(last) && hasNoPartIn(id, last));
+      Set<RelationId> sharing = new HashSet<>(group);
+      sharing.removeIf(id -> !id.equals(last) && hasNoPartIn(id, last));
+      // One that would keep up with its few events waits only so that some view can be read.
+      Set<RelationId> kept = new HashSet<>(sharing);
+      kept.removeIf(id -> !id.equals(last) && backlogs.lasts(last) && backlogs.isBystander(id, last));
       SortedSet<RelationId> views = readersOf(group);
-      addTied(kept, views);
+      addTied(kept, views, view -> isCritical(view) || sharing.containsAll(rootsOf(view)));
       SortedSet<RelationId> free = new TreeSet<>();
       for (RelationId view : views) {
         List<RelationId> sources = new ArrayList<>(rootsOf(view));
@@ -110,7 +113,7 @@ final class SourceAlignment {
           free.addAll(sources);
         }
       }
-      addTied(free, views);
+      addTied(free, views, this::isCritical);
       return free;
     }
 
@@ -134,7 +137,7 @@ final class SourceAlignment {
 
     /**
      * Returns whether a source does not share another's backlog: it is far ahead, need not wait for
-     * the same view, has critical events, or would keep up with its few.
+     * the same view, or has critical events.
      */
     private boolean hasNoPartIn(RelationId source, RelationId last) {
       Standing own = of(source);
@@ -142,8 +145,7 @@ final class SourceAlignment {
       // One that was paced is ahead only of an epoch that fell short.
       return (released.contains(source) ? lead > 0 : !own.wasPaced && lead > FAR_AHEAD_CUTS)
           || (of(last).isHeld && !own.isHeld)
-          || (backlogs.lasts(last)
-              && (backlogs.isBystander(source, last) || outranks(source, last)));
+          || (backlogs.lasts(last) && outranks(source, last));
     }
 
     /** A critical source gains nothing by leaving a far lighter one behind. */
@@ -153,18 +155,28 @@ final class SourceAlignment {
           && !backlogs.isFarLighter(other, source);
     }
 
-    /** Adds the sources that critical views tie to some others. */
-    private void addTied(Set<RelationId> sources, Set<RelationId> views) {
+    /** Adds the sources that the views which count tie to some others. */
+    private void addTied(Set<RelationId> sources, Set<RelationId> views, Predicate<RelationId> counts) {
       for (boolean grew = true; grew; ) {
         grew = false;
         for (RelationId view : views) {
-          if (catalog.hasPriority(view, ViewPriority.CRITICAL)
-              && !allowsSkew(view)
+          if (counts.test(view) && needsInStep(view)
               && !Collections.disjoint(rootsOf(view), sources)) {
             grew |= sources.addAll(rootsOf(view));
           }
         }
       }
+    }
+
+    private boolean isCritical(RelationId view) {
+      return catalog.hasPriority(view, ViewPriority.CRITICAL);
+    }
+
+    /** Where all sources come through one input, the option of that input counts. */
+    private boolean needsInStep(RelationId id) {
+      return !allowsSkew(id)
+          && catalog.get(id) instanceof Relation.View view
+          && view.reads().stream().filter(input -> standings.containsKey(input) || !rootsOf(input).isEmpty()).count() > 1;
     }
 
     private boolean allowsSkew(RelationId id) {
