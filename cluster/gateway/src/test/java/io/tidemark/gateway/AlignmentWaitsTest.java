@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.types.RelationId;
 import java.io.IOException;
@@ -65,6 +66,15 @@ class AlignmentWaitsTest extends GatewayFixture {
     cluster.staleness = Duration.ofSeconds(5);
     client.query("SET max_staleness = '2s'");
     assertThat(client.query(POINT_READ)).contains("ERROR 57P03");
+    assertThat(cluster.alignmentWaits).isEmpty();
+  }
+
+  @Test
+  void noTransactionWaitsForAViewThatIsBeingBuilt() throws IOException {
+    cluster.catalog = new Catalog(2, 1002, List.of(FakeCluster.NUMBERS, FakeCluster.NOTES.hidden(true)));
+    skew(Skewed.Aligning::new);
+    client.query("BEGIN");
+    assertThat(client.value("SELECT count(*) FROM numbers")).isEqualTo("5");
     assertThat(cluster.alignmentWaits).isEmpty();
   }
 

@@ -43,11 +43,12 @@ public final class TableWaits {
         && (isLocked(plan, snapshot) || !aligningFor(plan, snapshot).isEmpty());
   }
 
-  /** Returns the views whose sources are expected to be in step again soon. */
+  /** Returns the published views whose sources are expected to be in step again soon. */
   static List<RelationId> aligning(Snapshot snapshot) {
     return snapshot.errors().stream()
         .filter(error -> error instanceof Skewed.Aligning)
         .map(RelationStatus::view)
+        .filter(view -> !snapshot.catalog().get(view).building())
         .toList();
   }
 
