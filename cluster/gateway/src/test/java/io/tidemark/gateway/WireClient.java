@@ -23,6 +23,7 @@ final class WireClient implements AutoCloseable {
   private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
   private long cancelKey;
   private String lastRoutine = "";
+  private String lastMessage = "";
 
   WireClient(InetSocketAddress address) throws IOException {
     socket = new Socket(address.getAddress(), address.getPort());
@@ -184,12 +185,17 @@ final class WireClient implements AutoCloseable {
     return lastRoutine;
   }
 
+  String lastMessage() {
+    return lastMessage;
+  }
+
   private String error(ByteBuffer body) {
     Map<Character, String> fields = new HashMap<>();
     for (byte code = body.get(); code != 0; code = body.get()) {
       fields.put((char) code, string(body));
     }
     lastRoutine = fields.getOrDefault('R', "");
+    lastMessage = fields.getOrDefault('M', "");
     return fields.get('S')
         + " "
         + fields.get('C')

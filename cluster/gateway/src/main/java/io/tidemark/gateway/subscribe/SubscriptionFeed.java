@@ -53,7 +53,10 @@ final class SubscriptionFeed {
   private long advancedNanos;
   private long workedNanos;
   private long publishedNanos;
-  private boolean failedLast;
+
+  /** Why the last step has failed, if it has. */
+  private @Nullable SqlException lastFailure;
+
   private boolean closed;
 
   /** Whether a step is queued or running. */
@@ -101,13 +104,13 @@ final class SubscriptionFeed {
           Followed query = plannedFor(epoch, from);
           return (from == null
                   ? all.differences.start(query, epoch, this::progress)
-                  : all.differences.between(from, query, epoch, failedLast, this::progress))
+                  : all.differences.between(from, query, epoch, lastFailure != null, this::progress))
               .thenAccept(rows -> arrive(query, epoch, rows, next));
         })
         .exceptionally(failure -> {
           next.close();
-          failedLast = true;
           SqlException error = ClientFutures.forClient(failure);
+          lastFailure = error;
           if (!PASSING.contains(error.state())) {
             close(error);
           } else if (all.nanos() - advancedNanos > PATIENCE.toNanos()) {
@@ -148,11 +151,11 @@ final class SubscriptionFeed {
     }
   }
 
-  private static SqlException noEpoch() {
+  private SqlException noEpoch() {
     return new SqlException(
         SqlState.CANNOT_CONNECT_NOW,
-        "the subscription could read no new epoch for %d s; subscribe again"
-            .formatted(PATIENCE.toSeconds()));
+        "the subscription could read no new epoch for %d s%s; subscribe again"
+            .formatted(PATIENCE.toSeconds(), lastFailure == null ? "" : ": " + lastFailure.getMessage()));
   }
 
   boolean isClosed() {
@@ -215,7 +218,7 @@ final class SubscriptionFeed {
     }
     Rows result = position == null ? rows : position.result();
     advancedNanos = all.nanos();
-    failedLast = false;
+    lastFailure = null;
     Update update = null;
     if (position != null
         && (!rows.isEmpty() || advancedNanos - publishedNanos > HEARTBEAT.toNanos())) {
