@@ -10,7 +10,7 @@ final class FetchSize {
   /** After a recovery all readers fetch at once, and the first epoch needs something from each. */
   private static final int FIRST_BYTES = 512 << 10;
 
-  /** Fetches are sized to take about this long, so that events flow evenly over a slow link. */
+  /** Fetches are sized to take about this long beyond a round trip, so that events flow evenly over a slow link. */
   private static final long FETCH_NANOS = Duration.ofMillis(250).toNanos();
 
   /**
@@ -34,10 +34,10 @@ final class FetchSize {
   }
 
   /** Only a fetch that was half full says anything about the link. */
-  void answered(long fetchedBytes, long sentNanos, long nowNanos) {
+  void answered(long fetchedBytes, long sentNanos, long nowNanos, Duration roundTrip) {
     if (fetchedBytes >= bytes / 2) {
       fit(
-          fetchedBytes * FETCH_NANOS / Math.max(1, nowNanos - sentNanos),
+          fetchedBytes * (FETCH_NANOS + roundTrip.toNanos()) / Math.max(1, nowNanos - sentNanos),
           nowNanos - growsFromNanos >= 0 ? 4L * bytes : bytes);
     }
   }

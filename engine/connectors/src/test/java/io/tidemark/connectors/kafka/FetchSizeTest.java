@@ -20,9 +20,24 @@ class FetchSizeTest {
     assertThat(afterQuickFetchAt(50)).isEqualTo(1 << 20);
   }
 
+  @Test
+  void aLinkThatIsLongButWideGetsLargeFetches() {
+    assertThat(afterFetchesOver(Duration.ofMillis(600), 100 << 20)).isEqualTo(8 << 20);
+    assertThat(afterFetchesOver(Duration.ofMillis(600), 1 << 20)).isBetween(250 << 10, 260 << 10);
+  }
+
+  private int afterFetchesOver(Duration roundTrip, long bytesPerSecond) {
+    for (int fetch = 0; fetch < 30; fetch++) {
+      int bytes = size.within(Long.MAX_VALUE);
+      Duration took = roundTrip.plus(Duration.ofSeconds(bytes).dividedBy(bytesPerSecond));
+      size.answered(bytes, 0, took.toNanos(), roundTrip);
+    }
+    return size.within(Long.MAX_VALUE);
+  }
+
   private int afterQuickFetchAt(int seconds) {
     long nanos = Duration.ofSeconds(seconds).toNanos();
-    size.answered(size.within(Long.MAX_VALUE), nanos, nanos + 1000);
+    size.answered(size.within(Long.MAX_VALUE), nanos, nanos + 1000, Duration.ZERO);
     return size.within(Long.MAX_VALUE);
   }
 }

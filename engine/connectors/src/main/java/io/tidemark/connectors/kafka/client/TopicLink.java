@@ -82,6 +82,7 @@ public final class TopicLink implements AutoCloseable {
   private long nextRefreshNanos;
   private volatile @Nullable Layout layout;
   private @Nullable String problem;
+  private @Nullable Duration roundTrip;
   private boolean topicIsMissing;
   private volatile @Nullable Sighting sighting;
 
@@ -158,6 +159,11 @@ public final class TopicLink implements AutoCloseable {
   /** Returns the latest layout's identity, if there is one. Safe from any thread. */
   public @Nullable Sighting sighting() {
     return sighting;
+  }
+
+  /** Returns the least time that an answer about the layout has taken. */
+  public Duration roundTrip() {
+    return roundTrip == null ? Duration.ZERO : roundTrip;
   }
 
   /** Returns why the latest attempt to refresh failed, or null if it did not. */
@@ -248,6 +254,7 @@ public final class TopicLink implements AutoCloseable {
     if (answer == null) {
       return shared(contact).trouble();
     }
+    roundTrip = roundTrip == null || answer.took().compareTo(roundTrip) < 0 ? answer.took() : roundTrip;
     MetadataResponse.TopicMetadata topic = answer.topic();
     contacts =
         Stream.concat(address.seeds().stream(), answer.cluster().brokers().stream()).toList();

@@ -2,6 +2,7 @@ package io.tidemark.connectors.kafka.client;
 
 import io.tidemark.connectors.SourceMonitor.Cleanup;
 import io.tidemark.connectors.kafka.client.TopicLink.Layout;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,9 +41,9 @@ public final class TopicQuestions {
 
   private TopicQuestions() {}
 
-  /** What a broker has said of a topic, and the wall time before it was asked. */
+  /** What a broker has said of a topic, the wall time before it was asked, and how long it took. */
   public record Description(
-      MetadataResponse cluster, MetadataResponse.TopicMetadata topic, long askedMillis) {}
+      MetadataResponse cluster, MetadataResponse.TopicMetadata topic, long askedMillis, Duration took) {}
 
   private record Metadata() implements SharedQuestions.Kind<String, Description> {
     @Override
@@ -56,7 +57,7 @@ public final class TopicQuestions {
       if (response.responseBody() instanceof MetadataResponse cluster) {
         long askedMillis = response.receivedTimeMs() - response.requestLatencyMs();
         for (var topic : cluster.topicMetadata()) {
-          byTopic.put(topic.topic(), new Description(cluster, topic, askedMillis));
+          byTopic.put(topic.topic(), new Description(cluster, topic, askedMillis, Duration.ofMillis(Math.max(0, response.requestLatencyMs()))));
         }
       }
       return byTopic::get;
