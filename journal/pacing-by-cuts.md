@@ -22,6 +22,7 @@ refused for half of that time.
 - **Where no cut fits,** every partition goes the same share of its way. This stands in for what record times did for the state of windows and interval joins. It assumes that the partitions' rates kept their
   proportions during the outage. If they did not, state grows by the difference, and no answer changes. Backfills were never paced by record time, and are not paced now.
 - **Who goes on alone** is as before (`SourceAlignment`), by cuts instead of times. Holding all tied sources together always would make a light source's own views stale for as long as a hopeless view holds its partner.
+  A light source does wait [in a spike](runs/tested-cuts.md#a-spike-in-one-source) of its partner.
 
 ## Figures
 

@@ -24,7 +24,7 @@ A source S is ahead of L unless one of these is known:
 | What is judged | Ordered pairs of sources | The span from a view's earliest to its latest cut. It refuses a view whose second source is idle, whenever the first is between two cuts. |
 | What a commit stores | The pairs | An error for each view, as in the trial. A dozen rules of the planner take such an error for work that is left, and a view's option, a pause or a new view could not be applied to a stored verdict. |
 | Rule 3 | Neither has moved | Only S has not moved. That is sound, but a light source that took a whole burst within the 2 s would stay ahead for all of the heavy one's backlog. |
-| Slow rounds | Left out after 500 ms | After 200 ms. Brokers that are that far away would never give a cut. A late answer still proves that its source keeps up. |
+| Slow answers | Left out after 1.8 s, in rounds that overlap | After 200 or 500 ms. [Brokers that are far away](runs/tested-cuts.md#far-brokers) then give no cuts. |
 | The record's shape | For each source, stretches of cuts with equal ends | One list of cuts. A source that is paused for a day would thin out the cuts of all others. |
 | Thinning | Keep the numbers that a power of two divides | Drop the closest neighbours. Two sources would then keep different cuts. |
 | The cuts' times | The monotonic clock, for recent cuts only | Wall times in the log. A clock that falls makes an old cut look new. |
