@@ -118,8 +118,9 @@ public record CommittedEpoch(
         .map(source -> new RelationStatus.Uncompared(source.id(), source.name()));
   }
 
+  /** Returns its skews, or those that its sources' freshness shows if they were not looked for. */
   public List<Skew> knownSkews() {
-    return skews == null ? List.of() : skews;
+    return skews == null ? Skew.byFreshnessIn(this) : skews;
   }
 
   private Stream<RelationStatus> viewsAheadOfTime(Catalog catalog) {

@@ -7,9 +7,12 @@ import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -30,6 +33,25 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
     BACKLOG,
     UNREACHABLE,
     STOPPED
+  }
+
+  /** How fresh each source was is all that releases up to 0.5.0 have stored about their skews. */
+  static List<Skew> byFreshnessIn(CommittedEpoch epoch) {
+    List<Skew> skews = new ArrayList<>();
+    epoch.sources().forEach((source, own) -> {
+      SortedMap<RelationId, Long> ahead = new TreeMap<>();
+      epoch.sources().forEach((other, theirs) -> {
+        if (theirs.completeMillis() > own.completeMillis() + Timings.DIRECT.alignedMillis()
+            && !Arrays.equals(theirs.offsets(), theirs.origins())) {
+          ahead.put(other, epoch.timeMicros());
+        }
+      });
+      if (!ahead.isEmpty()) {
+        boolean isStopped = epoch.stoppedSources().containsKey(source);
+        skews.add(new Skew(source, isStopped ? Cause.STOPPED : Cause.BACKLOG, ahead));
+      }
+    });
+    return skews;
   }
 
   /** Returns the gravest error for each view that some skews keep from being read. */

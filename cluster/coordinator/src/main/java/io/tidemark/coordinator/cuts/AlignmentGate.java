@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.cuts;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.CommittedEpoch;
@@ -188,16 +186,7 @@ public final class AlignmentGate {
     private boolean staysInStep(RelationId source, RelationId other) {
       return partners.getOrDefault(source, new TreeSet<>()).contains(other)
           && stands(other)
-          && (stands(source) || isPaused(other))
-          && (previous.skews() != null || wereEquallyFresh(source, other));
-    }
-
-    /** That is all which releases up to 0.5.0 have stored about them. */
-    private boolean wereEquallyFresh(RelationId source, RelationId other) {
-      SourceProgress own = previous.sources().get(source);
-      return own != null
-          && requireNonNull(previous.sources().get(other)).completeMillis()
-              <= own.completeMillis() + toleratedMillis;
+          && (stands(source) || isPaused(other));
     }
 
     private boolean stands(RelationId source) {

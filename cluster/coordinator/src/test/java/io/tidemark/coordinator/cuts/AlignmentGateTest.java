@@ -9,6 +9,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.progress.ConnectorState;
+import io.tidemark.plan.state.RelationStatus.Skewed;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.Skew;
 import io.tidemark.protocol.SourceProgress;
@@ -151,6 +152,11 @@ class AlignmentGateTest {
     assertThat(trailing(9000, 8500)).isEmpty();
     assertThat(trailing(9000, 8500)).isEmpty();
 
+    assertThat(epoch(9000, 8500, true).readErrors(CATALOG)).isEmpty();
+
+    assertThat(epoch(30_000, 8500, true).readErrors(CATALOG))
+        .singleElement()
+        .isInstanceOf(Skewed.Aligning.class);
     gate = gateFrom(epoch(30_000, 8500, true));
     assertThat(trailing(30_000, 8500)).containsExactly(B);
     assertThat(trailing(30_000, 8500)).containsExactly(B);
