@@ -71,7 +71,8 @@ class AlignmentWaitsTest extends GatewayFixture {
 
   @Test
   void noTransactionWaitsForAViewThatIsBeingBuilt() throws IOException {
-    cluster.catalog = new Catalog(2, 1002, List.of(FakeCluster.NUMBERS, FakeCluster.NOTES.hidden(true)));
+    cluster.catalog =
+        new Catalog(2, 1002, List.of(FakeCluster.NUMBERS, FakeCluster.NOTES.hidden(true)));
     skew(Skewed.Aligning::new);
     client.query("BEGIN");
     assertThat(client.value("SELECT count(*) FROM numbers")).isEqualTo("5");

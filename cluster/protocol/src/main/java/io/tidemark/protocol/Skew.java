@@ -38,19 +38,23 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
   /** How fresh each source was is all that releases up to 0.5.0 have stored about their skews. */
   static List<Skew> byFreshnessIn(CommittedEpoch epoch) {
     List<Skew> skews = new ArrayList<>();
-    epoch.sources().forEach((source, own) -> {
-      SortedMap<RelationId, Long> ahead = new TreeMap<>();
-      epoch.sources().forEach((other, theirs) -> {
-        if (theirs.completeMillis() > own.completeMillis() + Timings.DIRECT.alignedMillis()
-            && !Arrays.equals(theirs.offsets(), theirs.origins())) {
-          ahead.put(other, epoch.timeMicros());
-        }
-      });
-      if (!ahead.isEmpty()) {
-        boolean isStopped = epoch.stoppedSources().containsKey(source);
-        skews.add(new Skew(source, isStopped ? Cause.STOPPED : Cause.BACKLOG, ahead));
-      }
-    });
+    epoch
+        .sources()
+        .forEach((source, own) -> {
+          SortedMap<RelationId, Long> ahead = new TreeMap<>();
+          epoch
+              .sources()
+              .forEach((other, theirs) -> {
+                if (theirs.completeMillis() > own.completeMillis() + Timings.DIRECT.alignedMillis()
+                    && !Arrays.equals(theirs.offsets(), theirs.origins())) {
+                  ahead.put(other, epoch.timeMicros());
+                }
+              });
+          if (!ahead.isEmpty()) {
+            boolean isStopped = epoch.stoppedSources().containsKey(source);
+            skews.add(new Skew(source, isStopped ? Cause.STOPPED : Cause.BACKLOG, ahead));
+          }
+        });
     return skews;
   }
 

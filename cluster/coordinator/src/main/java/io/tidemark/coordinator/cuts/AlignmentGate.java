@@ -126,7 +126,9 @@ public final class AlignmentGate {
 
     @Nullable Skew skewOf(RelationId source, Set<RelationId> others) {
       SourceProgress progress = epoch.sources().get(source);
-      if (progress != null && progress.completeMillis() > doubtedMillis && progress.completeMillis() >= epoch.wallMillis() - toleratedMillis) {
+      if (progress != null
+          && progress.completeMillis() > doubtedMillis
+          && progress.completeMillis() >= epoch.wallMillis() - toleratedMillis) {
         return null;
       }
       boolean isStopped = epoch.stoppedSources().containsKey(source);

@@ -138,7 +138,8 @@ public final class CutTaker {
     }
     Map<RelationId, SourceMonitor.Found> answers = new TreeMap<>();
     for (RelationId source : sources) {
-      if (!open.getLast().ends.containsKey(source) && findings.apply(source) instanceof SourceMonitor.Found found) {
+      if (!open.getLast().ends.containsKey(source)
+          && findings.apply(source) instanceof SourceMonitor.Found found) {
         answers.put(source, found);
       }
     }

@@ -100,7 +100,8 @@ final class SourceAlignment {
       sharing.removeIf(id -> !id.equals(last) && hasNoPartIn(id, last));
       // One that would keep up with its few events waits only so that some view can be read.
       Set<RelationId> kept = new HashSet<>(sharing);
-      kept.removeIf(id -> !id.equals(last) && backlogs.lasts(last) && backlogs.isBystander(id, last));
+      kept.removeIf(
+          id -> !id.equals(last) && backlogs.lasts(last) && backlogs.isBystander(id, last));
       SortedSet<RelationId> views = readersOf(group);
       addTied(kept, views, view -> isCritical(view) || sharing.containsAll(rootsOf(view)));
       SortedSet<RelationId> free = new TreeSet<>();
@@ -156,11 +157,13 @@ final class SourceAlignment {
     }
 
     /** Adds the sources that the views which count tie to some others. */
-    private void addTied(Set<RelationId> sources, Set<RelationId> views, Predicate<RelationId> counts) {
+    private void addTied(
+        Set<RelationId> sources, Set<RelationId> views, Predicate<RelationId> counts) {
       for (boolean grew = true; grew; ) {
         grew = false;
         for (RelationId view : views) {
-          if (counts.test(view) && needsInStep(view)
+          if (counts.test(view)
+              && needsInStep(view)
               && !Collections.disjoint(rootsOf(view), sources)) {
             grew |= sources.addAll(rootsOf(view));
           }
@@ -176,7 +179,10 @@ final class SourceAlignment {
     private boolean needsInStep(RelationId id) {
       return !allowsSkew(id)
           && catalog.get(id) instanceof Relation.View view
-          && view.reads().stream().filter(input -> standings.containsKey(input) || !rootsOf(input).isEmpty()).count() > 1;
+          && view.reads().stream()
+                  .filter(input -> standings.containsKey(input) || !rootsOf(input).isEmpty())
+                  .count()
+              > 1;
     }
 
     private boolean allowsSkew(RelationId id) {

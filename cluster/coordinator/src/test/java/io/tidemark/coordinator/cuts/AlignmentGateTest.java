@@ -188,10 +188,7 @@ class AlignmentGateTest {
   }
 
   private List<RelationId> trailing(CommittedEpoch epoch) {
-    return gate
-        .addTo(epoch, CATALOG, clock.nanos(), Timings.DIRECT)
-        .knownSkews()
-        .stream()
+    return gate.addTo(epoch, CATALOG, clock.nanos(), Timings.DIRECT).knownSkews().stream()
         .map(Skew::source)
         .toList();
   }

@@ -104,7 +104,8 @@ final class SubscriptionFeed {
           Followed query = plannedFor(epoch, from);
           return (from == null
                   ? all.differences.start(query, epoch, this::progress)
-                  : all.differences.between(from, query, epoch, lastFailure != null, this::progress))
+                  : all.differences.between(
+                      from, query, epoch, lastFailure != null, this::progress))
               .thenAccept(rows -> arrive(query, epoch, rows, next));
         })
         .exceptionally(failure -> {
@@ -155,7 +156,8 @@ final class SubscriptionFeed {
     return new SqlException(
         SqlState.CANNOT_CONNECT_NOW,
         "the subscription could read no new epoch for %d s%s; subscribe again"
-            .formatted(PATIENCE.toSeconds(), lastFailure == null ? "" : ": " + lastFailure.getMessage()));
+            .formatted(
+                PATIENCE.toSeconds(), lastFailure == null ? "" : ": " + lastFailure.getMessage()));
   }
 
   boolean isClosed() {

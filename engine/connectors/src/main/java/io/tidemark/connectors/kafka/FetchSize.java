@@ -10,7 +10,10 @@ final class FetchSize {
   /** After a recovery all readers fetch at once, and the first epoch needs something from each. */
   private static final int FIRST_BYTES = 512 << 10;
 
-  /** Fetches are sized to take about this long beyond a round trip, so that events flow evenly over a slow link. */
+  /**
+   * Fetches are sized to take about this long beyond a round trip, so that events flow evenly over
+   * a slow link.
+   */
   private static final long FETCH_NANOS = Duration.ofMillis(250).toNanos();
 
   /**

@@ -291,7 +291,8 @@ public final class Connections implements AutoCloseable {
     }
 
     /**
-     * Sends a request once it is {@link #ready} or {@link #takesMore}. A later poll always calls the handler.
+     * Sends a request once it is {@link #ready} or {@link #takesMore}. A later poll always calls
+     * the handler.
      *
      * @param waitMillis for how long the broker may hold the request
      */
@@ -389,7 +390,8 @@ public final class Connections implements AutoCloseable {
           && client().hasInFlightRequests(node.idString())) {
         hangUp();
       }
-      boolean isOver = failed() || (!isInFlight() && client().isReady(node, Time.SYSTEM.milliseconds()));
+      boolean isOver =
+          failed() || (!isInFlight() && client().isReady(node, Time.SYSTEM.milliseconds()));
       if (isOver) {
         onNews.run();
       }

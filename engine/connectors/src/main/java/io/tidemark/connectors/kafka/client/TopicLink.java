@@ -254,7 +254,8 @@ public final class TopicLink implements AutoCloseable {
     if (answer == null) {
       return shared(contact).trouble();
     }
-    roundTrip = roundTrip == null || answer.took().compareTo(roundTrip) < 0 ? answer.took() : roundTrip;
+    roundTrip =
+        roundTrip == null || answer.took().compareTo(roundTrip) < 0 ? answer.took() : roundTrip;
     MetadataResponse.TopicMetadata topic = answer.topic();
     contacts =
         Stream.concat(address.seeds().stream(), answer.cluster().brokers().stream()).toList();

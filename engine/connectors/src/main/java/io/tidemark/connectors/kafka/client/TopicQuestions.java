@@ -43,7 +43,10 @@ public final class TopicQuestions {
 
   /** What a broker has said of a topic, the wall time before it was asked, and how long it took. */
   public record Description(
-      MetadataResponse cluster, MetadataResponse.TopicMetadata topic, long askedMillis, Duration took) {}
+      MetadataResponse cluster,
+      MetadataResponse.TopicMetadata topic,
+      long askedMillis,
+      Duration took) {}
 
   private record Metadata() implements SharedQuestions.Kind<String, Description> {
     @Override
@@ -57,7 +60,13 @@ public final class TopicQuestions {
       if (response.responseBody() instanceof MetadataResponse cluster) {
         long askedMillis = response.receivedTimeMs() - response.requestLatencyMs();
         for (var topic : cluster.topicMetadata()) {
-          byTopic.put(topic.topic(), new Description(cluster, topic, askedMillis, Duration.ofMillis(Math.max(0, response.requestLatencyMs()))));
+          byTopic.put(
+              topic.topic(),
+              new Description(
+                  cluster,
+                  topic,
+                  askedMillis,
+                  Duration.ofMillis(Math.max(0, response.requestLatencyMs()))));
         }
       }
       return byTopic::get;
