@@ -102,7 +102,7 @@ class AlignmentGateTest {
   void aLeaderThatStandsStillLeavesOutTheAnswersOfThatTime() {
     answerMillisOfB = 100;
     watch(1000);
-    clock.advance(Duration.ofMillis(1000));
+    clock.advance(Duration.ofSeconds(1));
     watch(1000);
     assertThat(taker.cuts().endsAt(A, 6)).containsExactly(1000);
     assertThat(taker.cuts().endsAt(B, 6)).isNull();
