@@ -10,6 +10,7 @@ import static io.tidemark.types.SqlState.STATEMENT_COMPLETION_UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fakes.Simulation;
+import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -106,6 +107,12 @@ final class Clients {
           assertThat(snapshot.epoch()).isEqualTo(epoch);
           return readAll(session, snapshot, Referee.Floor.NONE);
         });
+  }
+
+  /** Reads all at an epoch where no view may be refused because its sources are apart. */
+  CompletableFuture<Void> readServed(Session session, Snapshot snapshot, Referee.Floor floor) {
+    assertThat(snapshot.errors()).noneMatch(RelationStatus.Skewed.class::isInstance);
+    return readAll(session, snapshot, floor);
   }
 
   CompletableFuture<Void> readAll(Session session, Snapshot snapshot, Referee.Floor floor) {

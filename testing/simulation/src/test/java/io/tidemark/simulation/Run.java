@@ -192,7 +192,7 @@ final class Run {
       Referee.Floor floor = referee.floor();
       await(
           "a read on " + node.id(),
-          session.latest().thenCompose(snapshot -> clients.readAll(session, snapshot, floor)));
+          session.latest().thenCompose(snapshot -> clients.readServed(session, snapshot, floor)));
     }
     List.copyOf(clients.pins())
         .forEach(epoch -> await("pinned epoch " + epoch, clients.readPin(session(), epoch)));

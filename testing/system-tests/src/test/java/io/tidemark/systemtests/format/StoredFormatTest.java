@@ -125,13 +125,18 @@ class StoredFormatTest {
     }
   }
 
-  /** Leaves out new fields, and values with a new shape, which {@code StoredCatalogTest} checks. */
+  /** Leaves out new fields, and gives the three kinds of value with a new shape their old one. */
   private static JsonNode asBefore(JsonNode now, JsonNode old) {
     if (now instanceof ObjectNode object) {
-      if (!old.isNull()
-          && !old.isMissingNode()
-          && (!old.isObject() || (now.has("@type") && !old.has("@type")))) {
-        return old;
+      if (old.isString() && now.has("owner")) {
+        return now.path("name");
+      }
+      if (old.isArray() && now.has("@type")) {
+        return now.has("key") ? now.get("key") : object.arrayNode();
+      }
+      if (old instanceof ObjectNode error && old.has("example") && now.has("@type")) {
+        // A status has only the fields of its kind, which StoredCatalogTest checks.
+        error.retain(Stream.concat(Stream.of("view"), now.propertyNames().stream()).toList());
       }
       object
           .retain(old.propertyNames())

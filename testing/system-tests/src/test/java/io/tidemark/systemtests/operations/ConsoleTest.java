@@ -32,7 +32,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
 /** The HTTP port of a cluster with credentials, as a browser and as monitoring see it. */
-@Timeout(300)
+@Timeout(90)
 class ConsoleTest {
   private static final String MARKUP = "<img src=x onerror=f()>";
 

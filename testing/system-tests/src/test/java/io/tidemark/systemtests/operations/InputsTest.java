@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Avro, brokers with TLS and SASL, and columns for a record's key and place. */
-@Timeout(300)
+@Timeout(90)
 class InputsTest {
   private static final String SALE =
       """

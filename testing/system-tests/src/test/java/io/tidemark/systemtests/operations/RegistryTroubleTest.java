@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A schema registry that resolves no references, and has troubles that pass. */
-@Timeout(300)
+@Timeout(90)
 class RegistryTroubleTest {
   private static final String NUMBERED =
       "{\"type\": \"record\", \"name\": \"r\", \"fields\": [{\"name\": \"n\", \"type\": \"int\"}]}";

@@ -9,10 +9,10 @@ import static org.hamcrest.Matchers.equalTo;
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
-import io.tidemark.testkit.Waiting;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -96,8 +96,11 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
   /** Repeats a query until it gives the rows. Its relations may be behind, or not yet published. */
   static void await(Connection sql, String query, List<String> rows) throws SQLException {
     eventually()
-        .until(
-            () -> Waiting.firstAnswer(() -> Rows.of(sql, query), "57P03", "42P01"), equalTo(rows));
+        .atMost(Duration.ofSeconds(120))
+        .ignoreExceptionsMatching(e ->
+            e instanceof SQLException error
+                && List.of("57P03", "42P01").contains(error.getSQLState()))
+        .until(() -> Rows.of(sql, query), equalTo(rows));
   }
 
   private void runUntilKilled(String statement) {

@@ -150,7 +150,9 @@ class StoredStateTest {
   private void checkPin(Connection sql, Path archive) throws Exception {
     List<String> pinned = Files.readAllLines(dir.resolve("pinned.txt"));
     run(sql, "SET read_epoch = " + pinned.getFirst());
-    assertThat(StoredScript.marked(sql)).containsAll(marked(archive, "folder"));
+    assertThat(StoredScript.marked(sql))
+        .containsAll(marked(archive, "folder"))
+        .isSubsetOf(marked(archive, "backup"));
     List<String> refused =
         Rows.of(
             sql,

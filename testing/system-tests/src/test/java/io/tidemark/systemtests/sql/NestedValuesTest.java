@@ -8,6 +8,7 @@ import io.tidemark.testkit.LocalCluster;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -110,7 +111,7 @@ class NestedValuesTest {
               .map(id -> row.formatted(id, 4999))
               .collect(Collectors.joining(", ", "insert into wide values ", "")));
       Answer answer =
-          eventually().until(() -> Answer.of(gateway, "select * from lengths"), Answer::isFinal);
+          eventually().atMost(Duration.ofSeconds(90)).until(() -> Answer.of(gateway, "select * from lengths"), Answer::isFinal);
       assertThat(answer).isEqualTo(succeed(gateway, "select 40 * 5000 * 1000::bigint"));
       assertThat(
               Answer.of(
