@@ -111,7 +111,9 @@ class NestedValuesTest {
               .map(id -> row.formatted(id, 4999))
               .collect(Collectors.joining(", ", "insert into wide values ", "")));
       Answer answer =
-          eventually().atMost(Duration.ofSeconds(90)).until(() -> Answer.of(gateway, "select * from lengths"), Answer::isFinal);
+          eventually()
+              .atMost(Duration.ofSeconds(90))
+              .until(() -> Answer.of(gateway, "select * from lengths"), Answer::isFinal);
       assertThat(answer).isEqualTo(succeed(gateway, "select 40 * 5000 * 1000::bigint"));
       assertThat(
               Answer.of(
