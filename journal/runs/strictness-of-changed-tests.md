@@ -42,3 +42,14 @@ Equal shares bound the state of windows only if the partitions' rates kept their
 
 One condition did change: unless a class is tagged `timed` or `full-compiler`, its nodes and brokers have only the quick compiler. That includes classes that kill one in passing, such as `LostMarkersTest` and `KafkaSinksTest`.
 Their steps and limits are the same, and their processes slower. A race that needs optimised code is left to the tagged classes and the checker.
+
+## The manual
+
+The same model compared the pages for users before and after they were halved, and put about 2,400 words back, mostly from the old text and without running them. The pages on architecture, testing, contributing and performance, and the glossary, were not compared.
+Twelve promises and covered failures had lost a clause, such as that a pin gives the same results, or that sources wait at the quota of stored input. These sentences had become untrue:
+
+- A JSON `null` seemed to take its column's default, and an empty event to be rejected.
+- `current_epoch()` was said to need a `SELECT` without `FROM`.
+- Every restore was said to lose the secrets, but a single copy keeps them. A session token was called required.
+- One node in 50 was said to serve SQL, but at least three do. A small worker needs no limit on its processors.
+- Sources of earlier releases were said to accept ambiguous values and a forbidden subject, at which they now stop or wait.

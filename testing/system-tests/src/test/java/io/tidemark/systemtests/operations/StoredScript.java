@@ -96,7 +96,7 @@ record StoredScript(LocalCluster cluster, @Nullable KafkaBroker kafka, Path dir)
   /** Repeats a query until it gives the rows. Its relations may be behind, or not yet published. */
   static void await(Connection sql, String query, List<String> rows) throws SQLException {
     eventually()
-        .atMost(Duration.ofSeconds(120))
+        .atMost(Duration.ofMinutes(2))
         .ignoreExceptionsMatching(e ->
             e instanceof SQLException error
                 && List.of("57P03", "42P01").contains(error.getSQLState()))
