@@ -22,11 +22,20 @@ A model that had not written the two rules read their code, and then tried about
 - A key in a second partition stopped the source: in the first view, after a delete, for a rejected record, and for a key that 0.5.0 had stored. No `RESUME` passed it without `key_order`.
 - Under `key_order`, ties and records without times left the row unknown, an earlier record did not end that, and a later one did.
 
-## What is left
+## What was left, and what became of it
 
-- Under `json_strings = 'parse'`, a string that is no JSON rejects its event. The option is for the whole source, so one with a column of each kind must declare the other as `text`.
-- An Avro sink's array of integers, dates or UUIDs that equals Debezium's placeholder gets no header, and is taken for the placeholder.
-- Records that a sink of 0.5.0 wrote have no header, so their string documents need `json_strings = 'keep'`.
+Another model followed up three points. None stays a bug.
+
+| Input | Result | Test |
+| --- | --- | --- |
+| An Avro sink's value that equals Debezium's placeholder | **A wrong answer, now fixed.** The sink looked only for `__` in a record's bytes. It missed arrays of numbers, dates and UUIDs, and also the hexadecimal and base64 texts and a document of those numbers. It now asks `PlaceholderTexts` about each value. | `KafkaSinksTest` |
+| The same from any other producer of upserts, or from a sink of 0.5.0 | It is taken for the placeholder. Debezium's flattened row can be the very same record, so the guarantees name it under "What is not covered". | `same-input-flattened.case` |
+| A string that is no JSON, under `json_strings = 'parse'` | Its event is listed as rejected, with its column and text. An upsert's row gives `55000`, and `on_error = 'stop'` stops. The manual did not say so, and now does. | `two-readings-strings-that-are-no-json.case` |
+| A string document that a sink of 0.5.0 wrote | It is read as that string, or stops the source until it has `json_strings = 'keep'`. The error names `'keep'`, but its statement has `'parse'`, so the changelog says which. The case sends such records by hand. | `two-readings-sink-without-header.case` |
+
+A header on every Avro record would have been simpler, but costs 27 bytes and a checksum at each end. Any array of 28 elements gets it, which spares a rule for each type of number and does no harm.
+
+A stop at a placeholder with no other sign of Debezium was not built. The placeholder is itself such a sign, and an option would be needed for a value that hardly anyone else sends.
 
 **Not tried:** kills and failovers at a stop, restores, Protobuf beyond the existing cases, a real Debezium, and the main job at its full load.
 

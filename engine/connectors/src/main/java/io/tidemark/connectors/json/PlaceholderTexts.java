@@ -3,6 +3,12 @@ package io.tidemark.connectors.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.connectors.decoding.BinaryText;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.Json;
+import io.tidemark.types.ObjectVector;
+import io.tidemark.types.SqlType;
+import io.tidemark.types.Vector;
+import io.tidemark.types.text.TextFormat;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Base64;
@@ -69,6 +75,28 @@ public final class PlaceholderTexts {
     }
     return value.size() == BYTES.length
         && IntStream.range(0, BYTES.length).allMatch(i -> isByte(value.get(i), BYTES[i]));
+  }
+
+  /**
+   * Returns whether a value could be read as a placeholder, in a format that does not spell it as
+   * JSON. Any array of a placeholder's length counts, since numbers have many spellings.
+   */
+  public static boolean mayMatch(SqlType type, Vector values, int row) {
+    SqlType element = type.element();
+    if (values.isNull(row)) {
+      return false;
+    } else if (element != null) {
+      Vector items = (Vector) ((ObjectVector) values).values[row];
+      if (items.size != 1) {
+        return items.size == BYTES.length;
+      }
+      String only = TextFormat.format(element, items, 0);
+      return only != null && (only.contains(AS_UUID) || mayMatch(element, items, 0));
+    } else if (values instanceof ObjectVector objects && objects.values[row] instanceof Json json) {
+      return matches(json.bytes, json.from, json.to);
+    }
+    return values instanceof BytesVector texts
+        && matches(texts.data, texts.starts[row], texts.starts[row] + texts.lengths[row]);
   }
 
   /** An array of dates has the numbers of an array of integers, which were spelled as days. */

@@ -3,8 +3,10 @@ package io.tidemark.connectors.sink;
 import io.tidemark.connectors.SinkTarget.Changes;
 import io.tidemark.connectors.avro.AvroRows;
 import io.tidemark.connectors.decoding.BytePairs;
+import io.tidemark.connectors.json.PlaceholderTexts;
 import io.tidemark.connectors.registry.SchemaRegistry;
 import io.tidemark.plan.catalog.Sink;
+import io.tidemark.types.Column;
 import io.tidemark.types.Vector;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes Avro in Confluent's framing, with schemas under the subjects of the topic's name. */
 final class AvroEncoder extends RecordEncoder {
+  private final List<Column> columns;
   private final AvroRows keyFormat;
   private final AvroRows rowFormat;
   private final @Nullable Integer keySchemaId;
@@ -26,6 +29,7 @@ final class AvroEncoder extends RecordEncoder {
   private final byte[] valueHeader;
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final BinaryEncoder out = EncoderFactory.get().binaryEncoder(bytes, null);
+  private boolean wrotePlaceholder;
 
   private interface Body {
     void write() throws IOException;
@@ -33,6 +37,7 @@ final class AvroEncoder extends RecordEncoder {
 
   private AvroEncoder(Sink sink, AvroRows keyFormat, AvroRows rowFormat, int keyId, int valueId) {
     super(sink);
+    columns = sink.columns();
     this.keyFormat = keyFormat;
     this.rowFormat = rowFormat;
     keySchemaId = sink.envelope() == Sink.Envelope.APPEND ? null : keyId;
@@ -78,7 +83,7 @@ final class AvroEncoder extends RecordEncoder {
 
   @Override
   byte[] row(Vector[] rows, int row) {
-    return framed(valueHeader, () -> rowFormat.write(rows, row, out));
+    return framed(valueHeader, () -> write(rows, row));
   }
 
   @Override
@@ -94,13 +99,22 @@ final class AvroEncoder extends RecordEncoder {
 
   @Override
   boolean hasMisleadingValue(byte @Nullable [] value) {
-    return value != null && BytePairs.occurs(value, 0, value.length, '_', '_');
+    boolean found = wrotePlaceholder;
+    wrotePlaceholder = false;
+    return found || (value != null && BytePairs.occurs(value, 0, value.length, '_', '_'));
   }
 
   private void writeOptional(Vector[] rows, int row) throws IOException {
     out.writeIndex(row == Changes.NONE ? 0 : 1);
     if (row != Changes.NONE) {
-      rowFormat.write(rows, row, out);
+      write(rows, row);
+    }
+  }
+
+  private void write(Vector[] rows, int row) throws IOException {
+    rowFormat.write(rows, row, out);
+    for (int i = 0; i < rows.length; i++) {
+      wrotePlaceholder |= PlaceholderTexts.mayMatch(columns.get(i).type(), rows[i], row);
     }
   }
 

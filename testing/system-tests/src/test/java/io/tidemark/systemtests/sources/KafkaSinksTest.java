@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.sources;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
@@ -13,10 +14,13 @@ import io.tidemark.testkit.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -129,6 +133,40 @@ class KafkaSinksTest {
         "INSERT INTO %s VALUES ('a', 1, 'u', 7, 1000), ('b', 1, 'u', NULL, NULL)",
         "UPDATE %s SET n = 2, __lsn = 8, __source_ts_ms = 2000",
         "UPDATE %s SET n = 1, __lsn = 7, __source_ts_ms = 1000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, upsert", "json, debezium", "avro, upsert", "avro, debezium"})
+  void aSourceReadsBackEveryFormOfThePlaceholder(String format, String envelope) throws Exception {
+    String name = "forms_" + format + "_" + envelope;
+    String text = "__debezium_unavailable_value";
+    String numbers = text.chars().boxed().toList().toString();
+    String days = text.chars().mapToObj(day -> "DATE '1970-01-01' + " + day).toList().toString();
+    byte[] bytes = text.getBytes(UTF_8);
+    UUID uuid = UUID.nameUUIDFromBytes(bytes);
+    // A row holds one form, since the header is for the whole record.
+    readsBack(
+        name,
+        "id TEXT PRIMARY KEY, ints INT[], floats REAL[], prices NUMERIC(5, 1)[], days DATE[], ids UUID[], words TEXT[], note TEXT, doc JSONB",
+        newTopic(name, format) + ", envelope = '" + envelope + "'",
+        "INSERT INTO %s (id) SELECT n::text FROM generate_series(1, 9) AS n",
+        """
+        UPDATE %%1$s SET ints = ARRAY%1$s WHERE id = '1';
+        UPDATE %%1$s SET floats = ARRAY%1$s WHERE id = '2';
+        UPDATE %%1$s SET prices = ARRAY%1$s WHERE id = '3';
+        UPDATE %%1$s SET days = ARRAY%2$s WHERE id = '4';
+        UPDATE %%1$s SET ids = '{%3$s}' WHERE id = '5';
+        UPDATE %%1$s SET words = '{%3$s}' WHERE id = '6';
+        UPDATE %%1$s SET words = '{%4$s}' WHERE id = '7';
+        UPDATE %%1$s SET note = '%5$s' WHERE id = '8';
+        UPDATE %%1$s SET doc = '%1$s' WHERE id = '9'\
+        """
+            .formatted(
+                numbers,
+                days,
+                uuid,
+                HexFormat.of().formatHex(bytes),
+                Base64.getEncoder().encodeToString(bytes)));
   }
 
   /** Changes a new table, and waits after each change until its sink's topic gives its rows. */
