@@ -1,0 +1,28 @@
+# The main job after 0.5.0
+
+Have the foundations and [the cuts](../pacing-by-cuts.md) added CPU time to the main job? None that three runs of each can show. The medians are 2.32 CPU seconds per million events against 2.22, a ratio of 1.05, and the means 2.28 against 2.27. Equal runs differ by up to 15%, so a cost of a few percent would go unseen.
+
+    bin/tidemark bench marrowgate --rate 2500000 --engine-cores 8 --connections 8000 \
+      --warmup 40 --seconds 20 --samples 0 --kafka-dir /dev/shm
+
+Release 0.5.0 (cb1196576) and 2d088a81f ran in turn, each under its own benchmark and with a new seed, on a virtual machine with 32 AMD EPYC CPUs (family 25) that ran nothing else. Three nodes had the default of three copies, and no fault was injected. No run polled the number of copies, but all wrote as much to disk. These are all the runs, in their order.
+
+| | 0.5.0 | New | 0.5.0 | New | 0.5.0 | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU seconds per million events | 2.41 | 2.10 | 2.22 | 2.42 | 2.18 | 2.32 |
+| Cores busy | 6.0 | 5.2 | 5.5 | 6.1 | 5.5 | 5.8 |
+| Freshness p50, ms | 142 | 131 | 133 | 144 | 135 | 141 |
+| Freshness p99, ms | 346 | 270 | 244 | 269 | 279 | 377 |
+| Queries' p50, ms | 2.77 | 2.61 | 2.68 | 2.83 | 2.60 | 2.77 |
+| Queries' p99, ms | **10.49** | 5.92 | 6.45 | 7.77 | 6.04 | 8.68 |
+| Queries' p99.9, ms | 18.3 | 10.5 | 11.2 | 14.9 | 10.8 | 16.1 |
+| Most memory, GiB | 14.5 | 14.5 | 14.3 | 14.4 | 14.3 | 14.4 |
+| Written, MB/s | 256 | 250 | 250 | 250 | 250 | 250 |
+| Fresh after the load began, s | 28 | 10 | 8 | 8 | 8 | 5 |
+| The machine's CPUs waited for the host's, s in all | 4.8 | 1.2 | 1.0 | 13.3 | 1.0 | 0.7 |
+
+Each run checked 29.5 million rows, six audits and about 6,000 of the load's answers, and all were right. No query was refused or missed. Only the first run of 0.5.0 missed a limit, that of 10 ms.
+
+The costliest run of each build is the one that waited longest for its host. The last new run has no such excuse for its 377 ms and 8.7 ms. The median p99 of queries is 7.8 ms against 6.5, inside the range of 0.5.0 but worth another look with more runs.
+
+No run of 15 minutes with a pin was made, so these figures are for comparing, and are no headline.
