@@ -41,6 +41,8 @@ With one source cut off for 26 s, and with the node paused for 12 s, no answer h
 a join of two views, a join of two upsert sources and a scalar subquery. Each refusal of a read named the source, and no granted pin failed. After a pause of all sources, 13 s of catching up refused nothing.
 A new view over a source that had never been read was in step from its first read.
 
+The three former reproductions of R94 and R111 hold, in one run each. After the fix, the upgrade from 0.5.0 refused the skewed view from its first read, and served one over two reachable sources in step.
+
 ## What is left
 
 - Events that arrive within one cut, and take over 10 s to read, get refusals while another source has any in that cut. That follows from the exact rule for backlogs.
@@ -49,4 +51,5 @@ A new view over a source that had never been read was in step from its first rea
 
 ## Not tried
 
-Closed windows, long Kafka transactions, added partitions, replacements and restores were only read, and their existing tests run. No node ran with a wrong clock. Neither were several brokers, groups, writes that read such a view, or the full load tried.
+Closed windows, long Kafka transactions, added partitions, replacements and restores were only read, and their existing tests run. No node ran with a wrong clock. No real cluster had more than one node, so a change of leader ran only in the simulation, and no serving node was tried.
+Neither were the shared scripts on clocks, several brokers, groups, writes that read such a view, or the full load tried.
