@@ -35,7 +35,7 @@ A source S is ahead of L unless one of these is known:
 Every fourth cut is logged if it has news, so a new leader lacks at most 0.8 s more than the time without a leader. The record holds about 4 MB of offsets.
 A source whose registry is down still gives cuts, since its readers may well go on.
 
-An epoch of 0.5.0 or earlier has no verdict. Its sources count as in step if their proofs of freshness lie within 2 s, for its own reads too. That misses a skew inside a backlog that nobody watched, until either source moves.
+An epoch of 0.5.0 or earlier has no verdict. Its sources count as in step only if each was fresh within 2 s at its commit, for its own reads too. At first it was enough that they were equally fresh, which missed a skew inside a backlog that nobody had watched.
 
 ## What it costs in availability
 

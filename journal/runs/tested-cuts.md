@@ -46,7 +46,7 @@ The three former reproductions of R94 and R111 hold, in one run each. After the 
 ## What is left
 
 - Events that arrive within one cut, and take over 10 s to read, get refusals while another source has any in that cut. That follows from the exact rule for backlogs.
-- An epoch of 0.5.0 inside a backlog that nobody watched has equal proofs, so it counts as in step until a source moves.
+- An epoch of 0.5.0 inside a backlog that nobody watched has equal proofs, so it counted as in step until a source moved. That was fixed afterwards, with `AlignmentGateTest.butNotIfTheyWereEquallyFarBehind`.
 - If a machine's clocks both stand still, as in a suspend, the events of that time seem to arrive at once.
 
 ## Not tried

@@ -35,7 +35,10 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
     STOPPED
   }
 
-  /** How fresh each source was is all that releases up to 0.5.0 have stored about their skews. */
+  /**
+   * How fresh each source was is all that releases up to 0.5.0 have stored about their skews. One
+   * that did not keep up may trail any other, since those releases read backlogs by record time.
+   */
   static List<Skew> byFreshnessIn(CommittedEpoch epoch) {
     List<Skew> skews = new ArrayList<>();
     epoch
@@ -45,7 +48,9 @@ public record Skew(RelationId source, Cause cause, SortedMap<RelationId, Long> a
           epoch
               .sources()
               .forEach((other, theirs) -> {
-                if (theirs.completeMillis() > own.completeMillis() + Timings.DIRECT.alignedMillis()
+                long newestMillis = Math.max(theirs.completeMillis(), epoch.wallMillis());
+                if (!other.equals(source)
+                    && newestMillis > own.completeMillis() + Timings.DIRECT.alignedMillis()
                     && !Arrays.equals(theirs.offsets(), theirs.origins())) {
                   ahead.put(other, epoch.timeMicros());
                 }

@@ -146,20 +146,32 @@ class AlignmentGateTest {
   }
 
   @Test
-  void anEpochOfAnEarlierReleaseIsInStepIfItsSourcesWereEquallyFresh() {
+  void anEpochOfAnEarlierReleaseIsInStepIfItsSourcesKeptUp() {
+    CommittedEpoch healthy = epoch(9000, 8500, true).withWallMillis(9100);
+    CommittedEpoch apart = epoch(30_000, 8500, true).withWallMillis(30_100);
     clock.advance(Duration.ofHours(1));
-    gate = gateFrom(epoch(9000, 8500, true));
+    gate = gateFrom(healthy);
     assertThat(trailing(9000, 8500)).isEmpty();
     assertThat(trailing(9000, 8500)).isEmpty();
 
-    assertThat(epoch(9000, 8500, true).readErrors(CATALOG)).isEmpty();
+    assertThat(healthy.readErrors(CATALOG)).isEmpty();
 
-    assertThat(epoch(30_000, 8500, true).readErrors(CATALOG))
+    assertThat(apart.readErrors(CATALOG))
         .singleElement()
         .isInstanceOf(Skewed.Aligning.class);
-    gate = gateFrom(epoch(30_000, 8500, true));
+    gate = gateFrom(apart);
     assertThat(trailing(30_000, 8500)).containsExactly(B);
     assertThat(trailing(30_000, 8500)).containsExactly(B);
+  }
+
+  @Test
+  void butNotIfTheyWereEquallyFarBehind() {
+    clock.advance(Duration.ofHours(1));
+    CommittedEpoch inBacklog = epoch(9000, 8500, true);
+
+    assertThat(inBacklog.readErrors(CATALOG)).singleElement().isInstanceOf(Skewed.Aligning.class);
+    gate = gateFrom(inBacklog);
+    assertThat(trailing(9000, 8500)).containsExactly(A, B);
   }
 
   private void watch(int millis) {
