@@ -232,6 +232,8 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 
 | Page | What was decided |
 | --- | --- |
+| Testers' reports on [cuts](runs/tested-cuts.md), [values](runs/tested-values.md), [stops](runs/tested-stops.md), [upgrades](runs/tested-upgrade.md) and [the typed catalog](runs/tested-typed-catalog.md) | What was tried after release 0.5.0, what broke, and what was not tried. |
+| [The strictness of changed tests](runs/strictness-of-changed-tests.md) | Which tests and sentences of the manual had become weaker, and were restored. |
 | [The fault checker](fault-checker.md) | A black-box checker records what clients see under faults, and holds that against each promise. |
 | [Model checking](model-checking.md) | Spin searches several small models, each also with its guards turned off. |
 | [SQL oracles](sql-oracles.md) | Random views and sqllogictest run on real nodes beside PostgreSQL. |
@@ -252,6 +254,9 @@ The [bugs](bugs/README.md) have a short page each, and reports of runs are in [r
 
 | Page | What was decided or shown |
 | --- | --- |
+| [Where the time goes](runs/where-the-time-goes.md) | The main job takes 2.5 times the least CPU time, and its slowest epochs coincide with scans. |
+| [The main job after 0.5.0](runs/main-job-after-0.5.0.md) | The cuts and the new types add no CPU time that stands out. |
+| [Performance up to 0.5.0](runs/performance-up-to-0.5.0.md) | The figures that that release published. |
 | [What the foundations cost](runs/cost-of-the-foundations.md) | One undisturbed pair of runs differs by 3%. The host disturbed the other four. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | On the main job, no cost stands out from the machine's noise. |
 | [A short manual](short-manual.md) | Pages follow what a user does, and a test keeps the budget of words. |
