@@ -156,9 +156,7 @@ class AlignmentGateTest {
 
     assertThat(healthy.readErrors(CATALOG)).isEmpty();
 
-    assertThat(apart.readErrors(CATALOG))
-        .singleElement()
-        .isInstanceOf(Skewed.Aligning.class);
+    assertThat(apart.readErrors(CATALOG)).singleElement().isInstanceOf(Skewed.Aligning.class);
     gate = gateFrom(apart);
     assertThat(trailing(30_000, 8500)).containsExactly(B);
     assertThat(trailing(30_000, 8500)).containsExactly(B);
