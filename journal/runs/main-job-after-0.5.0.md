@@ -26,3 +26,18 @@ Each run checked 29.5 million rows, six audits and about 6,000 of the load's ans
 The costliest run of each build is the one that waited longest for its host. The last new run has no such excuse for its 377 ms and 8.7 ms. The median p99 of queries is 7.8 ms against 6.5, inside the range of 0.5.0 but worth another look with more runs.
 
 No run of 15 minutes with a pin was made, so these figures are for comparing, and are no headline.
+
+## After the testers' fixes
+
+The same command ran 7de673f2e in turn with 0.5.0, on the same kind of machine. A client asked for the copies in sync every 3 s, and each answer was 768, which is three of every shard. All answers were right, and no query was refused or missed.
+
+| | 0.5.0 | New | 0.5.0 | New | 0.5.0 | New |
+| --- | --- | --- | --- | --- | --- | --- |
+| CPU seconds per million events | 2.45 | 2.40 | 2.25 | 2.21 | 2.19 | 2.15 |
+| Freshness p99, ms | 548 | 365 | 253 | 234 | 307 | 253 |
+| Queries' p99, ms | 10.00 | 9.12 | 7.84 | 6.16 | 6.20 | 6.33 |
+| Queries' p99.9, ms | 16.7 | 22.1 | 11.5 | 9.8 | 11.4 | 14.5 |
+| Fresh after the load began, s | 24 | 14 | 13 | 6 | 8 | 6 |
+| The machine's CPUs waited for the host's, s in all | 9.3 | 15.3 | 8.0 | 0.8 | 0.8 | 0.6 |
+
+The ratio of the medians is 0.98 here, and was 1.05 above. Neither is beyond the noise, and the higher p99 of queries did not come back. The manual has this series.
