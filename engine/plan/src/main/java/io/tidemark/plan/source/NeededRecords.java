@@ -1,5 +1,6 @@
 package io.tidemark.plan.source;
 
+import io.soabase.recordbuilder.core.RecordBuilder;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param cleared the questions that the leader has answered, or null if nobody would answer any
  * @param leaderProofs by partition, or null if none are asked for
  */
+@RecordBuilder
 public record NeededRecords(
     long nowMillis,
     long sinceMillis,
@@ -30,7 +32,7 @@ public record NeededRecords(
     boolean allEvents,
     long unwatchedMillis,
     @Nullable List<GapReport.Question> cleared,
-    @Nullable SortedMap<Integer, LeaderProof> leaderProofs) {
+    @Nullable SortedMap<Integer, LeaderProof> leaderProofs) implements NeededRecordsBuilder.With {
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
@@ -58,44 +60,17 @@ public record NeededRecords(
 
   /** Returns the same needs, of a log whose settings went unseen until a wall time. */
   public NeededRecords unwatchedUntil(long millis) {
-    return new NeededRecords(
-        nowMillis,
-        sinceMillis,
-        goneBeforeMillis,
-        firstOffsets,
-        waived,
-        allEvents,
-        Math.min(millis, nowMillis),
-        cleared,
-        leaderProofs);
+    return withUnwatchedMillis(Math.min(millis, nowMillis));
   }
 
   /** Returns the same needs, for a reader whose questions the leader answers. */
   public NeededRecords clearing(List<GapReport.Question> questions) {
-    return new NeededRecords(
-        nowMillis,
-        sinceMillis,
-        goneBeforeMillis,
-        firstOffsets,
-        waived,
-        allEvents,
-        unwatchedMillis,
-        questions,
-        leaderProofs);
+    return withCleared(questions);
   }
 
   /** Returns the same needs, with what the leader has committed of the partitions' leaders. */
   public NeededRecords provenBy(@Nullable SortedMap<Integer, LeaderProof> proofs) {
-    return new NeededRecords(
-        nowMillis,
-        sinceMillis,
-        goneBeforeMillis,
-        firstOffsets,
-        waived,
-        allEvents,
-        unwatchedMillis,
-        cleared,
-        proofs);
+    return withLeaderProofs(proofs);
   }
 
   /** Returns whether only the record before an offset could show that a leader's log goes on. */
