@@ -32,7 +32,8 @@ public record NeededRecords(
     boolean allEvents,
     long unwatchedMillis,
     @Nullable List<GapReport.Question> cleared,
-    @Nullable SortedMap<Integer, LeaderProof> leaderProofs) implements NeededRecordsBuilder.With {
+    @Nullable SortedMap<Integer, LeaderProof> leaderProofs)
+    implements NeededRecordsBuilder.With {
   public static final NeededRecords NONE =
       new NeededRecords(0, Long.MAX_VALUE, 0, new long[0], List.of());
 
