@@ -23,6 +23,8 @@ public final class LocalCluster implements AutoCloseable {
   /** A cluster on free ports claims those of so many nodes, so that it can grow. */
   private static final int ROOM_FOR_NODES = 5;
 
+  private static final String NODES_DOWN = "nodes down";
+
   private final Path dir;
   private final Options options;
   private volatile Launcher launcher;
@@ -35,6 +37,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Set<Long> accountedFor = ConcurrentHashMap.newKeySet();
 
   private final Set<String> died = ConcurrentHashMap.newKeySet();
+  private final Troubles troubles = new Troubles();
 
   /**
    * How to start a cluster.
@@ -164,7 +167,13 @@ public final class LocalCluster implements AutoCloseable {
       call.command().addAll(0, List.of("taskset", "-c", cpus));
     }
     call.environment().merge("TIDEMARK_JAVA_OPTS", options.javaOptions(), (a, b) -> a + " " + b);
-    output = Commands.run(call, timeout).checkedOutput();
+    troubles.begin(verb);
+    try {
+      output = Commands.run(call, timeout).checkedOutput();
+    } finally {
+      troubles.end(verb);
+    }
+    troubles.end(NODES_DOWN);
     findProcesses();
   }
 
@@ -175,6 +184,11 @@ public final class LocalCluster implements AutoCloseable {
         .filter(NodeLogs::hasEnded)
         .forEach(accountedFor::add);
     members = status();
+  }
+
+  /** Returns what is being done to the nodes. Whoever harms them by other means adds that. */
+  public Troubles troubles() {
+    return troubles;
   }
 
   /** Returns what the last command that started nodes has printed. */
@@ -235,6 +249,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private void end(String signal, int... nodes) {
     Arrays.stream(nodes).forEach(node -> members.get(node).pid().ifPresent(accountedFor::add));
+    troubles.begin(NODES_DOWN);
     signal(signal, nodes);
     List<Member> now;
     do {
@@ -247,11 +262,13 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public void pause(int node) {
+    troubles.begin("pause of " + node);
     signal("STOP", node);
   }
 
   public void resume(int node) {
     signal("CONT", node);
+    troubles.end("pause of " + node);
   }
 
   public int sqlPort(int node) {

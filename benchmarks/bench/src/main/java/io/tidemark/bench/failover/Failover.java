@@ -81,6 +81,11 @@ final class Failover implements Scenario {
   }
 
   @Override
+  public boolean leavesFaultsToOperator() {
+    return plan == null;
+  }
+
+  @Override
   public void clusterStarted(LocalCluster started) {
     injector = plan == null ? null : new Injector(started, plan.away(), this::follow);
   }

@@ -20,7 +20,7 @@ public final class MainJob {
   @Spec(Spec.Target.MIXEE)
   private @Nullable CommandSpec spec;
 
-  /** Runs the job, prints its figures, and returns whether it ended with every answer right. */
+  /** Runs the job, prints its figures, and returns whether all answers and copies were right. */
   public boolean run(Scenario scenario) throws Exception {
     require(load.rate > 0 && load.seconds > 0, "--rate and --seconds must be positive");
     require(load.connections > 0 && where.nodes > 0, "--connections and --nodes must be positive");
@@ -71,7 +71,9 @@ public final class MainJob {
       new Report(load, where, machine, testbed.startUp(), outcome)
           .lines(scenario)
           .forEach(System.out::println);
-      return outcome.verdict().wrong() == 0 && outcome.verdict().unchecked().isEmpty();
+      boolean faultsUnknown =
+          scenario.expectsFaults() && (!isLocal() || scenario.leavesFaultsToOperator());
+      return (testbed.judgeCopies() || faultsUnknown) && outcome.verdict().wrong() == 0 && outcome.verdict().unchecked().isEmpty();
     }
   }
 

@@ -42,6 +42,11 @@ public interface Scenario {
     return false;
   }
 
+  /** Returns whether even a cluster that the job started gets faults that it does not know of. */
+  default boolean leavesFaultsToOperator() {
+    return false;
+  }
+
   /** Is called only if the job started the cluster itself. */
   default void clusterStarted(LocalCluster cluster) {}
 

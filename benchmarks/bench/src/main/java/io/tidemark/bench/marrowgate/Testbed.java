@@ -1,5 +1,8 @@
 package io.tidemark.bench.marrowgate;
 
+import io.tidemark.bench.watch.Copies;
+import io.tidemark.bench.watch.CopyWatcher;
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -31,7 +34,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A broker and a cluster: started and cleared away here, unless the options name others. */
+/**
+ * A broker and a cluster: started and cleared away here, unless the options name others. It watches
+ * the cluster's copies, and fails a run that lacked some with no fault.
+ */
 public final class Testbed implements AutoCloseable {
   private static final int PORTS_PER_PROCESS = 10;
   private static final long MIB_PER_ENGINE_CORE = 4096;
@@ -44,6 +50,8 @@ public final class Testbed implements AutoCloseable {
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
   private @Nullable Backup backup;
+  private @Nullable CopyWatcher copyWatcher;
+  private @Nullable Copies unjudgedCopies;
   private int port;
   private CpuSplit cpus = CpuSplit.of(0, 0);
   private @Nullable Duration startUp;
@@ -71,6 +79,7 @@ public final class Testbed implements AutoCloseable {
     boolean startsKafka = options.brokers == null && options.needsKafka;
     if (!startsKafka && !options.gateways.isEmpty()) {
       withBroker.run();
+      watchCopies();
       return;
     }
     // A scenario may double the nodes.
@@ -98,6 +107,34 @@ public final class Testbed implements AutoCloseable {
       }
       startUp = Duration.ofNanos(System.nanoTime() - startNanos);
     }
+    watchCopies();
+  }
+
+  private void watchCopies() {
+    copyWatcher =
+        new CopyWatcher(
+            gateways(), cluster == null ? () -> Instant.EPOCH : cluster.troubles()::until);
+  }
+
+  private void endCopyWatch() {
+    if (copyWatcher != null) {
+      unjudgedCopies = copyWatcher.end();
+      copyWatcher = null;
+    }
+  }
+
+  /**
+   * Prints whether all copies were in sync whenever no fault was injected, and returns that. Unless
+   * a benchmark calls this, closing does.
+   */
+  synchronized boolean judgeCopies() {
+    endCopyWatch();
+    Copies copies = unjudgedCopies;
+    unjudgedCopies = null;
+    if (copies != null) {
+      System.out.println("Copies of the shards: " + copies.describe());
+    }
+    return copies == null || copies.wereKept() || options.allowsMissingCopies;
   }
 
   private LocalCluster startCluster(
@@ -123,6 +160,7 @@ public final class Testbed implements AutoCloseable {
 
   /** Kills all nodes at once, and deletes their data. */
   void destroyCluster() {
+    endCopyWatch();
     LocalCluster lost = requireNonNull(cluster);
     List<LocalCluster.Member> members = lost.members();
     List<Long> dead = deadNodes();
@@ -241,6 +279,7 @@ public final class Testbed implements AutoCloseable {
 
   /** Leaves the engine's CPUs to another program. A cluster that was not started here goes on. */
   public void stopCluster() {
+    endCopyWatch();
     if (cluster != null) {
       cluster.down();
     }
@@ -252,6 +291,7 @@ public final class Testbed implements AutoCloseable {
       return;
     }
     closed = true;
+    boolean keptCopies = judgeCopies();
     try {
       if (cluster != null) {
         clear(cluster, options.keep);
@@ -262,6 +302,9 @@ public final class Testbed implements AutoCloseable {
       }
       Folders.delete(kafkaDir, _ -> true);
       backup().ifPresent(Backup::close);
+    }
+    if (!keptCopies) {
+      throw new IllegalStateException("the run does not count, since copies were missing");
     }
   }
 

@@ -73,6 +73,11 @@ public final class TestbedOptions {
           "Leaves the nodes this user's rights and priority limit. Default: they get neither.")
   boolean privileged;
 
+  @Option(
+      names = "--allow-missing-copies",
+      description = "Only prints whether all copies were in sync, for a run whose figures nobody uses.")
+  boolean allowsMissingCopies;
+
   @Option(names = "--keep", description = "Keeps the nodes' data. Their logs are always kept.")
   boolean keep;
 

@@ -24,6 +24,7 @@ record Slowdown(String command) implements Trouble {
     }
     ProcessBuilder shell = new ProcessBuilder("sh", "-c", command).inheritIO();
     shell.environment().put("NODE_PID", Long.toString(stage.victim().orElseThrow()));
+    stage.cluster().orElseThrow().troubles().begin("slowdown");
     Process process = shell.start();
     try {
       throw new IOException("the command that slows a node ended early, with " + process.waitFor());

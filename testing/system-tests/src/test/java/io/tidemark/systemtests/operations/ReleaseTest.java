@@ -43,6 +43,7 @@ class ReleaseTest {
                 "--seconds=3",
                 "--memory=1g",
                 "--shards=16",
+                "--allow-missing-copies",
                 "--dir=" + dir))
         .contains("all answers right");
   }

@@ -12,7 +12,7 @@ class BackofficeTest {
   void allTablesAreRightWhilePaymentsExpire(@TempDir Path dir) {
     // These events span 400 seconds, which is more than card_velocity looks back.
     String arguments = "bench backoffice --events=200000 --rate=500 --keys=20000 --seed=1";
-    String testbed = " --shards=16 --memory=1g --dir=" + dir;
+    String testbed = " --shards=16 --memory=1g --allow-missing-copies --dir=" + dir;
     String output =
         Commands.run(Commands.tidemark((arguments + testbed).split(" ", -1))).checkedOutput();
 
