@@ -73,7 +73,9 @@ public final class MainJob {
           .forEach(System.out::println);
       boolean faultsUnknown =
           scenario.expectsFaults() && (!isLocal() || scenario.leavesFaultsToOperator());
-      return (testbed.judgeCopies() || faultsUnknown) && outcome.verdict().wrong() == 0 && outcome.verdict().unchecked().isEmpty();
+      return (testbed.judgeCopies() || faultsUnknown)
+          && outcome.verdict().wrong() == 0
+          && outcome.verdict().unchecked().isEmpty();
     }
   }
 

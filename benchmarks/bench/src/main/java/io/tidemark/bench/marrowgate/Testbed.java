@@ -1,13 +1,12 @@
 package io.tidemark.bench.marrowgate;
 
-import io.tidemark.bench.watch.Copies;
-import io.tidemark.bench.watch.CopyWatcher;
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.tidemark.bench.backup.Backup;
 import io.tidemark.bench.load.Folders;
+import io.tidemark.bench.watch.Copies;
+import io.tidemark.bench.watch.CopyWatcher;
 import io.tidemark.bench.watch.Usage;
 import io.tidemark.bench.wire.Gateway;
 import io.tidemark.testkit.FreePorts;
@@ -21,6 +20,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

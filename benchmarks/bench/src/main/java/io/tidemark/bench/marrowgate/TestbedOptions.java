@@ -75,7 +75,8 @@ public final class TestbedOptions {
 
   @Option(
       names = "--allow-missing-copies",
-      description = "Only prints whether all copies were in sync, for a run whose figures nobody uses.")
+      description =
+          "Only prints whether all copies were in sync, for a run whose figures nobody uses.")
   boolean allowsMissingCopies;
 
   @Option(names = "--keep", description = "Keeps the nodes' data. Their logs are always kept.")

@@ -48,7 +48,8 @@ public final class Copies {
     } else if (look.troubledUntil().isAfter(lastWhole)
         && look.asked().isBefore(look.troubledUntil().plus(REBUILD))) {
       excused++;
-      longestRebuild = Comparators.max(longestRebuild, Duration.between(look.troubledUntil(), look.asked()));
+      longestRebuild =
+          Comparators.max(longestRebuild, Duration.between(look.troubledUntil(), look.asked()));
     } else if (misses++ == 0) {
       firstMiss = look;
     }
@@ -83,5 +84,4 @@ public final class Copies {
             : "; some missing during faults, and for up to %d s after"
                 .formatted(longestRebuild.toSeconds()));
   }
-
 }

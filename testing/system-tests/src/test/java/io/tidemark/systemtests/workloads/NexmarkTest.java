@@ -13,7 +13,10 @@ class NexmarkTest {
     // At 2,000 events a second, these span several windows and sessions.
     String arguments = "bench nexmark --events=70000 --rate=2000 --warmup=0 --seed=1 --shards=16";
     String output =
-        Commands.run(Commands.tidemark((arguments + " --memory=1g --allow-missing-copies --dir=" + dir).split(" ", -1)))
+        Commands.run(
+                Commands.tidemark(
+                    (arguments + " --memory=1g --allow-missing-copies --dir=" + dir)
+                        .split(" ", -1)))
             .checkedOutput();
 
     assertThat(output.lines().filter(line -> line.matches("q\\d+ .*; [1-9][\\d,]* rows right")))
