@@ -2,7 +2,7 @@ package io.tidemark.worker.sinks;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.Changes;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.sink.OutboxReader;
 import io.tidemark.dataflow.sink.OutboxReader.Page;

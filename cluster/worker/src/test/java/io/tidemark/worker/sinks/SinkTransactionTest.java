@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.Changes;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.RowFormat;
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.sink.OutboxFormat;

@@ -3,7 +3,7 @@ package io.tidemark.dataflow.accumulator;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Shorts;
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.storage.ShardWriter;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.plan.AggregateCall;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.ObjectVector;

@@ -3,7 +3,7 @@ package io.tidemark.dataflow.accumulator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Vector;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
 import com.google.common.math.IntMath;
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 

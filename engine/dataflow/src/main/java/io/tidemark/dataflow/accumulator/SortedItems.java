@@ -2,7 +2,7 @@ package io.tidemark.dataflow.accumulator;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.primitives.Bytes;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.NonFinite;
 import java.math.BigDecimal;

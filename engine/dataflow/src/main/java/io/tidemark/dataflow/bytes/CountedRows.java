@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.bytes;
 
+import io.tidemark.storage.format.Counts;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardWriter;

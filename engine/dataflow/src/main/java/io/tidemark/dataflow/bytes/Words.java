@@ -2,9 +2,6 @@ package io.tidemark.dataflow.bytes;
 
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.types.BytesVector;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Objects;
 
 /**
@@ -12,9 +9,6 @@ import java.util.Objects;
  * for which the JDK's array routines spend more on their set-up than on the bytes.
  */
 public final class Words {
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   /** How many bytes past its end {@link #copy} may overwrite. */
   public static final int SLACK = 2 * Long.BYTES;
 
@@ -27,11 +21,11 @@ public final class Words {
 
   /** Reads a word that lies wholly in the array. */
   public static long loadWithin(byte[] data, int at) {
-    return (long) LONGS.get(data, at);
+    return NativeWords.readWithin(data, at);
   }
 
   public static void store(byte[] data, int at, long word) {
-    LONGS.set(data, at, word);
+    NativeWords.write(data, at, word);
   }
 
   /** Fails unless the array has a word at each of so many places that lie a stride apart. */

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.Vector;
 
 /** Joins the blocks of {@link BlockEncoder}s into vectors. */

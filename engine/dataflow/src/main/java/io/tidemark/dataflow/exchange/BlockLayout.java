@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.exchange;
 
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.storage.memory.Native;
 import java.util.Arrays;

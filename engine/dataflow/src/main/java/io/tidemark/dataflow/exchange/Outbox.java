@@ -2,7 +2,7 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.held;
 
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.Lag;

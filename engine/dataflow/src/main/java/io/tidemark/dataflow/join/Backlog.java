@@ -2,7 +2,7 @@ package io.tidemark.dataflow.join;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.SortKey;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;

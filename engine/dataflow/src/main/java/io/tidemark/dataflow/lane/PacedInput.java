@@ -6,7 +6,7 @@ import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.pipeline.Pipeline;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.rejections;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Chunks;
 import io.tidemark.dataflow.runner.ActiveRoutes;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.runner;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.dataflow.exchange.Records;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.scratch;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.ShardReader;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.sink;
 
-import io.tidemark.dataflow.bytes.Varint;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.catalog.SinkProgress;

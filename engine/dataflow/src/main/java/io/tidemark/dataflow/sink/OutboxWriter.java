@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.sink;
 
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Records;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.time;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.ShardWriter;

@@ -2,7 +2,7 @@ package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.plan.Rel;

@@ -1,6 +1,6 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardReader;

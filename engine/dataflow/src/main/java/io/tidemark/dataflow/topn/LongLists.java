@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;

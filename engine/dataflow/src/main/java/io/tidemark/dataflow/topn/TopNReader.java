@@ -2,7 +2,7 @@ package io.tidemark.dataflow.topn;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.plan.Rel;

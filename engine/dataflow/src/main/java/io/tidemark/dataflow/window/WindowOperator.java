@@ -2,7 +2,7 @@ package io.tidemark.dataflow.window;
 
 import com.google.common.collect.Lists;
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.bytes.Counts;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.join.JoinOperator;
 import io.tidemark.plan.Rel;

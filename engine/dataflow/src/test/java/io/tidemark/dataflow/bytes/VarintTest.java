@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.bytes;
 
+import io.tidemark.storage.format.Varint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;

@@ -41,6 +41,11 @@ public final class NativeWords {
     return Native.getLong(data, at) >>> halfShift >>> halfShift;
   }
 
+  /** Reads a word that lies wholly in the array. */
+  public static long readWithin(byte[] data, int at) {
+    return (long) LONGS.get(data, at);
+  }
+
   public static void write(byte[] data, int at, long word) {
     LONGS.set(data, at, word);
   }

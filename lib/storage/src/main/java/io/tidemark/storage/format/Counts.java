@@ -1,4 +1,4 @@
-package io.tidemark.dataflow.bytes;
+package io.tidemark.storage.format;
 
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;

@@ -1,4 +1,4 @@
-package io.tidemark.dataflow.bytes;
+package io.tidemark.storage.format;
 
 /**
  * Unsigned numbers in one to nine bytes. The first byte's trailing zeros give the length, so that
@@ -19,19 +19,19 @@ public final class Varint {
   public static int write(byte[] data, int at, long value) {
     if (value >>> (BITS_PER_BYTE * Long.BYTES) != 0) {
       data[at] = 0;
-      Words.store(data, at + 1, value);
+      NativeWords.write(data, at + 1, value);
       return at + MAX_BYTES;
     }
     int highestBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(value | 1);
     int extraBytes = (highestBit * 37) >>> 8; // Divides by 7.
-    Words.store(data, at, (value << 1 | 1) << extraBytes);
+    NativeWords.write(data, at, (value << 1 | 1) << extraBytes);
     return at + extraBytes + 1;
   }
 
   /** Writes a number that is not negative in a fixed length, and leaves later bytes alone. */
   public static void writeInt(byte[] data, int at, int value) {
-    long later = Words.load(data, at) & (-1L << (Byte.SIZE * INT_BYTES));
-    Words.store(data, at, later | ((2L * value + 1) << (INT_BYTES - 1)));
+    long later = NativeWords.read(data, at) & (-1L << (Byte.SIZE * INT_BYTES));
+    NativeWords.write(data, at, later | ((2L * value + 1) << (INT_BYTES - 1)));
   }
 
   /** Returns the length of the number that starts here. */
@@ -41,9 +41,9 @@ public final class Varint {
 
   public static long read(byte[] data, int at, int length) {
     if (length == MAX_BYTES) {
-      return Words.load(data, at + 1);
+      return NativeWords.read(data, at + 1);
     }
-    return Words.load(data, at)
+    return NativeWords.read(data, at)
         << (Long.SIZE - Byte.SIZE * length)
         >>> (Long.SIZE - BITS_PER_BYTE * length);
   }
@@ -61,7 +61,7 @@ public final class Varint {
   /** Reads a number whose first word is at hand, and whose whole length the array has. */
   public static long read(byte[] data, int at, long word, int length) {
     return length == MAX_BYTES
-        ? Words.loadWithin(data, at + 1)
+        ? NativeWords.readWithin(data, at + 1)
         : word << -(Byte.SIZE * length) >>> -(BITS_PER_BYTE * length);
   }
 
