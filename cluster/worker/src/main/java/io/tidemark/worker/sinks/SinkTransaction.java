@@ -2,7 +2,6 @@ package io.tidemark.worker.sinks;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.Changes;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.sink.OutboxReader;
 import io.tidemark.dataflow.sink.OutboxReader.Page;
@@ -11,6 +10,7 @@ import io.tidemark.plan.catalog.Sink;
 import io.tidemark.protocol.HistoryPoint;
 import io.tidemark.protocol.SinkPosition;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;

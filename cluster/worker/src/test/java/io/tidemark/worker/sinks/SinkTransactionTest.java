@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.connectors.SinkFailure;
 import io.tidemark.connectors.SinkTarget.Changes;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.RowFormat;
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.sink.OutboxFormat;
@@ -15,6 +13,8 @@ import io.tidemark.dataflow.sink.OutboxReader;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.LongVector;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.storage.format.Varint;
 import io.tidemark.plan.AggregateCall;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.ObjectVector;
 import io.tidemark.types.Vector;

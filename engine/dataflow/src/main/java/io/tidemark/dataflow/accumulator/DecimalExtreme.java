@@ -3,8 +3,8 @@ package io.tidemark.dataflow.accumulator;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.Vector;
 import java.math.BigDecimal;

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.SqlException;

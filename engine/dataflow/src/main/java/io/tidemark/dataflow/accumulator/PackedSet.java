@@ -3,8 +3,8 @@ package io.tidemark.dataflow.accumulator;
 import static io.tidemark.storage.ValueEditor.NO_CELL;
 
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;

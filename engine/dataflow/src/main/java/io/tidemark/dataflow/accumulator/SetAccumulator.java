@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.accumulator;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package io.tidemark.dataflow.accumulator;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.primitives.Bytes;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 import java.util.Iterator;

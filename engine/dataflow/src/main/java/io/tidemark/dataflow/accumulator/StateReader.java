@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.storage.ValueEditor;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.BytesVector;
 import java.math.BigDecimal;
 import java.math.BigInteger;

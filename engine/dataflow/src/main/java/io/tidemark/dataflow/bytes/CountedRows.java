@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.bytes;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;

@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.exchange;
 
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.storage.memory.Native;
 import java.util.Arrays;
 

@@ -2,8 +2,8 @@ package io.tidemark.dataflow.exchange;
 
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;
 import java.util.ArrayList;

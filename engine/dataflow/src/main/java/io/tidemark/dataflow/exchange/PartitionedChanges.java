@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.exchange;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.codec.KeyCodec;

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.held;
 
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.scratch.Lag;
@@ -9,6 +8,7 @@ import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.tidemark.dataflow.join;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

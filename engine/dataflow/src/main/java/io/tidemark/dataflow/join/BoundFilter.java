@@ -2,13 +2,13 @@ package io.tidemark.dataflow.join;
 
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.SortKey;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 import java.util.BitSet;

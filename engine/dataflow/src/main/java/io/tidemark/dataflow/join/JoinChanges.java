@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Vector;
 import java.util.Arrays;

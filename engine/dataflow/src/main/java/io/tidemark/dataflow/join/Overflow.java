@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.join;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Destination;
 import io.tidemark.dataflow.graph.NodeInput;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -15,6 +14,7 @@ import io.tidemark.dataflow.topn.CandidateScreen;
 import io.tidemark.dataflow.topn.TopNPrefilter;
 import io.tidemark.plan.Expr;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.BitSet;

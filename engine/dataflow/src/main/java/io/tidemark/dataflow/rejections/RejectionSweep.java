@@ -2,7 +2,6 @@ package io.tidemark.dataflow.rejections;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Chunks;
 import io.tidemark.dataflow.runner.ActiveRoutes;
@@ -14,6 +13,7 @@ import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.LongVector;

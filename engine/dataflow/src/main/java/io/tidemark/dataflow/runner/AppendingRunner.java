@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.runner;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.PartitionedChanges;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.layout.Chunks;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.tidemark.dataflow.runner;
 
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.dataflow.time.ChunkTimerTable;
@@ -11,6 +10,7 @@ import io.tidemark.dataflow.time.TimedChanges;
 import io.tidemark.dataflow.time.TimerTable;
 import io.tidemark.dataflow.time.Timetable;
 import io.tidemark.plan.state.WorkLeft;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;

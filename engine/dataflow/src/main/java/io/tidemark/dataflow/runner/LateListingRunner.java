@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.runner;
 
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
 import io.tidemark.plan.catalog.LateEvents;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;

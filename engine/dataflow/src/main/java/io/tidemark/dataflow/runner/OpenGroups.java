@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.runner;
 
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Finality;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -10,6 +9,7 @@ import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;

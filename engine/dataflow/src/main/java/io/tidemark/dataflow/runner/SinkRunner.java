@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.runner;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Partitioner;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.NodeInput;
@@ -13,6 +12,7 @@ import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.scratch;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Timestamps;
 import java.util.function.Consumer;

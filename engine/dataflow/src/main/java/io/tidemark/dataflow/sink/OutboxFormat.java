@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.sink;
 
-import io.tidemark.storage.format.Varint;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.catalog.SinkProgress;
@@ -8,6 +7,7 @@ import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Varint;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import java.nio.ByteBuffer;

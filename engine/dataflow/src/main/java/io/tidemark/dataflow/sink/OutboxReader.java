@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.sink;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;

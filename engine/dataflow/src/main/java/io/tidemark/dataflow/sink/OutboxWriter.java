@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.sink;
 
 import io.tidemark.dataflow.bytes.CountedRows;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.exchange.Records;
@@ -12,6 +11,7 @@ import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;

@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.time;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Timestamps;
 import io.tidemark.types.codec.Varints;

@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.time;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.KeyTable;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;

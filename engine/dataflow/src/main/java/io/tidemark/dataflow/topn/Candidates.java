@@ -1,11 +1,11 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.HeapGuard;

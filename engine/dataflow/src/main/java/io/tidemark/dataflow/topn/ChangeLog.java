@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;

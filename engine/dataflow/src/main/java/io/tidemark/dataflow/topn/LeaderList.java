@@ -1,7 +1,7 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import java.util.ArrayList;

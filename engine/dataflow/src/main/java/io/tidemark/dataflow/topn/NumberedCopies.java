@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -1,9 +1,9 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import java.security.MessageDigest;

@@ -1,7 +1,6 @@
 package io.tidemark.dataflow.topn;
 
 import io.tidemark.dataflow.Operator;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Slices;
 import io.tidemark.dataflow.pipeline.ExprTrees;
@@ -10,6 +9,7 @@ import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;

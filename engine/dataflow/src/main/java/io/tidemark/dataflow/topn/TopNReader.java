@@ -2,13 +2,13 @@ package io.tidemark.dataflow.topn;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.plan.Rel;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.Varints;

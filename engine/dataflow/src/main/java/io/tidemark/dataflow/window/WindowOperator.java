@@ -2,7 +2,6 @@ package io.tidemark.dataflow.window;
 
 import com.google.common.collect.Lists;
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.storage.format.Counts;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.join.JoinOperator;
 import io.tidemark.plan.Rel;
@@ -10,6 +9,7 @@ import io.tidemark.plan.SortKey;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.SqlType;

@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.bytes;
 
-import io.tidemark.storage.format.Varint;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.storage.format.Varint;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
