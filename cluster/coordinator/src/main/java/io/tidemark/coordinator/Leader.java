@@ -8,6 +8,7 @@ import io.tidemark.coordinator.cuts.CutTaker;
 import io.tidemark.coordinator.epochs.Broadcast;
 import io.tidemark.coordinator.epochs.EarlyWarmUps;
 import io.tidemark.coordinator.epochs.EpochDriver;
+import io.tidemark.coordinator.epochs.EpochTrace;
 import io.tidemark.coordinator.membership.MembershipManager;
 import io.tidemark.coordinator.membership.NodeRegistry;
 import io.tidemark.coordinator.membership.WorkerReach;
@@ -101,6 +102,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final BackfillMeter meter;
   private final Resumptions resumptions;
   final GapReviews gapReviews;
+  final EpochTrace trace;
   private final SinkSupervisor sinks;
   private final BackupSupervisor backups;
   private final SinkChecks sinkChecks;
@@ -139,6 +141,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
     this.backups = backups;
     this.platform = platform;
     this.clock = platform.clock();
+    trace = new EpochTrace(platform.network().self());
     pinTimers = new PinTimers(clock);
     writeTimers = new WriteTimers(clock);
 
@@ -335,7 +338,8 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
         newGeneration
             ? new Running(
                 new EpochDriver(
-                    platform, state, workers, broadcast, watch, cutTaker, pacing, readers, this))
+                    platform, state, workers, broadcast, watch, cutTaker, pacing, readers, trace,
+                    this))
             : before;
     driver().ifPresent(EpochDriver::placed);
   }

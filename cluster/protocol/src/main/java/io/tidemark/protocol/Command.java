@@ -69,6 +69,9 @@ public sealed interface Command {
   /** Asks the leader for the {@link CostReport}. */
   record ReportCosts() implements Command {}
 
+  /** Asks the leader for the {@link StepReport}. */
+  record ReportSteps() implements Command {}
+
   /** Asks the leader for the {@link LastDay}. */
   record ReportLastDay() implements Command {}
 }

@@ -32,7 +32,8 @@ public record EpochResult(
     long changedBytes,
     SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written,
-    SortedMap<RelationId, ViewCost> costs) {
+    SortedMap<RelationId, ViewCost> costs,
+    EpochTimes times) {
   /** Each heartbeat repeats the result, so it leaves out what has cost less. */
   public static final long LEAST_REPORTED_NANOS = 1_000_000;
 

@@ -179,10 +179,16 @@ public sealed interface ToCoordinator {
 
   /**
    * A result that many reports repeat. It is encoded once, and only the leader decodes it, once.
+   *
+   * @param storing null until the worker has synced the epoch
    */
-  record Sealed(long epoch, Packed packed) {
+  record Sealed(long epoch, Packed packed, @Nullable StoringTimes storing) {
     public static Sealed of(EpochResult result) {
-      return new Sealed(result.epoch(), Packed.of(result));
+      return new Sealed(result.epoch(), Packed.of(result), null);
+    }
+
+    public Sealed withStoring(@Nullable StoringTimes times) {
+      return new Sealed(epoch, packed, times);
     }
 
     public EpochResult unpack() {

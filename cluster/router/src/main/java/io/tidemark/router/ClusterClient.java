@@ -16,6 +16,7 @@ import io.tidemark.protocol.NodeVerb;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ServingReplicas;
 import io.tidemark.protocol.ShardResponse;
+import io.tidemark.protocol.StepReport;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.router.Cluster.Confirmation;
@@ -302,6 +303,10 @@ public final class ClusterClient implements Cluster {
 
   CompletableFuture<CostReport> costs() {
     return commands.run(new Command.ReportCosts(), CostReport.class, Outcomes.NO_LEADER);
+  }
+
+  CompletableFuture<StepReport> steps() {
+    return commands.run(new Command.ReportSteps(), StepReport.class, Outcomes.NO_LEADER);
   }
 
   CompletableFuture<LastDay> lastDay() {

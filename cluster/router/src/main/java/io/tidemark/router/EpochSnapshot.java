@@ -188,6 +188,9 @@ final class EpochSnapshot implements Snapshot {
     if (table.id().equals(SystemRelations.VIEW_COSTS.id())) {
       return client.costs().thenApply(SystemRows::viewCosts);
     }
+    if (table.id().equals(SystemRelations.EPOCH_STEPS.id())) {
+      return client.steps().thenApply(SystemRows::epochSteps);
+    }
     if (table.id().equals(SystemRelations.INCIDENTS.id())) {
       return client.lastDay().thenApply(SystemRows::incidents);
     }

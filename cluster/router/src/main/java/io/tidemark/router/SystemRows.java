@@ -1,6 +1,7 @@
 package io.tidemark.router;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -13,6 +14,7 @@ import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.CostReport;
 import io.tidemark.protocol.Incident;
 import io.tidemark.protocol.LastDay;
+import io.tidemark.protocol.StepReport;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
@@ -25,6 +27,7 @@ import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -128,6 +131,20 @@ final class SystemRows {
               view.diskBytes()));
     }
     return batch(SystemRelations.VIEW_COSTS, rows);
+  }
+
+  static Batch epochSteps(StepReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (StepReport.Ended ended : report.steps()) {
+      rows.add(
+          row(
+              ended.epoch(),
+              ended.step().name().toLowerCase(Locale.ROOT).replace('_', ' '),
+              NANOSECONDS.toMicros(ended.medianNanos()) / 1e3,
+              NANOSECONDS.toMicros(ended.lastNanos()) / 1e3,
+              ended.last()));
+    }
+    return batch(SystemRelations.EPOCH_STEPS, rows);
   }
 
   static Batch incidents(LastDay day) {

@@ -95,6 +95,33 @@ class IncidentsAndCostsTest {
     assertThat(cluster.query("SELECT 1 FROM tidemark.freshness")).hasSizeBetween(4, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theTraceNamesAWorkerThatStoodStillForAMoment(boolean grouped) {
+    start(grouped ? new Shape(15, 16, 4, 2) : Shape.small(5));
+    work(5);
+    String late = "FROM tidemark.epoch_steps WHERE step = 'barrier' AND last_millis > 150";
+    assertThat(cluster.query("SELECT last_node " + late)).isEmpty();
+
+    // A relay would make its whole group late.
+    cluster.node(4).pause();
+    cluster.simulation.runFor(Duration.ofMillis(600));
+    cluster.node(4).resume();
+    work(2);
+
+    assertThat(cluster.query("SELECT DISTINCT last_node " + late + " AND median_millis < 50"))
+        .containsExactly("n4");
+    assertThat(
+            cluster.query(
+                """
+                SELECT step FROM tidemark.epoch_steps
+                WHERE epoch = (SELECT min(epoch) %s) AND last_millis BETWEEN 150 AND 1000
+                ORDER BY last_millis DESC LIMIT 1
+                """
+                    .formatted(late)))
+        .containsExactly("commit");
+  }
+
   @Test
   void aStallNamesTheWorkerThatFailed() {
     start(Shape.small(4));

@@ -28,7 +28,6 @@ import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.Timings;
-import io.tidemark.protocol.ToCoordinator.Sealed;
 import io.tidemark.protocol.ToCoordinator.Wait;
 import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToWorker;
@@ -49,7 +48,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drives one generation: sends barriers, and commits each epoch once every member has sealed it and
@@ -74,6 +72,7 @@ public final class EpochDriver {
   private final Backfills builds;
   private final EpochPlanner planner;
   private final PartitionAssigner readers;
+  private final EpochTrace trace;
   private final EpochLength cadence;
   private final PriorVersions priorVersions;
   private final long generation;
@@ -121,6 +120,7 @@ public final class EpochDriver {
       CutTaker cutTaker,
       EpochSizer pacing,
       PartitionAssigner readers,
+      EpochTrace trace,
       Commits commits) {
     this.clock = platform.clock();
     self = platform.network().self();
@@ -129,6 +129,7 @@ public final class EpochDriver {
     assignment = Assignment.of(state.placement());
     firstVersion = assignment.version();
     this.readers = readers;
+    this.trace = trace;
     this.state = state;
     this.workers = workers;
     this.watch = watch;
@@ -256,7 +257,7 @@ public final class EpochDriver {
         due == null || sealed
             ? inSync.stream().filter(node -> !hasStored(node))
             : due.assignment.members().stream()
-                .filter(member -> result(member, due) == null)
+                .filter(member -> due.sealedBy(member, workers) == null)
                 .map(Placement.Member::node);
     SortedMap<NodeId, Wait> stragglers = new TreeMap<>();
     late.forEach(node -> {
@@ -269,7 +270,9 @@ public final class EpochDriver {
                 .filter(node ->
                     workers.isUp(node) && workers.status(node).placementVersion() < firstVersion)
                 .toList()
-            : sealed ? List.of() : unopened(epochs.stream().skip(1).findFirst().orElseThrow());
+            : sealed
+                ? List.of()
+                : epochs.stream().skip(1).findFirst().orElseThrow().unopened(workers);
     return new StallDetector.Holdup(
         overdueNanos,
         due != null && sealed ? Math.min(overdueNanos, clock.nanos() - due.sealedNanos) : 0,
@@ -280,6 +283,7 @@ public final class EpochDriver {
 
   /** Does whatever is due. */
   public void step() {
+    trace.committed(state.history().latest().epoch(), clock.nanos());
     if (commits.replicas().lacksReplicas()) {
       // A replica that is built now would lack the deltas of any epoch that was sealed meanwhile.
       restartDeadline();
@@ -429,19 +433,10 @@ public final class EpochDriver {
     for (UncommittedEpoch epoch : epochs) {
       if (resentNanos - epoch.openedNanos > timings().resend().toNanos()) {
         // A worker whose reports are late may be busy with this very barrier.
-        broadcast.repeat(unopened(epoch).stream().filter(workers::isPrompt).toList(), epoch.opener);
+        broadcast.repeat(
+            epoch.unopened(workers).stream().filter(workers::isPrompt).toList(), epoch.opener);
       }
     }
-  }
-
-  /** Returns the workers whose reports show that they lack an epoch's barrier. */
-  private List<NodeId> unopened(UncommittedEpoch epoch) {
-    return epoch.addressees.stream()
-        .filter(node -> {
-          Work work = workers.work(node, generation);
-          return work != null && work.opened() < epoch.number();
-        })
-        .toList();
   }
 
   private Timings timings() {
@@ -451,11 +446,13 @@ public final class EpochDriver {
   private boolean tryCommit(UncommittedEpoch epoch) {
     if (epoch.results.isEmpty()) {
       List<Placement.Member> members = epoch.assignment.members();
-      if (!sealing.allMatch(members, member -> result(member, epoch) != null)) {
+      if (!sealing.allMatch(members, member -> epoch.sealedBy(member, workers) != null)) {
         return false;
       }
       epoch.results =
-          members.stream().map(member -> requireNonNull(result(member, epoch)).unpack()).toList();
+          members.stream()
+              .map(member -> requireNonNull(epoch.sealedBy(member, workers)).unpack())
+              .toList();
       epoch.sealedNanos = clock.nanos();
       epoch.workNanos =
           pacing.observe(
@@ -487,6 +484,8 @@ public final class EpochDriver {
       return false;
     }
     handOn(CutOffWorkers.in(epoch.assignment.members(), epoch.results, proposed, watch));
+    epoch.timelines = trace.timelines(epoch, workers);
+    trace.proposed(epoch, clock.nanos());
     commits.commit(proposed.stamp(), next, written);
     planner
         .cutPacing()
@@ -518,16 +517,6 @@ public final class EpochDriver {
         .members()
         .forEach((source, nodes) -> nodes.forEach(node -> readers.avoid(source, node)));
     watch.noteAccess(cutOffs.include(self), cutOffs.advancing());
-  }
-
-  private @Nullable Sealed result(Placement.Member member, UncommittedEpoch epoch) {
-    Work work = workers.work(member.node(), generation);
-    return work == null
-        ? null
-        : work.results().stream()
-            .filter(result -> result.epoch() == epoch.number())
-            .findAny()
-            .orElse(null);
   }
 
   private void reportFailure(Catalog catalog, EpochResult.Reading reading) {

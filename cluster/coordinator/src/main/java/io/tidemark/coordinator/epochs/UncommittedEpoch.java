@@ -1,12 +1,17 @@
 package io.tidemark.coordinator.epochs;
 
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.Placement;
+import io.tidemark.protocol.ToCoordinator.Sealed;
+import io.tidemark.protocol.ToCoordinator.Work;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.util.List;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /** An epoch from its barrier to its commit, as the {@link EpochDriver} knows it. */
 final class UncommittedEpoch {
@@ -37,6 +42,9 @@ final class UncommittedEpoch {
   /** Empty until all members have sealed it. */
   List<EpochResult> results = List.of();
 
+  /** One for each member, once the commit is proposed. */
+  List<Timeline> timelines = List.of();
+
   UncommittedEpoch(
       EpochPlanner.Planned planned,
       ToWorker.Barrier opener,
@@ -54,6 +62,27 @@ final class UncommittedEpoch {
 
   long number() {
     return planned.plan().stamp().epoch();
+  }
+
+  /** Returns a member's report on it, or null if that has yet to seal it. */
+  @Nullable Sealed sealedBy(Placement.Member member, WorkerHeartbeats workers) {
+    Work work = workers.work(member.node(), planned.plan().stamp().generation());
+    for (Sealed result : work == null ? List.<Sealed>of() : work.results()) {
+      if (result.epoch() == number()) {
+        return result;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the workers whose reports show that they lack the barrier that opens it. */
+  List<NodeId> unopened(WorkerHeartbeats workers) {
+    return addressees.stream()
+        .filter(node -> {
+          Work work = workers.work(node, planned.plan().stamp().generation());
+          return work != null && work.opened() < number();
+        })
+        .toList();
   }
 
   /** On a full disk no epoch reads anything, and each takes some of the reserve. */

@@ -403,6 +403,7 @@ public final class ClusterState {
             Command.Cancel _,
             Command.Report _,
             Command.ReportCosts _,
+            Command.ReportSteps _,
             Command.ReportLastDay _,
             Command.Administer _ ->
             throw new InvariantViolation(request.command() + " was logged as it came");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.EpochTimes;
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
@@ -93,7 +94,8 @@ class EpochSizerTest {
                 1,
                 new TreeMap<>(),
                 List.of(),
-                new TreeMap<>())),
+                new TreeMap<>(),
+                EpochTimes.NONE)),
         new EpochPlan(new Stamp(1, 1), null, 1000, List.of(), List.of()),
         Duration.ZERO);
   }
@@ -117,7 +119,8 @@ class EpochSizerTest {
               1,
               new TreeMap<>(),
               List.of(),
-              new TreeMap<>());
+              new TreeMap<>(),
+              EpochTimes.NONE);
       sizer.observe(0, 0, List.of(result), plan, Duration.ZERO);
       sizer.trailing(60_000, Timings.DIRECT, 0);
     }

@@ -14,6 +14,7 @@ import io.tidemark.plan.state.ViewCost;
 import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.EpochTimes;
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.Timings;
 import io.tidemark.types.RelationId;
@@ -167,7 +168,8 @@ class PacedSharesTest {
               0,
               new TreeMap<>(),
               List.of(),
-              costs);
+              costs,
+              EpochTimes.NONE);
       sizer
           .paced()
           .observe(

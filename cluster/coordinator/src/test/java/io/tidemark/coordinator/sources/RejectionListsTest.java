@@ -7,6 +7,7 @@ import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.plan.source.RejectedOffsets.Verdict;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.EpochResult;
+import io.tidemark.protocol.EpochTimes;
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlState;
@@ -43,7 +44,8 @@ class RejectionListsTest {
                     0,
                     new TreeMap<>(Map.of(SOURCE, list)),
                     List.of(),
-                    new TreeMap<>()))
+                    new TreeMap<>(),
+                    EpochTimes.NONE))
             .toList(),
         List.of(
             new ViewError(SOURCE, SqlState.INVALID_TEXT_REPRESENTATION, "", "", counted, 0, true)));

@@ -11,6 +11,7 @@ import io.tidemark.protocol.LastDay;
 import io.tidemark.protocol.PlacementChange;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
+import io.tidemark.protocol.StepReport;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToGateway;
 import io.tidemark.protocol.ToNode;
@@ -57,6 +58,7 @@ public final class ProtocolVersion {
           PlacementChange.Difference.class,
           ClusterReport.class,
           CostReport.class,
+          StepReport.class,
           LastDay.class,
           Fragment.class,
           Statement.Write.class);

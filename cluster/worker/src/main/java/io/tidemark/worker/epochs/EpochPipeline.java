@@ -10,6 +10,7 @@ import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.ShardRequest;
+import io.tidemark.protocol.StoringTimes;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
 import io.tidemark.query.ShardRequests;
@@ -72,6 +73,9 @@ public final class EpochPipeline {
 
     /** Applies the waiting deltas of earlier epochs, on the lane that calls it. */
     void applyBefore(long epoch);
+
+    /** Returns how an uncommitted epoch came to the disk, or null if it has yet to. */
+    @Nullable StoringTimes storing(long epoch);
   }
 
   /** Starts to wait for a barrier that makes this life of the worker a member. */
@@ -168,13 +172,15 @@ public final class EpochPipeline {
     return new ToCoordinator.Work(
         generation,
         opened,
-        List.copyOf(uncommitted),
+        uncommitted.stream()
+            .map(sealed -> sealed.withStoring(replicas.storing(sealed.epoch())))
+            .toList(),
         waitingFor,
         writes.hasWaiting(),
         open != null && open.resting,
         open == null ? Collections.emptySortedMap() : open.duties.heat().hotShards(),
         activity(waitingFor.nodes(), owedStep),
-        oldest == null || oldest.equals(open) ? null : oldest.overdue(context.clock().nanos()));
+        oldest == null || oldest.equals(open) ? null : oldest.overdue());
   }
 
   private static ToCoordinator.Wait awaited(WorkerEpoch epoch, List<NodeId> awaitedLeaders) {
@@ -227,7 +233,7 @@ public final class EpochPipeline {
     WorkerEpoch closing = open;
     if (closing != null) {
       closing.timeMicros = barrier.timeMicros();
-      closing.closedNanos = context.clock().nanos();
+      closing.stopwatch.closed();
     }
     opened = plan.stamp().epoch();
     earlyBarriers.keySet().removeIf(number -> number <= opened);
@@ -250,7 +256,8 @@ public final class EpochPipeline {
             program,
             duties,
             new Exchange(context.network(), routes, plan.stamp(), plan.readers()),
-            pumps.size());
+            pumps.size(),
+            context.clock());
     if (assignment != null) {
       epoch.inherited =
           IntStream.of(duties.shards())
@@ -303,6 +310,7 @@ public final class EpochPipeline {
     }
     int firstStage = epoch.stage + 1;
     epoch.stage = epoch.exchange.stageAfter(epoch.stage);
+    epoch.stopwatch.began(epoch.stage);
     if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
       epoch.program.plan().scheduler().setFreeDiskBytes(epoch.plan.freeDiskBytes());
@@ -368,6 +376,7 @@ public final class EpochPipeline {
     if (epoch.partsLeft > 0) {
       return;
     }
+    epoch.stopwatch.ended(epoch.stage);
     epoch.exchange.finish(epoch.stage);
     epoch.stage = epoch.exchange.routes().lastStageWith(epoch.stage);
     if (epoch.stage < epoch.program.plan().lastStage()) {

@@ -213,7 +213,9 @@ final class SourcePump {
     ReadingEffort effort =
         new ReadingEffort(
             1, events, Math.max(roomShare, readingTime == null ? 0 : readingTime.share()));
+    long startNanos = context.clock().nanos();
     Dataflow.Output output = closing.program.forSources(index).flush();
+    closing.stopwatch.laneHasRead(index, startNanos);
     List<EpochResult.Reading> readings = lane.workerSources().takeReadings(closing.stamp());
     context.scope().onControlLoop(() -> listener.reachedBarrier(closing, output, readings, effort));
   }
@@ -270,6 +272,7 @@ final class SourcePump {
     if (epoch == null || workerSources == null) {
       return false;
     }
+    long startNanos = context.clock().nanos();
     int before = events;
     Dataflow dataflow = epoch.program.forSources(index);
     int read;
@@ -290,6 +293,7 @@ final class SourcePump {
       Dataflow.Output output = dataflow.flush();
       context.scope().onControlLoop(() -> listener.produced(epoch, output));
     }
+    epoch.stopwatch.laneHasRead(index, startNanos);
     boolean polled = polling != Polling.NEVER;
     if (read >= (polled ? busyEvents : 1)) {
       wake();

@@ -114,6 +114,7 @@ final class StageRun {
     if (first > 0 && first >= shards.length) {
       return null;
     }
+    long startNanos = context.clock().nanos();
     int done = 0;
     Dataflow dataflow = epoch.program.forStages(lane);
     dataflow.reportCostsTo(costs -> report(lane, costs));
@@ -158,6 +159,8 @@ final class StageRun {
       done++;
     }
     watch.end(dataflow.takeBusiest());
-    return new LaneResult(done, dataflow.flush(), deltas, storedRejections);
+    Dataflow.Output output = dataflow.flush();
+    epoch.stopwatch.laneHasRun(lane, startNanos);
+    return new LaneResult(done, output, deltas, storedRejections);
   }
 }

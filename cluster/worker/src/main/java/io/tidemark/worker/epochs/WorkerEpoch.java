@@ -10,6 +10,7 @@ import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.ReadingEffort;
 import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.runtime.Clock;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
 import io.tidemark.worker.exchange.Exchange;
@@ -31,6 +32,7 @@ final class WorkerEpoch {
   final CompiledCatalog program;
   final MemberDuties duties;
   final Exchange exchange;
+  final EpochStopwatch stopwatch;
   final boolean listsStoredRejections;
 
   private final SortedMap<RelationId, RejectedOffsets> storedRejections = new TreeMap<>();
@@ -48,7 +50,6 @@ final class WorkerEpoch {
   /** By paced view and stage, the most time that one lane has spent on it. */
   private final Map<RelationId, Map<Integer, Long>> longestNanos = new HashMap<>();
 
-  long closedNanos;
   int mostEvents;
   ReadingEffort effort = ReadingEffort.NONE;
   long changedBytes;
@@ -82,7 +83,13 @@ final class WorkerEpoch {
   int partsLeft;
 
   WorkerEpoch(
-      EpochPlan plan, CompiledCatalog program, MemberDuties duties, Exchange exchange, int lanes) {
+      EpochPlan plan,
+      CompiledCatalog program,
+      MemberDuties duties,
+      Exchange exchange,
+      int lanes,
+      Clock clock) {
+    stopwatch = new EpochStopwatch(clock, lanes);
     this.plan = plan;
     this.program = program;
     this.duties = duties;
@@ -108,8 +115,8 @@ final class WorkerEpoch {
   }
 
   /** Returns null unless the epoch, which has been closed, is past its deadline. */
-  ToCoordinator.@Nullable Overdue overdue(long nowNanos) {
-    return nowNanos - closedNanos > plan.deadlineNanos()
+  ToCoordinator.@Nullable Overdue overdue() {
+    return stopwatch.nanosSinceClosed() > plan.deadlineNanos()
         ? new ToCoordinator.Overdue(stamp().epoch(), costs())
         : null;
   }
@@ -152,6 +159,7 @@ final class WorkerEpoch {
         changedBytes,
         storedRejections,
         writes == null ? List.of() : writes.written(),
-        costs());
+        costs(),
+        stopwatch.sealed());
   }
 }

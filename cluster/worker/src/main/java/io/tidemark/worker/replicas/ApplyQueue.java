@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class ApplyQueue {
   private final Consumer<List<Delta>> onApplied;
   private final Queue<List<Delta>> runs =
       new PriorityQueue<>(Comparator.comparingLong(ApplyQueue::epochOf));
+  private final AtomicLong spentNanos = new AtomicLong();
   private int nextLane;
 
   /** The listener gets the last delta of each run that has been applied, on the control loop. */
@@ -55,6 +57,7 @@ final class ApplyQueue {
   void applyBefore(long epoch) {
     List<Delta> run = takeBefore(epoch);
     while (run != null) {
+      long startNanos = context.clock().nanos();
       List<Delta> heads = new ArrayList<>();
       for (long oldest = epochOf(run);
           run != null && epochOf(run) <= oldest;
@@ -62,8 +65,14 @@ final class ApplyQueue {
         run.forEach(delta -> context.shard(delta.shard()).apply(delta));
         heads.add(run.getLast());
       }
+      spentNanos.addAndGet(context.clock().nanos() - startNanos);
       context.scope().onControlLoop(() -> onApplied.accept(heads));
     }
+  }
+
+  /** Returns how long the lanes have applied deltas since the last call. */
+  long takeSpentNanos() {
+    return spentNanos.getAndSet(0);
   }
 
   private @Nullable List<Delta> takeBefore(long epoch) {

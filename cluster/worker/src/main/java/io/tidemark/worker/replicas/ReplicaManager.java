@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Placement;
 import io.tidemark.protocol.ShardPlacement;
+import io.tidemark.protocol.StoringTimes;
 import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
@@ -21,6 +22,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -43,6 +45,10 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   private final long roomBytes;
   private final EarlyDeltas.Room earlyRoom;
   private final SortedMap<Integer, ReplicaProgress> replicas = new TreeMap<>();
+
+  /** The syncs since the last commit, by the newest epoch that each had whole. */
+  private final NavigableMap<Long, StoringTimes> storings = new TreeMap<>();
+
   private Placement placement;
   private Stamp committed;
   private Runnable onApplied = () -> {};
@@ -111,6 +117,7 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   public void committed(ToWorker.Committed notice) {
     if (notice.stamp().epoch() > committed.epoch()) {
       committed = notice.stamp();
+      storings.headMap(committed.epoch(), true).clear();
       // Far behind, the tables will be fresh sooner with this worker back at work than without.
       Timings timings = placement.grid().timings();
       pace.setBehind(
@@ -164,6 +171,12 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
   @Override
   public void applyBefore(long epoch) {
     applying.applyBefore(epoch);
+  }
+
+  @Override
+  public @Nullable StoringTimes storing(long epoch) {
+    Map.Entry<Long, StoringTimes> first = storings.ceilingEntry(epoch);
+    return first == null ? null : first.getValue();
   }
 
   /** Takes deltas from their leader. */
@@ -349,12 +362,17 @@ public final class ReplicaManager implements EpochPipeline.Replicas {
     long bytes = unsyncedBytes;
     syncsRunning++;
     syncedNanos = context.clock().nanos();
+    long epoch = syncedEpoch;
+    long startNanos = syncedNanos;
+    long applyingNanos = applying.takeSpentNanos();
     context
         .scope()
         .afterSync(
             context.store(),
             () -> {
               syncsRunning--;
+              storings.putIfAbsent(
+                  epoch, new StoringTimes(applyingNanos, startNanos, context.clock().nanos()));
               unsyncedBytes = Math.max(0, unsyncedBytes - bytes);
               for (Synced synced : heads) {
                 ReplicaProgress replica = synced.replica;

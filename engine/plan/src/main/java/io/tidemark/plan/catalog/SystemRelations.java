@@ -266,6 +266,17 @@ public final class SystemRelations {
               new Column("started_at", SqlType.TIMESTAMPTZ),
               new Column("staleness", SqlType.INTERVAL)));
 
+  public static final Relation.Virtual EPOCH_STEPS =
+      new Relation.Virtual(
+          new RelationId(27),
+          RelationHeader.inTidemark("epoch_steps"),
+          List.of(
+              new Column("epoch", SqlType.BIGINT),
+              new Column("step", SqlType.TEXT),
+              new Column("median_millis", SqlType.DOUBLE),
+              new Column("last_millis", SqlType.DOUBLE),
+              new Column("last_node", SqlType.TEXT)));
+
   public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
@@ -291,6 +302,7 @@ public final class SystemRelations {
           VIEW_COSTS,
           INCIDENTS,
           FRESHNESS,
+          EPOCH_STEPS,
           LateEvents.OF_ALL_SOURCES,
           SkippedRows.OF_ALL_VIEWS);
 

@@ -85,6 +85,7 @@ class GrantsTest {
             "EXPLAIN ANALYZE TABLE own",
             "TABLE tidemark.view_costs",
             "TABLE tidemark.incidents",
+            "TABLE tidemark.epoch_steps",
             "TABLE tidemark.freshness",
             "EXPLAIN CREATE MATERIALIZED VIEW x AS TABLE sales",
             "TABLE tidemark.rejected_events",
