@@ -36,9 +36,10 @@ A sink's mark is about its topic, so it is the only one that a replacement passe
 | Bug | Marked | Why |
 | --- | --- | --- |
 | K12, R97 | Upsert sources that have read from more than one partition | Nothing stored says whether a key ever moved. This is the widest mark: most clusters with upserts get it. |
-| R104 | Documents, and bytes without a stated encoding, in upsert sources of plain JSON | A source that only appends kept a string as a string, which is the documented rule for JSON. Marking those would fail every job on nested events. |
-| K40 | Arrays and documents of upsert sources, and all columns of Debezium's JSON, unless the source had accepted such events | |
-| K40, K41, R101 and O5 in flattened rows | Nothing more | No definition says that Debezium wrote the rows, so it would be every upsert source. And the topic itself lacks the true value: only a snapshot repairs it. |
+| R104 | Upsert sources, as below | A source that only appends kept a string as a string, which is the documented rule for JSON. Marking those would fail every job on nested events. |
+| K40 | Arrays in Debezium's envelopes, and all columns of its JSON, unless the source had accepted such events | |
+| K40, K41, R101 and O5 in flattened rows | Every source with `envelope = 'upsert'` | No definition says that Debezium wrote the rows. These were at first left unmarked, since the source stops at its next such event. But the sources that the mark for partitions spares are small tables of rates or categories, whose next event may be months away. This rule also replaced two narrower ones for documents, bytes and arrays. |
+| K40 in events that only append | Nothing | The views hold just what the records say, and a rebuild gives the same, since the topic lacks the true value. A mark would fail every job on JSON and offer no repair. The source stops at its next such event, and the guarantees name the reading. |
 | R96 | Every column of a Protobuf source, in its rows or in the views that read it | A backfill left no note of the schemas that it read. |
 | F3 | Added columns of Avro upserts | All other reads of 0.5.0 left notes, by which they are marked once a rename shows. |
 | K1 | Upsert sources on compacted topics that may have passed a gap, and have had no comparison of keys | |
@@ -56,9 +57,9 @@ The relations that are marked in the stored cluster `every-state`, whose state i
 | 0.2.0 | 3 | 25 |
 | 0.3.0 | 17 | 17 |
 | 0.4.0 | 1 | 1 |
-| 0.5.0 | 0 | 0 |
+| 0.5.0 | 1 | 1 |
 
-Its upsert source has read only one partition. Release 0.5.0 marked none of these.
+Release 0.5.0 marked none of these.
 
 A pin from before the upgrade keeps its marks, so it cannot read those relations even after they are accepted. Clearing them there was not chosen: a user may repair a source first and accept it then, and the pin would show the unrepaired rows.
 

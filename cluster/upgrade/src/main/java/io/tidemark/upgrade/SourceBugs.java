@@ -110,21 +110,23 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
   }
 
   private Stream<Defect> ofDebezium() {
-    boolean isChangeJson = hasFormat("json") && isDebezium();
+    if (!isDebezium()) {
+      return Stream.of(
+          whole(
+              "releases before 0.6.0 could lose values or set a row back if Debezium had flattened its events"));
+    }
+    boolean isJson = hasFormat("json");
     return Stream.of(
             inFields(
-                column -> isPlainJson() && (isDocument(column) || isOfUnknownEncoding(column)),
-                "releases before 0.6.0 kept a document or base64 as its text if Debezium had flattened it without a schema"),
-            inFields(
-                column -> isChangeJson && !isKey(column.name()) && !accepts("on_default_value"),
+                column -> isJson && !isKey(column.name()) && !accepts("on_default_value"),
                 "releases before 0.6.0 stored a default for a NULL if Kafka Connect had replaced it in events without a schema"),
             inFields(
                 column ->
                     !isKey(column.name())
                         && !accepts("on_null_array")
                         && (column.type().kind() == Kind.ARRAY
-                            || (hasFormat("json") && isDocument(column))
-                            || (isChangeJson && Widenings.holds(SqlType.TEXT, column.type()))),
+                            || (isJson && isDocument(column))
+                            || (isJson && Widenings.holds(SqlType.TEXT, column.type()))),
                 "releases before 0.6.0 stored NULL for an unchanged large array if Debezium read PostgreSQL without REPLICA IDENTITY FULL"))
         .flatMap(some -> some);
   }
@@ -160,10 +162,6 @@ record SourceBugs(Relation.Source source, SourceProgress read, Provenance proven
   private boolean hasColumnOfWrapper() {
     return (Upserts.feed(source) || fields().count() > 1)
         && fields().anyMatch(column -> Set.of("payload", "schema").contains(column.name()));
-  }
-
-  private boolean isOfUnknownEncoding(Column column) {
-    return kindOf(column) == Kind.BYTEA && !source.options().containsKey("binary_handling_mode");
   }
 
   private static boolean isDocument(Column column) {

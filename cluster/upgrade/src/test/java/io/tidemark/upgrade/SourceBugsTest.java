@@ -18,6 +18,7 @@ class SourceBugsTest {
 
   /**
    * Each case has the release, the partitions, the definition, and the marked columns or "rows".
+   * The mark for flattening, which would hide the others, has a test of its own.
    */
   @ParameterizedTest
   @CsvSource(
@@ -27,11 +28,9 @@ class SourceBugsTest {
           """
           5 | 1 | id text PRIMARY KEY, n int, at timestamptz, payload text | json | upsert | |
           5 | 2 | id int PRIMARY KEY, n int | json | upsert | | rows
-          5 | 1 | id int PRIMARY KEY, doc jsonb, digest bytea, n int | json | upsert | | doc digest
-          5 | 1 | id int PRIMARY KEY, digest bytea | json | upsert | , binary_handling_mode = 'hex' |
-          5 | 1 | id int PRIMARY KEY, h jsonb | json | upsert | , headers_column = 'h' |
-          5 | 1 | id int PRIMARY KEY, ns numeric[], n int | json | upsert | | ns
-          5 | 1 | id int PRIMARY KEY, ns numeric[] | json | upsert | , on_null_array = 'accept' |
+          5 | 1 | id int PRIMARY KEY, h jsonb | json | debezium | , headers_column = 'h' |
+          5 | 1 | id int PRIMARY KEY, ns numeric[], n int | avro | debezium | | ns
+          5 | 1 | id int PRIMARY KEY, ns numeric[] | avro | debezium | , on_null_array = 'accept' |
           5 | 1 | id int PRIMARY KEY, n int | json | debezium | | n
           5 | 1 | id int PRIMARY KEY, n int, s text | json | debezium | , on_default_value = 'accept' | s
           5 | 1 | id int PRIMARY KEY, n int, doc jsonb | avro | debezium | |
@@ -66,11 +65,41 @@ class SourceBugsTest {
     assertThat(
             String.join(
                 " ",
-                cluster.laterDefectsOf("s").stream()
+                apartFromFlattening(cluster).stream()
                     .map(SourceBugsTest::scopeOf)
                     .distinct()
                     .toList()))
         .isEqualTo(Objects.toString(marked, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5, json, upsert, true",
+    "5, avro, upsert, true",
+    "4, json, upsert, true",
+    "5, json, debezium, false",
+    "5, avro, debezium, false"
+  })
+  void anyPlainUpsertsMayBeRowsThatDebeziumHasFlattened(
+      int release, String format, String envelope, boolean isMarked) {
+    String options = "format = '%s', envelope = '%s'".formatted(format, envelope);
+    OldCluster cluster =
+        new OldCluster()
+            .under(release)
+            .withPartitions(1)
+            .run(UPSERTS.formatted("s", "id int PRIMARY KEY, n int", options));
+
+    assertThat(cluster.laterDefectsOf("s"))
+        .filteredOn(mark -> isForFlattening(mark) && mark.column() == null)
+        .hasSize(isMarked ? 1 : 0);
+  }
+
+  private static List<Defect> apartFromFlattening(OldCluster cluster) {
+    return cluster.laterDefectsOf("s").stream().filter(mark -> !isForFlattening(mark)).toList();
+  }
+
+  private static boolean isForFlattening(Defect mark) {
+    return mark.cause().contains("flattened");
   }
 
   /** All of them lack Debezium's positions, which hides the other causes from the test above. */
@@ -86,11 +115,10 @@ class SourceBugsTest {
     String options =
         "format = 'json', envelope = 'upsert'" + (release == 2 ? ", key_version = '2'" : "");
     List<Defect> marks =
-        new OldCluster()
+        apartFromFlattening(new OldCluster()
             .under(release)
             .withPartitions(1)
-            .run(UPSERTS.formatted("s", key, options))
-            .laterDefectsOf("s");
+            .run(UPSERTS.formatted("s", key, options)));
 
     assertThat(marks).anyMatch(mark -> mark.cause().contains("stored no positions"));
     assertThat(marks.size() > 1).isEqualTo(hasMore);
@@ -192,7 +220,7 @@ class SourceBugsTest {
                     "s", "id int PRIMARY KEY, n int", "format = 'avro', envelope = 'upsert'"))
             .run("ALTER SOURCE s ADD COLUMN cents bigint");
 
-    assertThat(cluster.laterDefectsOf("s"))
+    assertThat(apartFromFlattening(cluster))
         .anyMatch(each -> each.cause().startsWith("release 0.5.0"))
         .allMatch(each -> "cents".equals(each.column()));
   }
@@ -207,7 +235,7 @@ class SourceBugsTest {
                 UPSERTS.formatted(
                     "\"My \"\"s\"",
                     "id int PRIMARY KEY, doc jsonb",
-                    JSON + ", envelope = 'upsert'"))
+                    JSON + ", envelope = 'debezium'"))
             .run("CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM \"My \"\"s\"")
             .judged();
     String accept = "ALTER SOURCE \"My \"\"s\" ACCEPT STATE";
