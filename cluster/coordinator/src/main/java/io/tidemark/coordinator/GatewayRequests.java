@@ -58,6 +58,9 @@ record GatewayRequests(
           .filter(node -> !node.equals(network.self()))
           .ifPresent(node -> network.send(node, Channel.COORDINATOR, status));
     }
+    if (leader != null && status.delayNanos() > ToGateway.UsualDelay.NEGLIGIBLE_NANOS) {
+      network.send(from, Channel.GATEWAY, new ToGateway.UsualDelay(gateways.usualDelayNanos()));
+    }
     // A follower answers too, since the leader's announcements may not reach this gateway.
     if (isNews && (leader != null || log.isCaughtUp())) {
       announcer.tell(status);

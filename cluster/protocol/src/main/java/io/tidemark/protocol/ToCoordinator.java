@@ -238,6 +238,7 @@ public sealed interface ToCoordinator {
    * @param pins the pinned epochs that it has looked up, and so may begin to read at any moment
    * @param servingObstacle null unless it is a serving node, which keeps the epochs that it reads
    *     by itself. Then what keeps its replicas from being up to date, or an empty string.
+   * @param delayNanos how long a query waits there before it can read, or 0 if that is not known
    */
   record GatewayStatus(
       NodeId gateway,
@@ -247,7 +248,8 @@ public sealed interface ToCoordinator {
       long floor,
       List<Long> held,
       List<Long> pins,
-      @Nullable String servingObstacle)
+      @Nullable String servingObstacle,
+ long delayNanos)
       implements ToCoordinator {
     public boolean fromServingNode() {
       return servingObstacle != null;

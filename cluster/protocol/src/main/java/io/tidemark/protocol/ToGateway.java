@@ -51,6 +51,11 @@ public sealed interface ToGateway {
       @Nullable Update update)
       implements ToGateway {}
 
+  /** Tells a gateway whose queries wait noticeably how long they do at the median gateway. */
+  record UsualDelay(long nanos) implements ToGateway {
+    public static final long NEGLIGIBLE_NANOS = 10_000_000;
+  }
+
   /**
    * Takes the place of any answer or update, if a coordinator does not know the generation of a
    * gateway's newest epoch as the gateway does. Whichever has the later generation can tell whether

@@ -70,6 +70,11 @@ public interface Cluster {
     return CompletableFuture.completedFuture(true);
   }
 
+  /** Returns why queries wait much longer here than at other gateways, or an empty string. */
+  default String slowness() {
+    return "";
+  }
+
   /** Returns how much room ingest leaves for queries at present. */
   Pressure pressure();
 

@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 
 /** A gateway's connection to the cluster. */
 public final class ClusterClient implements Cluster {
-  private static final Duration TICK = Duration.ofMillis(10);
+  static final Duration TICK = Duration.ofMillis(10);
   private static final Duration HEARTBEAT = Duration.ofMillis(100);
   private static final long IN_USE_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -59,6 +59,8 @@ public final class ClusterClient implements Cluster {
   private final EpochFeed feed;
   private final EpochConfirmer confirmer;
   private final PressureGauge gauge;
+  private final QueryDelay delay;
+  private final LateWorkers late;
   private final ReadRouter reads;
   private final ReadBatches batches;
   private final Lease lease;
@@ -76,6 +78,7 @@ public final class ClusterClient implements Cluster {
 
   private long usedNanos;
   private long heartbeatNanos;
+  private Duration pause = TICK;
 
   private ClusterClient(
       Platform platform, Supplier<CoordinatorList> roster, LocalShards localShards) {
@@ -87,11 +90,13 @@ public final class ClusterClient implements Cluster {
     ticker = new Ticker(loop, platform.clock(), this::tick);
     usedNanos = platform.clock().nanos();
     heartbeatNanos = usedNanos;
-    lease = new Lease(platform, roster, feed, localShards.serving());
-    confirmer = new EpochConfirmer(platform, loop, roster, feed, lease);
+    delay = new QueryDelay(platform.clock());
+    lease = new Lease(platform, roster, feed, delay, localShards.serving());
+    confirmer = new EpochConfirmer(platform, loop, roster, feed, lease, delay);
     gauge = new PressureGauge(platform.clock());
-    reads = new ReadRouter(platform, feed, lease, gauge);
-    batches = new ReadBatches(platform, feed, lease, gauge, reads);
+    late = new LateWorkers(platform.clock());
+    reads = new ReadRouter(platform, feed, lease, gauge, late);
+    batches = new ReadBatches(platform, feed, lease, gauge, late, reads);
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
@@ -115,7 +120,7 @@ public final class ClusterClient implements Cluster {
               channel,
               ShardResponse.class,
               Runnable::run,
-              (_, response) -> client.receive(response));
+              client::receiveResponse);
     }
     client.loop.execute(() -> client.ticker.within(TICK));
     return client;
@@ -158,6 +163,11 @@ public final class ClusterClient implements Cluster {
   public Pressure pressure() {
     // A serving node's queries take nothing from ingest.
     return lease.isLocal() ? Pressure.NONE : gauge.pressure();
+  }
+
+  @Override
+  public String slowness() {
+    return delay.obstacle();
   }
 
   @Override
@@ -332,6 +342,7 @@ public final class ClusterClient implements Cluster {
         }
       }
       case ToGateway.Kept kept -> lease.keepLocally(kept.notice());
+      case ToGateway.UsualDelay usual -> delay.compareWith(usual);
       case ToGateway.Confirmed answer -> confirmer.receive(coordinator, answer);
       case ToGateway.SessionsAsked asked ->
           loop.execute(() -> sessions.receive(coordinator, asked));
@@ -351,7 +362,8 @@ public final class ClusterClient implements Cluster {
     }
   }
 
-  private void receive(ShardResponse response) {
+  private void receiveResponse(NodeId worker, ShardResponse response) {
+    late.heardFrom(worker);
     switch (response) {
       case ShardResponse.Answer answer -> reads.receive(answer);
       case ShardResponse.Answers answers -> batches.receive(answers);
@@ -390,7 +402,9 @@ public final class ClusterClient implements Cluster {
   }
 
   private Duration tick() {
+    delay.ticked(pause);
     confirmer.tick();
+    late.tick();
     batches.tick();
     reads.tick();
     commands.tick();
@@ -402,6 +416,11 @@ public final class ClusterClient implements Cluster {
       lease.renew();
       visibility.check();
     }
+    pause = pauseAt(now);
+    return pause;
+  }
+
+  private Duration pauseAt(long now) {
     if (now - usedNanos < IN_USE_NANOS || lease.isHolding()) {
       return TICK;
     }

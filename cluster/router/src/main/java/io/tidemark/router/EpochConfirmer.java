@@ -53,6 +53,7 @@ final class EpochConfirmer {
   private final Supplier<CoordinatorList> roster;
   private final EpochFeed feed;
   private final Lease lease;
+  private final QueryDelay delay;
 
   // All of these are guarded by this.
   private final List<Group> groups = new ArrayList<>();
@@ -132,7 +133,7 @@ final class EpochConfirmer {
   }
 
   EpochConfirmer(
-      Platform platform, Loop loop, Supplier<CoordinatorList> roster, EpochFeed feed, Lease lease) {
+      Platform platform, Loop loop, Supplier<CoordinatorList> roster, EpochFeed feed, Lease lease, QueryDelay delay) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.loop = loop;
@@ -140,6 +141,7 @@ final class EpochConfirmer {
     this.witnesses = roster.get();
     this.feed = feed;
     this.lease = lease;
+    this.delay = delay;
     this.quickest = witnesses.coordinators();
     // Answers to an earlier process of this node must not pass for answers to this one.
     this.rounds = platform.newRandom().nextLong();
@@ -247,6 +249,7 @@ final class EpochConfirmer {
           current.hedged || quickest.size() > witnesses.majority() ? current.answered : quickest;
       long tookNanos = clock.nanos() - current.startedNanos;
       usualNanos += (Math.min(tookNanos, 2 * usualNanos + HEDGE_NANOS) - usualNanos) / 16;
+      delay.confirmedIn(tookNanos);
       lease.confirming(0);
       told = current.told;
       if (told != null && feed.mayHaveComeLate(told)) {

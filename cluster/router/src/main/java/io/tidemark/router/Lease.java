@@ -36,6 +36,7 @@ final class Lease {
   private final Platform platform;
   private final Supplier<CoordinatorList> roster;
   private final EpochFeed feed;
+  private final QueryDelay delay;
   private final @Nullable ServingReplicas serving;
   private final long incarnation;
   private final Map<Long, Integer> held = new ConcurrentHashMap<>();
@@ -78,11 +79,13 @@ final class Lease {
       Platform platform,
       Supplier<CoordinatorList> roster,
       EpochFeed feed,
+      QueryDelay delay,
       @Nullable ServingReplicas serving) {
     this.serving = serving;
     this.platform = platform;
     this.roster = roster;
     this.feed = feed;
+    this.delay = delay;
     this.incarnation = platform.newRandom().nextLong();
     this.renewedNanos = platform.clock().nanos();
   }
@@ -215,7 +218,8 @@ final class Lease {
             serving == null
                 ? List.copyOf(pinNanos.keySet())
                 : claims.stream().map(claim -> claim.epoch).distinct().sorted().toList(),
-            serving == null ? null : serving.obstacle());
+            serving == null ? null : serving.obstacle(),
+ delay.nanos());
     roster
         .get()
         .coordinators()

@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.protocol.ShardPlacement;
 import io.tidemark.protocol.ShardRequest;
 import io.tidemark.protocol.ShardResponse;
 import io.tidemark.runtime.Channel;
@@ -8,7 +9,6 @@ import io.tidemark.runtime.Network;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.Stamp;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the point reads that one thread makes in a row as one message for each worker. Those that a
  * worker declines go to the {@link ReadRouter}. Those that it is slow with go to other replicas as
- * well, again in batches and ever more rarely, so that slow workers do not get more work. Safe from
- * any thread.
+ * well, again in batches, and later reads avoid it. Safe from any thread.
  */
 final class ReadBatches {
   private static final int MAX_READS = 256;
-  private static final long PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long SHUN_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Network network;
   private final Clock clock;
@@ -36,6 +33,8 @@ final class ReadBatches {
   private final PressureGauge gauge;
   private final ReadRouter router;
   private final WorkerLoads loads;
+  private final LateWorkers late;
+  private final Patience patience = new Patience();
   private final RecentAnswers recent = new RecentAnswers();
   private final AtomicLong ids;
   private final Map<Long, Batch> pending = new ConcurrentHashMap<>();
@@ -44,18 +43,20 @@ final class ReadBatches {
       "ThreadLocalUsage") // It is empty between calls, and a process may be many nodes.
   private final ThreadLocal<@Nullable Gathering> gathering = new ThreadLocal<>();
 
-  /** Workers that have let a batch wait, and when that was last noticed. */
-  private final Map<NodeId, Long> shunned = new ConcurrentHashMap<>();
-
   private record Read(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {}
 
   /** Reads that were first asked for at one moment, and have yet to be divided into batches. */
   private final class Gathering {
     final long sinceNanos;
+
+    /** How often these reads have been sent, this time too. */
+    final int attempt;
+
     private @Nullable ReplicaCover<Read> cover;
 
-    Gathering(long sinceNanos) {
+    Gathering(long sinceNanos, int attempt) {
       this.sinceNanos = sinceNanos;
+      this.attempt = attempt;
     }
 
     void add(Stamp stamp, int shard, byte[] request, CompletableFuture<byte[]> result) {
@@ -75,11 +76,11 @@ final class ReadBatches {
     }
 
     private void send(NodeId worker, List<Read> reads) {
-      Batch batch = new Batch(worker, reads.getFirst().stamp, sinceNanos);
+      Batch batch = new Batch(worker, reads.getFirst().stamp, this);
       for (Read read : reads) {
         if (batch.results.size() == MAX_READS || !batch.reads.stamp().equals(read.stamp)) {
           batch.send();
-          batch = new Batch(worker, read.stamp, sinceNanos);
+          batch = new Batch(worker, read.stamp, this);
         }
         batch.reads.shards().add(read.shard);
         batch.reads.requests().add(read.request);
@@ -98,7 +99,7 @@ final class ReadBatches {
     List<NodeId> slow = new ArrayList<>();
     for (NodeId replica : replicas) {
       if (!replica.equals(network.self()) && !network.isUnreachable(replica, Channel.REQUEST)) {
-        (shunned.containsKey(replica) ? slow : prompt).add(replica);
+        (late.isAvoided(replica) ? slow : prompt).add(replica);
       }
     }
     if (!prompt.isEmpty()) {
@@ -106,7 +107,7 @@ final class ReadBatches {
       return prompt;
     }
     // A replica here is better than a slow one elsewhere.
-    return replicas.contains(network.self()) ? List.of() : slow;
+    return slow.isEmpty() || replicas.contains(network.self()) ? List.of() : List.of(late.promptest(slow));
   }
 
   private final class Batch {
@@ -115,14 +116,17 @@ final class ReadBatches {
     final Snapshot.Hold hold;
     final List<CompletableFuture<byte[]>> results = new ArrayList<>();
     final long sinceNanos;
+    final int attempt;
+    private long sentNanos;
     private long overdueNanos;
 
     /** Whether its reads have been passed on, so that its answer is only a bonus. */
     private final AtomicBoolean passedOn = new AtomicBoolean();
 
-    Batch(NodeId worker, Stamp stamp, long sinceNanos) {
+    Batch(NodeId worker, Stamp stamp, Gathering origin) {
       this.worker = worker;
-      this.sinceNanos = sinceNanos;
+      sinceNanos = origin.sinceNanos;
+      attempt = origin.attempt;
       reads =
           new ShardRequest.Reads(
               ids.incrementAndGet(), stamp, new ArrayList<>(), new ArrayList<>());
@@ -130,13 +134,14 @@ final class ReadBatches {
     }
 
     void send() {
-      long now = clock.nanos();
-      overdueNanos = now + Math.max(PATIENCE_NANOS, (now - sinceNanos) / 2);
+      sentNanos = clock.nanos();
+      overdueNanos = sentNanos + patience.nanos(attempt, ShardPlacement.REPLICAS, sentNanos - sinceNanos);
       pending.put(reads.id(), this);
       network.send(worker, Channel.REQUEST, reads);
     }
 
     void finish(List<byte[]> answers) {
+      patience.answeredAfter(clock.nanos() - sentNanos);
       for (int i = 0; i < answers.size(); i++) {
         if (answers.get(i).length > 0) {
           recent.put(reads.stamp(), reads.shards().get(i), reads.requests().get(i), answers.get(i));
@@ -151,8 +156,8 @@ final class ReadBatches {
         pending.remove(reads.id());
         passOn((_, shard, _, result) -> result.completeExceptionally(ReadRouter.unanswered(shard)));
       } else if (now - overdueNanos > 0 && !passedOn.get()) {
-        shunned.put(worker, now);
-        Gathering again = new Gathering(sinceNanos);
+        late.awaits(worker);
+        Gathering again = new Gathering(sinceNanos, attempt + 1);
         // This batch lets go of the epoch before the next ones exist.
         try (var _ = lease.hold(reads.stamp().epoch())) {
           passOn(again::add);
@@ -180,12 +185,13 @@ final class ReadBatches {
   }
 
   ReadBatches(
-      Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge, ReadRouter router) {
+      Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge, LateWorkers late, ReadRouter router) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.feed = feed;
     this.lease = lease;
     this.gauge = gauge;
+    this.late = late;
     this.router = router;
     this.loads = new WorkerLoads(clock);
     this.ids = new AtomicLong(platform.newRandom().nextLong());
@@ -193,7 +199,7 @@ final class ReadBatches {
 
   /** Works as {@link Cluster#gatheringReads} does. */
   void gather(Runnable work) {
-    Gathering batches = new Gathering(clock.nanos());
+    Gathering batches = new Gathering(clock.nanos(), 1);
     gathering.set(batches);
     try {
       work.run();
@@ -234,7 +240,6 @@ final class ReadBatches {
   void tick() {
     long now = clock.nanos();
     loads.forgetOld();
-    shunned.values().removeIf(sinceNanos -> now - sinceNanos > SHUN_NANOS);
     List.copyOf(pending.values()).forEach(batch -> batch.tick(now));
   }
 }

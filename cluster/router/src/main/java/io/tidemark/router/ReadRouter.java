@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a read answered by some replica of its shard. Replicas answer at exactly the epoch or not at
@@ -32,7 +33,6 @@ import java.util.function.Supplier;
  * thread.
  */
 final class ReadRouter {
-  private static final long POINT_PATIENCE_NANOS = Duration.ofMillis(150).toNanos();
   private static final long BULK_PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
   static final long POINT_DEADLINE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long BULK_DEADLINE_NANOS = Duration.ofSeconds(30).toNanos();
@@ -45,6 +45,8 @@ final class ReadRouter {
   private final EpochFeed feed;
   private final Lease lease;
   private final PressureGauge gauge;
+  private final LateWorkers late;
+  private final Patience patience = new Patience();
   private final ScanQueue scans;
   private final ReadCache cache;
   private final QueryMemory memory;
@@ -61,26 +63,27 @@ final class ReadRouter {
   }
 
   private static final class Pending {
-    final Kind kind;
+    final NodeId first;
     final ShardRequest.Read read;
     final long startedNanos;
-
     final CompletableFuture<byte[]> result;
     final AtomicInteger attempts = new AtomicInteger();
     volatile long retryNanos;
 
-    Pending(
-        Kind kind, ShardRequest.Read read, long startedNanos, CompletableFuture<byte[]> result) {
-      this.kind = kind;
+    /** Who was asked last, until it says that it cannot answer. */
+    volatile @Nullable NodeId awaited;
 
+    Pending(
+        NodeId first, ShardRequest.Read read, long startedNanos, CompletableFuture<byte[]> result) {
+      this.first = first;
       this.result = result;
       this.read = read;
       this.startedNanos = startedNanos;
-      this.retryNanos = startedNanos + POINT_PATIENCE_NANOS;
+      this.retryNanos = startedNanos + BULK_PATIENCE_NANOS;
     }
   }
 
-  ReadRouter(Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge) {
+  ReadRouter(Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge, LateWorkers late) {
     this.network = platform.network();
     this.clock = platform.clock();
     cache = new ReadCache(platform.memory().readCacheBytes());
@@ -88,6 +91,7 @@ final class ReadRouter {
     this.feed = feed;
     this.lease = lease;
     this.gauge = gauge;
+    this.late = late;
     this.scans =
         new ScanQueue(
             clock,
@@ -105,7 +109,24 @@ final class ReadRouter {
 
   /** Returns the worker that is asked first for a sweep or a page. */
   NodeId workerOf(int shard) {
-    return lease.isLocal() ? network.self() : feed.placement().shards().get(shard).leader();
+    return firstFor(Kind.SWEEP, shard);
+  }
+
+  /** Scans are spread over the leaders. A point read stays here if it can, or else spares them. */
+  private NodeId firstFor(Kind kind, int shard) {
+    if (lease.isLocal()) {
+      return network.self();
+    }
+    ShardPlacement placed = feed.placement().shards().get(shard);
+    List<NodeId> inSync = placed.inSync();
+    NodeId usual = placed.leader();
+    if (kind == Kind.POINT) {
+      usual =
+          inSync.contains(network.self())
+              ? network.self()
+              : inSync.get((inSync.indexOf(usual) + 1) % inSync.size());
+    }
+    return late.isAvoided(usual) ? late.promptest(inSync) : usual;
   }
 
   CompletableFuture<byte[]> read(Stamp stamp, int shard, byte[] request) {
@@ -176,7 +197,7 @@ final class ReadRouter {
     boolean bulk = kind == Kind.FIRST_PAGE || kind == Kind.LATER_PAGE;
     Pending read =
         new Pending(
-            kind,
+            firstFor(kind, shard),
             new ShardRequest.Read(
                 ids.incrementAndGet(), stamp, shard, bulk, kind == Kind.LATER_PAGE, request),
             clock.nanos(),
@@ -192,6 +213,9 @@ final class ReadRouter {
     }
     Pending read = pending.remove(answer.id());
     if (read != null) {
+      if (!read.read.bulk()) {
+        patience.answeredAfter(clock.nanos() - read.startedNanos);
+      }
       Outcomes.complete(read.result, answer.outcome());
     }
   }
@@ -201,6 +225,7 @@ final class ReadRouter {
     if (read == null) {
       return;
     }
+    read.awaited = null;
     if (miss.collected()) {
       fail(
           read,
@@ -223,6 +248,10 @@ final class ReadRouter {
           > (read.read.bulk() ? BULK_DEADLINE_NANOS : POINT_DEADLINE_NANOS)) {
         fail(read, unanswered(read.read.shard()));
       } else if (now - read.retryNanos > 0) {
+        NodeId awaited = read.awaited;
+        if (awaited != null && !read.read.bulk()) {
+          late.awaits(awaited);
+        }
         askNext(read);
       }
     }
@@ -236,18 +265,15 @@ final class ReadRouter {
   private void askNext(Pending read) {
     List<NodeId> replicas = replicas(read);
     long now = clock.nanos();
-    // Ever more rarely, since asking again adds to the load that may be the cause.
-    long pointPatienceNanos = Math.max(POINT_PATIENCE_NANOS, (now - read.startedNanos) / 2);
-    read.retryNanos = now + (read.read.bulk() ? BULK_PATIENCE_NANOS : pointPatienceNanos);
-    network.send(
-        replicas.get(read.attempts.getAndIncrement() % replicas.size()),
-        Channel.REQUEST,
-        read.read);
+    int asked = read.attempts.incrementAndGet();
+    NodeId next = replicas.get((asked - 1) % replicas.size());
+    read.retryNanos =
+        now + (read.read.bulk() ? BULK_PATIENCE_NANOS : patience.nanos(asked, replicas.size(), now - read.startedNanos));
+    read.awaited = next;
+    network.send(next, Channel.REQUEST, read.read);
   }
 
-  /**
-   * Returns the replicas to try, best first. Scans are spread; a point read stays here if it can.
-   */
+  /** Returns the replicas to try, best first. */
   private List<NodeId> replicas(Pending read) {
     if (lease.isLocal()) {
       // Otherwise a spike would go back to the workers at the worst moment.
@@ -256,11 +282,7 @@ final class ReadRouter {
     ShardPlacement shard = feed.placement().shards().get(read.read.shard());
     List<NodeId> replicas = new ArrayList<>(shard.holders());
     List<NodeId> inSync = replicas.subList(0, shard.inSync().size());
-    boolean point = read.kind == Kind.POINT;
-    int local = point ? inSync.indexOf(network.self()) : -1;
-    Collections.rotate(
-        inSync, local >= 0 ? -local : -inSync.indexOf(shard.leader()) - (point ? 1 : 0));
-
+    Collections.rotate(inSync, -Math.max(0, inSync.indexOf(read.first)));
     return replicas;
   }
 }

@@ -49,7 +49,7 @@ final class WakeUp {
     long now = platform.clock().nanos();
     long ageNanos = now - newest.heardNanos();
     if (ageNanos > ASK_NANOS) {
-      ask(newest.epoch(), now);
+      ask(newest.epoch(), now, ageNanos <= TOO_OLD_NANOS);
     }
     return ageNanos <= TOO_OLD_NANOS;
   }
@@ -83,12 +83,13 @@ final class WakeUp {
     return newest != null && newest.epoch() == askedAfter && givenUpOn != askedAfter;
   }
 
-  private synchronized void ask(long epoch, long now) {
+  /** An epoch that was asked for in time, and is late, has met a stall. Nobody waits for that. */
+  private synchronized void ask(long epoch, long now, boolean isInTime) {
     if (epoch < askedAfter || (epoch == askedAfter && now - askedNanos < REPEAT_NANOS)) {
       return;
     }
     if (epoch > askedAfter) {
-      loop.schedule(PATIENCE, () -> giveUp(epoch));
+      loop.schedule(isInTime ? Duration.ZERO : PATIENCE, () -> giveUp(epoch));
     }
     askedAfter = epoch;
     askedNanos = now;

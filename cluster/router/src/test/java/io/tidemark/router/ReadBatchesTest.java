@@ -66,10 +66,11 @@ class ReadBatchesTest {
               throw new AssertionError("there is no catalog");
             });
     feed.accept(annHasBothShards());
-    lease = new Lease(platform, () -> new CoordinatorList(1, List.of(ANN), Map.of()), feed, null);
+    lease = new Lease(platform, () -> new CoordinatorList(1, List.of(ANN), Map.of()), feed, new QueryDelay(platform.clock()), null);
     PressureGauge gauge = new PressureGauge(platform.clock());
-    ReadRouter router = new ReadRouter(platform, feed, lease, gauge);
-    batches = new ReadBatches(platform, feed, lease, gauge, router);
+    LateWorkers late = new LateWorkers(platform.clock());
+    ReadRouter router = new ReadRouter(platform, feed, lease, gauge, late);
+    batches = new ReadBatches(platform, feed, lease, gauge, late, router);
   }
 
   private static ToGateway.Update annHasBothShards() {

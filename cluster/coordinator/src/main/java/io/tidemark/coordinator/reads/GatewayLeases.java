@@ -3,6 +3,7 @@ package io.tidemark.coordinator.reads;
 import io.tidemark.coordinator.placement.WorkerHeartbeats;
 import io.tidemark.coordinator.state.ReadableEpochs;
 import io.tidemark.protocol.HistoryPoint;
+import io.tidemark.protocol.Timings;
 import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToCoordinator.GatewayStatus;
 import io.tidemark.runtime.Clock;
@@ -48,6 +49,8 @@ public final class GatewayLeases {
   private final NavigableMap<Long, Long> epochsByNanos = new TreeMap<>();
 
   private long keptFrom = Long.MAX_VALUE;
+  private long usualDelayNanos;
+  private long usualDelayExpiresNanos;
 
   private static final class Lease {
     final GatewayStatus status;
@@ -66,6 +69,7 @@ public final class GatewayLeases {
 
   public GatewayLeases(Clock clock) {
     this.clock = clock;
+    usualDelayExpiresNanos = clock.nanos();
   }
 
   /** Renews a lease, and returns false for a status that was seen or overtaken. */
@@ -106,7 +110,7 @@ public final class GatewayLeases {
                   history.floor(),
                   held,
                   List.of(),
-                  null);
+                  null, 0);
           long silentNanos = clock.nanos() - WorkerHeartbeats.SILENCE.toNanos();
           Lease lease = new Lease(status, silentNanos, silentNanos);
           lease.lastPossibleEpoch = wasServing ? -1 : 0;
@@ -130,6 +134,17 @@ public final class GatewayLeases {
         .max(Comparator.comparingLong(lease -> lease.renewedNanos))
         .map(lease -> lease.status.servingObstacle())
         .orElse(null);
+  }
+
+  /** Returns the lower median of the gateways' delays. Each of a thousand may ask at any time. */
+  public long usualDelayNanos() {
+    if (clock.nanos() - usualDelayExpiresNanos >= 0) {
+      long[] delays =
+          heard().stream().mapToLong(GatewayStatus::delayNanos).filter(nanos -> nanos > 0).sorted().toArray();
+      usualDelayNanos = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
+      usualDelayExpiresNanos = clock.nanos() + Timings.RESTING_HEARTBEAT.toNanos();
+    }
+    return usualDelayNanos;
   }
 
   public boolean isHeard(NodeId gateway) {

@@ -104,7 +104,7 @@ class PinTimersTest {
             EPOCH,
             held,
             List.of(),
-            null);
+            null, 0);
     for (int second = 0; second <= 60 * minutes; second++) {
       if (!timers.lapsed(List.of(pin), List.of(gateway)).isEmpty()) {
         return true;

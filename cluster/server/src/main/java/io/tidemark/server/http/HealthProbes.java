@@ -41,7 +41,7 @@ record HealthProbes(SystemPlatform platform, @Nullable Cluster cluster) {
           cluster
               .confirmed(Runnable::run)
               .orTimeout(READINESS_SECONDS, SECONDS)
-              .handle((_, failure) -> failure == null ? "" : CUT_OFF));
+              .handle((_, failure) -> failure == null ? cluster.slowness() : CUT_OFF));
     }
     return obstacles(answers, 2 * READINESS_SECONDS);
   }
