@@ -249,7 +249,7 @@ public sealed interface ToCoordinator {
       List<Long> held,
       List<Long> pins,
       @Nullable String servingObstacle,
- long delayNanos)
+      long delayNanos)
       implements ToCoordinator {
     public boolean fromServingNode() {
       return servingObstacle != null;

@@ -116,11 +116,7 @@ public final class ClusterClient implements Cluster {
     for (Channel channel : List.of(Channel.RESPONSE, Channel.ANSWERS)) {
       platform
           .network()
-          .listen(
-              channel,
-              ShardResponse.class,
-              Runnable::run,
-              client::receiveResponse);
+          .listen(channel, ShardResponse.class, Runnable::run, client::receiveResponse);
     }
     client.loop.execute(() -> client.ticker.within(TICK));
     return client;

@@ -133,7 +133,12 @@ final class EpochConfirmer {
   }
 
   EpochConfirmer(
-      Platform platform, Loop loop, Supplier<CoordinatorList> roster, EpochFeed feed, Lease lease, QueryDelay delay) {
+      Platform platform,
+      Loop loop,
+      Supplier<CoordinatorList> roster,
+      EpochFeed feed,
+      Lease lease,
+      QueryDelay delay) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.loop = loop;

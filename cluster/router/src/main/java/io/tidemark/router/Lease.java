@@ -219,7 +219,7 @@ final class Lease {
                 ? List.copyOf(pinNanos.keySet())
                 : claims.stream().map(claim -> claim.epoch).distinct().sorted().toList(),
             serving == null ? null : serving.obstacle(),
- delay.nanos());
+            delay.nanos());
     roster
         .get()
         .coordinators()

@@ -107,7 +107,9 @@ final class ReadBatches {
       return prompt;
     }
     // A replica here is better than a slow one elsewhere.
-    return slow.isEmpty() || replicas.contains(network.self()) ? List.of() : List.of(late.promptest(slow));
+    return slow.isEmpty() || replicas.contains(network.self())
+        ? List.of()
+        : List.of(late.promptest(slow));
   }
 
   private final class Batch {
@@ -135,7 +137,8 @@ final class ReadBatches {
 
     void send() {
       sentNanos = clock.nanos();
-      overdueNanos = sentNanos + patience.nanos(attempt, ShardPlacement.REPLICAS, sentNanos - sinceNanos);
+      overdueNanos =
+          sentNanos + patience.nanos(attempt, ShardPlacement.REPLICAS, sentNanos - sinceNanos);
       pending.put(reads.id(), this);
       network.send(worker, Channel.REQUEST, reads);
     }
@@ -185,7 +188,12 @@ final class ReadBatches {
   }
 
   ReadBatches(
-      Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge, LateWorkers late, ReadRouter router) {
+      Platform platform,
+      EpochFeed feed,
+      Lease lease,
+      PressureGauge gauge,
+      LateWorkers late,
+      ReadRouter router) {
     this.network = platform.network();
     this.clock = platform.clock();
     this.feed = feed;

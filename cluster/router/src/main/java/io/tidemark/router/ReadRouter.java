@@ -83,7 +83,8 @@ final class ReadRouter {
     }
   }
 
-  ReadRouter(Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge, LateWorkers late) {
+  ReadRouter(
+      Platform platform, EpochFeed feed, Lease lease, PressureGauge gauge, LateWorkers late) {
     this.network = platform.network();
     this.clock = platform.clock();
     cache = new ReadCache(platform.memory().readCacheBytes());
@@ -268,7 +269,10 @@ final class ReadRouter {
     int asked = read.attempts.incrementAndGet();
     NodeId next = replicas.get((asked - 1) % replicas.size());
     read.retryNanos =
-        now + (read.read.bulk() ? BULK_PATIENCE_NANOS : patience.nanos(asked, replicas.size(), now - read.startedNanos));
+        now
+            + (read.read.bulk()
+                ? BULK_PATIENCE_NANOS
+                : patience.nanos(asked, replicas.size(), now - read.startedNanos));
     read.awaited = next;
     network.send(next, Channel.REQUEST, read.read);
   }

@@ -66,7 +66,13 @@ class ReadBatchesTest {
               throw new AssertionError("there is no catalog");
             });
     feed.accept(annHasBothShards());
-    lease = new Lease(platform, () -> new CoordinatorList(1, List.of(ANN), Map.of()), feed, new QueryDelay(platform.clock()), null);
+    lease =
+        new Lease(
+            platform,
+            () -> new CoordinatorList(1, List.of(ANN), Map.of()),
+            feed,
+            new QueryDelay(platform.clock()),
+            null);
     PressureGauge gauge = new PressureGauge(platform.clock());
     LateWorkers late = new LateWorkers(platform.clock());
     ReadRouter router = new ReadRouter(platform, feed, lease, gauge, late);

@@ -115,10 +115,11 @@ class SourceBugsTest {
     String options =
         "format = 'json', envelope = 'upsert'" + (release == 2 ? ", key_version = '2'" : "");
     List<Defect> marks =
-        apartFromFlattening(new OldCluster()
-            .under(release)
-            .withPartitions(1)
-            .run(UPSERTS.formatted("s", key, options)));
+        apartFromFlattening(
+            new OldCluster()
+                .under(release)
+                .withPartitions(1)
+                .run(UPSERTS.formatted("s", key, options)));
 
     assertThat(marks).anyMatch(mark -> mark.cause().contains("stored no positions"));
     assertThat(marks.size() > 1).isEqualTo(hasMore);

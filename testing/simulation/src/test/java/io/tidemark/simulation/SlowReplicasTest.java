@@ -25,7 +25,11 @@ class SlowReplicasTest {
   private static final Duration FAULT = ofSeconds(6);
 
   private final Simulation simulation = new Simulation(1);
-  private final SimulatedCluster cluster = new SimulatedCluster(simulation, new SimulatedCluster.Shape(NODES, 36, WorkerGroups.GROUPED_FROM, 1), new Bank().logs);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(
+          simulation,
+          new SimulatedCluster.Shape(NODES, 36, WorkerGroups.GROUPED_FROM, 1),
+          new Bank().logs);
   private final SimulatedNode slow = simulation.nodes().get(SLOW);
   private final List<Duration> latencies = new ArrayList<>();
   private final List<Session> sessions;
@@ -112,7 +116,8 @@ class SlowReplicasTest {
   private void moveAway() {
     simulation
         .network()
-        .delay(sent -> ofMillis(sent.from().equals(slow.id()) != sent.to().equals(slow.id()) ? 200 : 0));
+        .delay(sent ->
+            ofMillis(sent.from().equals(slow.id()) != sent.to().equals(slow.id()) ? 200 : 0));
   }
 
   /** Starts a query every few milliseconds, whether or not the last one has been answered. */

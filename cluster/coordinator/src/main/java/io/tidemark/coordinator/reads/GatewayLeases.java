@@ -110,7 +110,8 @@ public final class GatewayLeases {
                   history.floor(),
                   held,
                   List.of(),
-                  null, 0);
+                  null,
+                  0);
           long silentNanos = clock.nanos() - WorkerHeartbeats.SILENCE.toNanos();
           Lease lease = new Lease(status, silentNanos, silentNanos);
           lease.lastPossibleEpoch = wasServing ? -1 : 0;
@@ -140,7 +141,11 @@ public final class GatewayLeases {
   public long usualDelayNanos() {
     if (clock.nanos() - usualDelayExpiresNanos >= 0) {
       long[] delays =
-          heard().stream().mapToLong(GatewayStatus::delayNanos).filter(nanos -> nanos > 0).sorted().toArray();
+          heard().stream()
+              .mapToLong(GatewayStatus::delayNanos)
+              .filter(nanos -> nanos > 0)
+              .sorted()
+              .toArray();
       usualDelayNanos = delays.length == 0 ? 0 : delays[(delays.length - 1) / 2];
       usualDelayExpiresNanos = clock.nanos() + Timings.RESTING_HEARTBEAT.toNanos();
     }

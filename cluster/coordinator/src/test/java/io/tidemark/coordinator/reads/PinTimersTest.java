@@ -104,7 +104,8 @@ class PinTimersTest {
             EPOCH,
             held,
             List.of(),
-            null, 0);
+            null,
+            0);
     for (int second = 0; second <= 60 * minutes; second++) {
       if (!timers.lapsed(List.of(pin), List.of(gateway)).isEmpty()) {
         return true;
