@@ -10,7 +10,7 @@ from rig import Short, bar
 
 
 def check(rig):
-    run = subprocess.run(["bin/tidemark", "bench", "overload", "spike", "--allow-missing-copies", "--rate=1500000", "--connections=4800", "--nodes=6", "--engine-cores=12",
+    run = subprocess.run(["bin/tidemark", "bench", "overload", "spike", "--rate=1500000", "--connections=4800", "--nodes=6", "--engine-cores=12",
                           "--samples=0", "--warmup=50", f"--dir={rig.folder}", f"--plot={rig.folder}/spike.svg"], capture_output=True, text=True)
     targets = [" ".join(line.split()) for line in run.stdout.splitlines() if line.split()[:1] in (["met"], ["MISSED"])]
     if not targets:
