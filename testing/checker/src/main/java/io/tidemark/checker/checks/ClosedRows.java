@@ -1,5 +1,7 @@
 package io.tidemark.checker.checks;
 
+import java.util.List;
+import io.tidemark.checker.model.TimedTotals;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.model.KafkaLog;
@@ -18,9 +20,13 @@ final class ClosedRows {
    * late. The watermark neither falls nor passes the events, so no row changes or goes.
    */
   static void exact(History history, Finding finding) {
-    WindowTotals totals = new WindowTotals(new KafkaLog(history));
+    compareToEnd(history.answersByEpoch(Query.CLOSED), new WindowTotals(new KafkaLog(history)), finding);
+  }
+
+  /** Compares answers that name their own offsets and watermark, and returns the last of those. */
+  static long compare(List<Read> reads, TimedTotals totals, Finding finding) {
     long watermark = 0;
-    for (Read read : history.answersByEpoch(Query.CLOSED)) {
+    for (Read read : reads) {
       // The rows are sorted, so the offsets come before the watermark.
       for (long[] row : read.rows()) {
         if (row[0] == Windows.OFFSET_ROW) {
@@ -31,11 +37,17 @@ final class ClosedRows {
           watermark = row[1];
         }
       }
-      long[][] right = totals.closedBy(watermark);
+      long[][] right = totals.groups(watermark);
       long[][] shown = Arrays.stream(read.rows()).filter(row -> row[0] >= 0).toArray(long[][]::new);
       finding.expect(
           Arrays.deepEquals(right, shown), () -> Contents.difference(right, shown), read);
     }
+    return watermark;
+  }
+
+  /** Does the same, and expects the last answer to have the watermark of all events. */
+  static void compareToEnd(List<Read> reads, TimedTotals totals, Finding finding) {
+    long watermark = compare(reads, totals, finding);
     for (int partition = 0; partition < Schema.PARTITIONS; partition++) {
       var _ = totals.advanceTo(partition, Long.MAX_VALUE);
     }

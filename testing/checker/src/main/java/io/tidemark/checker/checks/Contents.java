@@ -54,6 +54,16 @@ final class Contents {
     compare(history, finding, Query.UPSERTS, Query.UPSERT_GROUPS);
   }
 
+  /** An index gives the rows of its relation at the same epoch, in either direction. */
+  static void indexes(History history, Finding finding) {
+    compare(history, finding, Query.indexed());
+  }
+
+  /** A leaderboard has the best rows, also after its own have fallen or gone. */
+  static void leaderboards(History history, Finding finding) {
+    compare(history, finding, Query.leaderboards());
+  }
+
   /** From the first epoch that shows it, a new view is complete. */
   static void newViews(History history, Finding finding) {
     compare(history, finding, Query.NEW_VIEW);

@@ -53,6 +53,9 @@ final class Restores {
     if (!copy.answers(Query.CLOSED).isEmpty()) {
       ClosedRows.exact(copy, finding);
     }
+    if (!copy.answers(Query.BY_TIME).isEmpty()) {
+      Trades.exact(copy, finding);
+    }
     for (Read read : copy.answers(Query.WRITERS, Query.COUNTERS)) {
       expectAsOf(restored.epoch(), read, history, finding);
     }

@@ -47,6 +47,12 @@ public record Verdict(List<Finding> findings) {
     if (history.all(Entry.Read.class).anyMatch(read -> read.query() == Query.CLOSED)) {
       findings.add(check("Closed rows", history, ClosedRows::exact));
     }
+    if (history.all(Entry.Read.class).anyMatch(read -> read.query() == Query.BY_TIME)) {
+      findings.add(check("Frames and as-of", history, Trades::exact));
+      findings.add(check("Backfilled frames", history, Trades::twins));
+      findings.add(check("Indexes", history, Contents::indexes));
+      findings.add(check("Leaderboards", history, Contents::leaderboards));
+    }
     if (history.all(Entry.Restored.class).findAny().isPresent()) {
       findings.add(check("Restore", history, Restores::exact));
     }

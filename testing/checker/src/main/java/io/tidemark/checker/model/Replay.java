@@ -76,13 +76,15 @@ public final class Replay {
       case PRICED_GROUPS -> priced(epoch, versions, EventTotals::groups, (_, _) -> true);
       case CURRENT_GROUPS -> priced(epoch, swaps, EventTotals::groups, (_, _) -> true);
       case CRITICAL, LAGGING -> groupsAndDials(epoch);
+      case PAGE_FORWARD, PAGE_BACKWARD, LABELS_BETWEEN, LAST_LABELS, LAST_OF_GROUP, LEADERS, GROUP_LEADERS, WINNERS ->
+          eventsAt(epoch).map(totals -> Ranked.rows(query, totals));
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
       case OFFSETS,
           OFFSETS_OF_VIEW,
           COUNTER,
           COUNTERS,
           PIN,
-          CLOSED,
+          CLOSED, BY_TIME, BY_ROWS, PREVIOUS, NEIGHBOURS, WITH_LATE, CLOSING, AS_OF_TAG, AS_OF_MARKET, TWIN,
           BULK,
           BULK_BY_KEYS,
           BULK_BY_INDEX,

@@ -8,7 +8,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The windows of the plain topic's events that are not late, computed one event at a time. */
-public final class WindowTotals {
+public final class WindowTotals implements TimedTotals {
   private final KafkaLog log;
   private final long[] offsets = new long[Schema.PARTITIONS];
   private final long[] watermarks = new long[Schema.PARTITIONS];
@@ -20,7 +20,7 @@ public final class WindowTotals {
     this.log = log;
   }
 
-  /** Takes in a partition's events before an offset. Returns false if it has passed that. */
+  @Override
   public boolean advanceTo(int partition, long offset) {
     if (offset < offsets[partition]) {
       return false;
@@ -30,13 +30,14 @@ public final class WindowTotals {
     return true;
   }
 
-  /** Returns the watermark that the events so far give, in seconds, or 0 if they give none. */
+  @Override
   public long watermark() {
     return Arrays.stream(watermarks).min().orElseThrow();
   }
 
   /** Returns the windows that a watermark has closed, folded as the query folds them. */
-  public long[][] closedBy(long watermark) {
+  @Override
+  public long[][] groups(long watermark) {
     NavigableMap<Long, long[]> groups = new TreeMap<>();
     windows
         .headMap(watermark / Windows.WINDOW_SECONDS)

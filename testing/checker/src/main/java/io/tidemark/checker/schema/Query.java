@@ -52,6 +52,30 @@ public enum Query {
   CRITICAL(Lagging.columns("check_critical", 1)),
   LAGGING(Lagging.columns(Lagging.VIEW, Lagging.NOTCHES)),
   CLOSED(Windows.COLUMNS),
+  BY_TIME(TradeView.BY_TIME.columns()),
+  BY_ROWS(TradeView.BY_ROWS.columns()),
+  PREVIOUS(TradeView.PREVIOUS.columns()),
+  NEIGHBOURS(TradeView.NEIGHBOURS.columns()),
+  WITH_LATE(TradeView.WITH_LATE.columns()),
+  CLOSING(TradeView.CLOSING.columns()),
+  AS_OF_TAG(TradeView.AS_OF_TAG.columns()),
+  AS_OF_MARKET(TradeView.AS_OF_MARKET.columns()),
+  TWIN(TradeView.twinColumns()),
+  PAGE_FORWARD(
+      "k, amount FROM check_upserts WHERE amount >= %d ORDER BY amount, k LIMIT %d"
+          .formatted(Rankings.LOW, Rankings.PAGE)),
+  PAGE_BACKWARD(
+      "k, amount FROM check_upserts WHERE amount < %d ORDER BY amount DESC, k DESC LIMIT %d"
+          .formatted(Rankings.LOW, Rankings.PAGE)),
+  LABELS_BETWEEN(
+      Rankings.LABEL_COLUMNS + " WHERE label >= %s AND label < %s"
+          .formatted(Rankings.label(Rankings.LOW), Rankings.label(Rankings.HIGH))),
+  LAST_LABELS(Rankings.LABEL_COLUMNS + " ORDER BY label DESC, k DESC LIMIT " + 2 * Rankings.PAGE),
+  LAST_OF_GROUP(
+      Rankings.LABEL_COLUMNS + " WHERE g = 1 ORDER BY amount, k DESC LIMIT " + Rankings.PAGE),
+  LEADERS("k, amount FROM check_leaders"),
+  GROUP_LEADERS("k, amount, place FROM check_group_leaders"),
+  WINNERS("k, gain FROM check_winners"),
   PIN("");
 
   private final String rest;
@@ -89,6 +113,19 @@ public enum Query {
   /** Returns the queries on the table and the view that are swapped. */
   public static Query[] swapped() {
     return new Query[] {CURRENT, CURRENT_GROUPS};
+  }
+
+  public static Query of(TradeView view) {
+    return valueOf(view.name());
+  }
+
+  /** Returns the queries that {@link Rankings}' indexes answer. */
+  public static Query[] indexed() {
+    return new Query[] {PAGE_FORWARD, PAGE_BACKWARD, LABELS_BETWEEN, LAST_LABELS, LAST_OF_GROUP};
+  }
+
+  public static Query[] leaderboards() {
+    return new Query[] {LEADERS, GROUP_LEADERS, WINNERS};
   }
 
   /** Returns the queries that read all of a relation which has a sink. */

@@ -145,7 +145,7 @@ public final class Schema {
             upserts ? ", envelope = 'upsert'" : "");
   }
 
-  private static String view(String name, String query) {
+  static String view(String name, String query) {
     return "CREATE MATERIALIZED VIEW check_" + name + " AS " + query;
   }
 

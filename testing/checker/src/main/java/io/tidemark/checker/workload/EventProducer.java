@@ -1,5 +1,6 @@
 package io.tidemark.checker.workload;
 
+import io.tidemark.checker.schema.Trade;
 import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.schema.Events;
@@ -39,6 +40,7 @@ final class EventProducer {
   private final int eventsPerSecond;
   private final int keys;
   private final boolean hasTimes;
+  private final boolean hasTrades;
   private final long start = Clock.now();
   private long rounds;
   private long bursts;
@@ -55,6 +57,7 @@ final class EventProducer {
     this.eventsPerSecond = eventsPerSecond;
     keys = load.keys;
     hasTimes = load.windows;
+    hasTrades = load.ordered;
   }
 
   void runWhile(BooleanSupplier running) {
@@ -114,6 +117,7 @@ final class EventProducer {
   private ProducerRecord<byte[], String> event(TopicPartition to, long serial) {
     if (firstLog != Schema.FIRST_UPSERT_LOG) {
       String json = Events.json(serial, Events.key(serial, keys));
+      json = hasTrades ? Trade.of(serial).addTo(json) : json;
       return new ProducerRecord<>(
           to.topic(),
           to.partition(),

@@ -1,5 +1,7 @@
 package io.tidemark.checker.workload;
 
+import java.util.ArrayList;
+import io.tidemark.checker.schema.TradeView;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
 import java.util.List;
@@ -45,11 +47,27 @@ public final class Load {
   @Option(names = "--windows", description = "Adds late events, and a view whose rows close.")
   boolean windows;
 
-  /** Returns the queries for the views that {@link #behind} and {@link #windows} add. */
+  @Option(
+      names = "--ordered",
+      description =
+          "Adds window functions, as-of joins, indexes and leaderboards. Best with a --rate of a few thousand.")
+  boolean ordered;
+
+  /** Returns the queries for what {@link #behind}, {@link #windows} and {@link #ordered} add. */
   List<Query> furtherViews() {
-    return Stream.of(Query.CLOSED, Query.CRITICAL, Query.LAGGING)
-        .filter(query -> query == Query.CLOSED ? windows : behind)
-        .toList();
+    List<Query> queries = new ArrayList<>();
+    if (windows) {
+      queries.add(Query.CLOSED);
+    }
+    if (behind) {
+      queries.addAll(List.of(Query.CRITICAL, Query.LAGGING));
+    }
+    if (ordered) {
+      Stream.of(TradeView.values()).map(Query::of).forEach(queries::add);
+      queries.addAll(List.of(Query.indexed()));
+      queries.addAll(List.of(Query.leaderboards()));
+    }
+    return queries;
   }
 
   void validate() {

@@ -99,6 +99,21 @@ final class Session implements AutoCloseable {
     return rows.stream().mapToLong(row -> row[0]).findFirst();
   }
 
+  /** Returns what EXPLAIN says, or the error. Nothing is recorded. */
+  String plan(Query query) {
+    StringBuilder plan = new StringBuilder();
+    Call call =
+        call(open -> {
+          try (Statement statement = open.createStatement();
+              ResultSet lines = statement.executeQuery("EXPLAIN " + query.sql(0))) {
+            while (lines.next()) {
+              plan.append(lines.getString(1)).append('\n');
+            }
+          }
+        });
+    return plan + call.message();
+  }
+
   Read read(Query query, int argument) {
     return read(query, argument, Mode.LATEST, null, _ -> {});
   }

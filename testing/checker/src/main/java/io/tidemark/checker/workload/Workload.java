@@ -1,5 +1,7 @@
 package io.tidemark.checker.workload;
 
+import io.tidemark.checker.schema.TradeView;
+import io.tidemark.checker.schema.Rankings;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -62,6 +64,11 @@ public final class Workload {
     if (load.windows) {
       workload.setUp(Windows.setUp(topics.brokers(), topics.names().getFirst()));
     }
+    if (load.ordered) {
+      workload.setUp(TradeView.setUp(topics.brokers(), topics.names()));
+      workload.setUp(Rankings.setUp());
+      workload.requireIndexes();
+    }
     SinkReader sinks = new SinkReader(topics, history);
     if (load.sinks) {
       workload.setUp(sinks.setUp());
@@ -90,6 +97,18 @@ public final class Workload {
         if (!call.succeeded()) {
           throw new IllegalStateException(
               sql + " failed with " + call.code() + ": " + call.message());
+        }
+      }
+    }
+  }
+
+  /** A query that passed its index by would check nothing of it. */
+  private void requireIndexes() {
+    try (Session session = new Session(0, gateways.getFirst(), history)) {
+      for (Query query : Query.indexed()) {
+        String plan = session.plan(query);
+        if (!plan.contains(Rankings.INDEX_PREFIX)) {
+          throw new IllegalStateException(query + " uses no index: " + plan);
         }
       }
     }
@@ -140,6 +159,10 @@ public final class Workload {
     if (load.behind) {
       writers.add(repeat(new Laggard(gateways, history), () -> writing));
       readers.add(repeat(new Watcher(gateways, history), () -> reading));
+    }
+    if (load.ordered) {
+      writers.add(repeat(new TwinBuilder(gateways, history), () -> writing));
+      subscribe(List.of(Query.LEADERS, Query.WINNERS, Query.PAGE_BACKWARD));
     }
   }
 
