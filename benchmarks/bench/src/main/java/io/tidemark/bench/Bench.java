@@ -4,6 +4,7 @@ import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.elastic.ElasticCommand;
 import io.tidemark.bench.failover.FailoverCommand;
+import io.tidemark.bench.failover.GrayCommand;
 import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.largestate.LargeStateCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
@@ -28,6 +29,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       MarrowgateCommand.class,
       FailoverCommand.class,
+      GrayCommand.class,
       ElasticCommand.class,
       UpgradeCommand.class,
       OverloadCommand.class,

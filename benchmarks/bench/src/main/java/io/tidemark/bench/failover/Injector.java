@@ -1,10 +1,7 @@
 package io.tidemark.bench.failover;
 
 import io.tidemark.testkit.LocalCluster;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -21,10 +18,11 @@ final class Injector {
   private final LocalCluster cluster;
   private final Duration away;
   private final Consumer<Recovery> onFault;
-  private int turn;
+  private final Victims choice;
 
   Injector(LocalCluster cluster, Duration away, Consumer<Recovery> onFault) {
     this.cluster = cluster;
+    choice = new Victims(cluster);
     this.away = away;
     this.onFault = onFault;
   }
@@ -33,7 +31,7 @@ final class Injector {
   void play(List<Injection> injections) throws InterruptedException, SQLException {
     Map<Integer, Fault> victims = new LinkedHashMap<>();
     for (Injection injection : injections) {
-      int node = choose(injection.target(), victims.keySet());
+      int node = choice.choose(injection.target(), victims.keySet());
       victims.put(node, injection.fault());
       Recovery recovery =
           switch (injection.fault()) {
@@ -79,29 +77,6 @@ final class Injector {
             name, victims.stream().map(cluster::sqlPort).collect(Collectors.toSet()), millis);
     onFault.accept(recovery);
     return recovery;
-  }
-
-  private int choose(Injection.Target target, Set<Integer> victims) throws SQLException {
-    int first = turn++;
-    int count = cluster.members().size();
-    List<Integer> running =
-        nodes().mapToObj(i -> (first + i) % count).filter(node -> !victims.contains(node)).toList();
-    String leader = target == Injection.Target.ANY ? "" : leaderAmong(running);
-    return running.stream()
-        .filter(node -> target.includes(cluster.members().get(node), leader))
-        .findFirst()
-        .orElseThrow(() -> new IllegalStateException("no running node is a " + target));
-  }
-
-  private String leaderAmong(List<Integer> running) throws SQLException {
-    int gateway =
-        running.stream().filter(node -> cluster.sqlPort(node) > 0).findFirst().orElseThrow();
-    try (Connection connection = cluster.connect(gateway);
-        Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery("SELECT name FROM tidemark.nodes WHERE is_leader")) {
-      return rows.next() ? rows.getString(1) : "";
-    }
   }
 
   private IntStream nodes() {

@@ -72,6 +72,11 @@ public final class QueryLoad implements AutoCloseable {
     }
   }
 
+  /** Returns whether a query with this error may be sent again. */
+  public static boolean isRefusal(String error) {
+    return RETRIED_STATES.stream().anyMatch(error::startsWith);
+  }
+
   /** Throws if one of the first connections could not be opened. */
   public void checkConnected() {
     opening.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
@@ -202,7 +207,7 @@ public final class QueryLoad implements AutoCloseable {
             listener.tried(System.nanoTime() - sentNanos);
             if (error == null && rows != null) {
               results.addSample(new Answer(query, sentNanos, System.nanoTime(), rows));
-            } else if (error != null && RETRIED_STATES.stream().anyMatch(error::startsWith)) {
+            } else if (error != null && isRefusal(error)) {
               results.addRefusal(number >= plan.firstMeasured());
               if (retryAfter != null && inFlight.containsKey(number)) {
                 listener.ended(client.gateway(), System.nanoTime() - dueNanos(number), error);

@@ -63,6 +63,7 @@ public final class MainJob {
       testbed.start(run::createTopics);
       testbed.startBackupStore();
       testbed.cluster().ifPresent(scenario::clusterStarted);
+      testbed.harness().ifPresent(scenario::harnessed);
       Outcome outcome = run.call();
       String machine =
           Report.format(
@@ -96,6 +97,14 @@ public final class MainJob {
   /** Lengthens the run if it is shorter. */
   public void lastAtLeast(int seconds) {
     load.seconds = Math.max(load.seconds, seconds);
+  }
+
+  public void nodesAtLeast(int nodes) {
+    where.nodes = Math.max(where.nodes, nodes);
+  }
+
+  public void harness(Harness.Reach reach) {
+    where.harness = reach;
   }
 
   /** Lengthens the warm-up if it is shorter. */

@@ -50,6 +50,9 @@ public interface Scenario {
   /** Is called only if the job started the cluster itself. */
   default void clusterStarted(LocalCluster cluster) {}
 
+  /** Is called only if the job was asked for a harness. */
+  default void harnessed(Harness harness) {}
+
   /** Returns how long Kafka is to keep a stream's events. */
   default Duration retention(EventStream stream, Duration usual) {
     return usual;

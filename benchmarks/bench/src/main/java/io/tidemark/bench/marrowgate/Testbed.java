@@ -52,6 +52,7 @@ public final class Testbed implements AutoCloseable {
   private @Nullable Backup backup;
   private @Nullable CopyWatcher copyWatcher;
   private @Nullable Copies unjudgedCopies;
+  private @Nullable Harness harness;
   private int port;
   private CpuSplit cpus = CpuSplit.of(0, 0);
   private @Nullable Duration startUp;
@@ -100,6 +101,11 @@ public final class Testbed implements AutoCloseable {
     }
     withBroker.run();
     if (options.gateways.isEmpty()) {
+      if (options.harness != Harness.Reach.NOTHING) {
+        List<Integer> firstPorts =
+            IntStream.range(0, options.nodes).mapToObj(i -> port + PORTS_PER_PROCESS * i).toList();
+        harness = new Harness(options.harness, dir.resolve("agents"), firstPorts);
+      }
       long startNanos = System.nanoTime();
       cluster = startCluster("cluster", Map.of());
       if (options.serving > 0) {
@@ -141,7 +147,13 @@ public final class Testbed implements AutoCloseable {
       String folder, Map<String, String> environment, String... arguments) {
     return LocalCluster.start(
         dir.resolve(folder),
-        new LocalCluster.Options(options.nodes, port, memory(), options.shards, cpus.engine(), ""),
+        new LocalCluster.Options(
+            options.nodes,
+            port,
+            memory(),
+            options.shards,
+            cpus.engine(),
+            harness().map(Harness::javaOption).orElse("")),
         new Launcher(options.nodeBuild, !options.privileged),
         environment,
         arguments);
@@ -152,6 +164,10 @@ public final class Testbed implements AutoCloseable {
     if (options.backup != null) {
       backup = new Backup(options.backup, options.backupDir == null ? dir : options.backupDir);
     }
+  }
+
+  Optional<Harness> harness() {
+    return Optional.ofNullable(harness);
   }
 
   Optional<Backup> backup() {
@@ -302,6 +318,7 @@ public final class Testbed implements AutoCloseable {
       }
       Folders.delete(kafkaDir, _ -> true);
       backup().ifPresent(Backup::close);
+      harness().ifPresent(Harness::close);
     }
     if (!keptCopies) {
       throw new IllegalStateException("the run does not count, since copies were missing");

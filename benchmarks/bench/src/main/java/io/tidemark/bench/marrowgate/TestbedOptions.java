@@ -107,6 +107,7 @@ public final class TestbedOptions {
   List<Long> pids = new ArrayList<>();
 
   boolean needsKafka = true;
+  Harness.Reach harness = Harness.Reach.NOTHING;
 
   /** Returns these options, changed so that no broker is started. */
   public TestbedOptions withoutKafka() {

@@ -13,7 +13,7 @@ public record Target(String claim, boolean met, String measured) {
   }
 
   /** Adds what must be read with the figure, but is not judged. */
-  Target noting(String remark) {
+  public Target noting(String remark) {
     return new Target(claim, met, measured + "; " + remark);
   }
 

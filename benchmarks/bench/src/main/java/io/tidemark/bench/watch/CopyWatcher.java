@@ -38,14 +38,27 @@ public final class CopyWatcher {
     return copies;
   }
 
+  /** Asks once. */
+  public static boolean areAllInSync(Connection connection) throws SQLException {
+    Count count = Count.read(connection);
+    return count.inSync() >= count.shardsLed() * count.copiesOfEach();
+  }
+
   private void look(Connection connection) throws SQLException {
     Instant asked = Instant.now();
-    try (PreparedStatement statement = connection.prepareStatement(SQL);
-        ResultSet row = statement.executeQuery()) {
-      row.next();
-      shards = Math.max(shards, row.getLong(2));
-      long wanted = shards * Math.min(COPIES, row.getLong(3));
-      copies.add(new Copies.Look(asked, row.getLong(1), wanted, troubledUntil.get()));
+    Count count = Count.read(connection);
+    shards = Math.max(shards, count.shardsLed());
+    copies.add(
+        new Copies.Look(asked, count.inSync(), shards * count.copiesOfEach(), troubledUntil.get()));
+  }
+
+  private record Count(long inSync, long shardsLed, long copiesOfEach) {
+    static Count read(Connection connection) throws SQLException {
+      try (PreparedStatement statement = connection.prepareStatement(SQL);
+          ResultSet row = statement.executeQuery()) {
+        row.next();
+        return new Count(row.getLong(1), row.getLong(2), Math.min(COPIES, row.getLong(3)));
+      }
     }
   }
 }

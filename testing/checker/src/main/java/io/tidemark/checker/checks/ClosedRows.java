@@ -1,15 +1,15 @@
 package io.tidemark.checker.checks;
 
-import java.util.List;
-import io.tidemark.checker.model.TimedTotals;
 import io.tidemark.checker.history.Entry.Read;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.model.KafkaLog;
+import io.tidemark.checker.model.TimedTotals;
 import io.tidemark.checker.model.WindowTotals;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
 import io.tidemark.checker.schema.Windows;
 import java.util.Arrays;
+import java.util.List;
 
 /** Checks the view with {@code EMIT ON WINDOW CLOSE}. */
 final class ClosedRows {
@@ -20,7 +20,8 @@ final class ClosedRows {
    * late. The watermark neither falls nor passes the events, so no row changes or goes.
    */
   static void exact(History history, Finding finding) {
-    compareToEnd(history.answersByEpoch(Query.CLOSED), new WindowTotals(new KafkaLog(history)), finding);
+    compareToEnd(
+        history.answersByEpoch(Query.CLOSED), new WindowTotals(new KafkaLog(history)), finding);
   }
 
   /** Compares answers that name their own offsets and watermark, and returns the last of those. */

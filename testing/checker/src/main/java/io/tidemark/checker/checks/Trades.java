@@ -5,10 +5,7 @@ import io.tidemark.checker.history.History;
 import io.tidemark.checker.model.KafkaLog;
 import io.tidemark.checker.model.TradeTotals;
 import io.tidemark.checker.schema.Query;
-import io.tidemark.checker.schema.Schema;
 import io.tidemark.checker.schema.TradeView;
-import io.tidemark.checker.schema.Windows;
-import java.util.Arrays;
 import java.util.List;
 
 /** Checks the views with window functions and as-of joins. */
@@ -19,7 +16,8 @@ final class Trades {
   static void exact(History history, Finding finding) {
     KafkaLog log = new KafkaLog(history);
     for (TradeView view : TradeView.values()) {
-      ClosedRows.compareToEnd(history.answersByEpoch(Query.of(view)), new TradeTotals(log, view), finding);
+      ClosedRows.compareToEnd(
+          history.answersByEpoch(Query.of(view)), new TradeTotals(log, view), finding);
     }
   }
 

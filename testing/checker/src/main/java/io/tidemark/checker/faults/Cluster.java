@@ -1,9 +1,14 @@
 package io.tidemark.checker.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.testkit.FreePorts;
 import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.faults.Agents;
+import io.tidemark.testkit.faults.GrayFault;
+import io.tidemark.testkit.faults.Network;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A broker and nodes on this machine, with a network between the nodes that can fail. */
-public final class Cluster implements AutoCloseable {
+public final class Cluster implements AutoCloseable, GrayFault.Machines {
   static final int COORDINATORS = 3;
 
   private static final String HOST = "127.0.0.1:";
@@ -38,10 +43,12 @@ public final class Cluster implements AutoCloseable {
   private final KafkaBroker broker;
   private final List<Node> lostNodes = new ArrayList<>();
   private final @Nullable Path faketime;
+  private final @Nullable Agents agents;
   private String clusterId = UUID.randomUUID().toString();
   private int spares;
 
-  private Cluster(Path dir, Layout layout, @Nullable Path faketime) {
+  private Cluster(Path dir, Layout layout, @Nullable Path faketime, boolean slowsDisks) {
+    agents = slowsDisks ? new Agents(dir.resolve("agents")) : null;
     this.faketime = faketime;
     this.layout = layout;
     this.dir = dir;
@@ -69,7 +76,9 @@ public final class Cluster implements AutoCloseable {
                     new IllegalArgumentException(
                         "the clock fault needs libfaketime; install it, or leave clock out of --kinds"))
             : null;
-    Cluster cluster = new Cluster(dir.toAbsolutePath(), layout, faketime);
+    boolean slowsDisks =
+        faults.stream().flatMap(kind -> kind.gray().stream()).anyMatch(GrayFault::hitsDisk);
+    Cluster cluster = new Cluster(dir.toAbsolutePath(), layout, faketime, slowsDisks);
     try {
       cluster.createNodes();
       return cluster;
@@ -129,7 +138,23 @@ public final class Cluster implements AutoCloseable {
     spare.disk().wipe();
   }
 
-  Network network() {
+  @Override
+  public long pid(int node) {
+    return nodes.get(node).pid();
+  }
+
+  @Override
+  public String name(int node) {
+    return nodes.get(node).name();
+  }
+
+  @Override
+  public Agents agents() {
+    return requireNonNull(agents);
+  }
+
+  @Override
+  public Network network() {
     return network;
   }
 
@@ -158,7 +183,7 @@ public final class Cluster implements AutoCloseable {
   private List<String> arguments(int node, String role) {
     String coordinators =
         IntStream.range(0, COORDINATORS)
-            .mapToObj(other -> name(other) + "=" + HOST + advertisedPort(other))
+            .mapToObj(other -> nameOf(other) + "=" + HOST + advertisedPort(other))
             .collect(Collectors.joining(","));
     List<String> arguments =
         new ArrayList<>(
@@ -168,7 +193,7 @@ public final class Cluster implements AutoCloseable {
                 "--coordinators=" + coordinators,
                 "--listen=" + listeningPort(node),
                 "--advertise=" + HOST + advertisedPort(node),
-                "--machine=" + name(node),
+                "--machine=" + nameOf(node),
                 "--memory=" + layout.memory,
                 "--shards=" + layout.shards,
                 "--workers=" + layout.nodes,
@@ -182,12 +207,12 @@ public final class Cluster implements AutoCloseable {
   /** Starts the nodes of a new cluster, and gives each worker some further arguments. */
   private void startNodes(IntFunction<List<String>> ofWorker) throws IOException {
     for (int node = 0; node < layout.nodes; node++) {
-      nodes.add(newNode(node, name(node), arguments(node, "--sql=" + sqlPort(node))));
+      nodes.add(newNode(node, nameOf(node), arguments(node, "--sql=" + sqlPort(node))));
     }
     for (int node = layout.nodes; node < layout.allNodes(); node++) {
       List<String> arguments = arguments(node, "--roles=serving");
       arguments.add("--sql=" + sqlPort(node));
-      nodes.add(newNode(node, name(node), arguments));
+      nodes.add(newNode(node, nameOf(node), arguments));
     }
     for (int node = 0; node < layout.allNodes(); node++) {
       List<String> further =
@@ -216,7 +241,13 @@ public final class Cluster implements AutoCloseable {
 
   private Node newNode(int node, String name, List<String> arguments) throws IOException {
     Path folder = lostNodes.isEmpty() ? dir : Files.createDirectories(dir.resolve("restored"));
-    return new Node(name, folder, arguments, faketime, start -> layout.build(node, start));
+    return new Node(
+        name,
+        folder,
+        arguments,
+        faketime,
+        agents == null ? "" : agents.javaOption(0),
+        start -> layout.build(node, start));
   }
 
   private void awaitStart() {
@@ -227,7 +258,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Nodes count from 0, like the gateways of a history. */
-  private static String name(int node) {
+  private static String nameOf(int node) {
     return "node" + node;
   }
 

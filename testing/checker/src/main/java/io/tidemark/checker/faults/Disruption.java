@@ -1,8 +1,9 @@
 package io.tidemark.checker.faults;
 
-import io.tidemark.checker.faults.Network.Link;
-import io.tidemark.checker.faults.Network.Obstacle;
 import io.tidemark.checker.history.Clock;
+import io.tidemark.testkit.faults.GrayFault;
+import io.tidemark.testkit.faults.Network.Link;
+import io.tidemark.testkit.faults.Network.Obstacle;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,6 +83,20 @@ final class Disruption {
         "delay by " + millis + " ms",
         link -> link.from() == node || link.to() == node,
         millis);
+  }
+
+  /** A narrow link carries a small part of even a light load's traffic. */
+  void halfBreak(GrayFault fault, int node, int other) {
+    hit(node, fault.toString());
+    if (fault.hitsOneLink()) {
+      hit(other, "to");
+    }
+    long narrowBytes = random.nextLong(5_000, 50_000);
+    if (fault == GrayFault.NARROW_LINK || fault == GrayFault.NARROW_LINKS) {
+      notes.add(narrowBytes + " bytes a second");
+    }
+    undo.add(
+        fault.begin(cluster, new GrayFault.Aim(node, other, narrowBytes, random.nextLong()))::run);
   }
 
   void wipeDisk(int node) throws IOException {

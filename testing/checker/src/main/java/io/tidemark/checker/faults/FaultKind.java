@@ -1,6 +1,9 @@
 package io.tidemark.checker.faults;
 
+import io.tidemark.testkit.faults.GrayFault;
 import java.util.Locale;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The faults that the injector knows. All are among those that the guarantees cover. */
 public enum FaultKind {
@@ -33,6 +36,18 @@ public enum FaultKind {
    * third: a majority that knows nothing of those commits.
    */
   FORGETFUL_MAJORITY,
+  /** In these a node half works, for long enough to be left out. */
+  STUTTER(GrayFault.HARD_STUTTER),
+  STUTTER_LEADER(GrayFault.HARD_STUTTER),
+  QUARTER_CPU(GrayFault.QUARTER_CPU),
+  QUARTER_CPU_LEADER(GrayFault.QUARTER_CPU),
+  SLOW_FSYNC(GrayFault.SLOW_FSYNC),
+  FSYNC_STALLS(GrayFault.FSYNC_STALLS),
+  NARROW_LINK(GrayFault.NARROW_LINK),
+  NARROW_LINKS(GrayFault.NARROW_LINKS),
+  LOSSY_LINKS(GrayFault.LOSSY_LINKS),
+  /** While one node stutters, so that commits go on without it, another loses its disk. */
+  STUTTER_AND_WIPE(GrayFault.HARD_STUTTER),
   /** SIGTERM and a new start, for each node in turn. Each is recorded as a {@code restart}. */
   ROLLING_RESTART,
   /** A worker joins, takes copies and is removed. */
@@ -48,6 +63,20 @@ public enum FaultKind {
   DRAIN_IN_TROUBLE,
   REPLACE_IN_TROUBLE,
   SET_COORDINATORS_IN_TROUBLE;
+
+  private final @Nullable GrayFault gray;
+
+  FaultKind() {
+    this(null);
+  }
+
+  FaultKind(@Nullable GrayFault gray) {
+    this.gray = gray;
+  }
+
+  Optional<GrayFault> gray() {
+    return Optional.ofNullable(gray);
+  }
 
   @Override
   public String toString() {

@@ -22,6 +22,7 @@ final class Node {
   private final Disk disk;
   private final @Nullable WallClock clock;
   private final IntFunction<Launcher> buildAtStart;
+  private final String javaOptions;
   private int starts;
   private volatile @Nullable Process process;
 
@@ -30,9 +31,11 @@ final class Node {
       Path dir,
       List<String> arguments,
       @Nullable Path faketime,
+      String javaOptions,
       IntFunction<Launcher> buildAtStart)
       throws IOException {
     this.buildAtStart = buildAtStart;
+    this.javaOptions = javaOptions;
     this.name = name;
     this.arguments = arguments;
     log = dir.resolve(name + ".log");
@@ -72,6 +75,7 @@ final class Node {
             .tidemark("node", "--name=" + name, "--data-dir=" + disk.data());
     call.command().addAll(arguments);
     call.command().addAll(List.of(further));
+    call.environment().merge("TIDEMARK_JAVA_OPTS", javaOptions, (a, b) -> a + " " + b);
     if (clock != null) {
       call.environment().putAll(clock.environment());
     }

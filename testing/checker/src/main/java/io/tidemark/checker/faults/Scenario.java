@@ -120,8 +120,21 @@ final class Scenario {
         begin(anyOf(HARMLESS_TO_DISKS), otherThan(node));
       }
       case FORGETFUL_MAJORITY -> leaveForgetfulMajority(node % Cluster.COORDINATORS);
+      case STUTTER, QUARTER_CPU, SLOW_FSYNC, FSYNC_STALLS, NARROW_LINK, NARROW_LINKS, LOSSY_LINKS ->
+          halfBreak(kind, node);
+      case STUTTER_LEADER, QUARTER_CPU_LEADER -> halfBreak(kind, leader);
+      case STUTTER_AND_WIPE -> {
+        halfBreak(kind, node);
+        disruption.wipeDisk(otherThan(node));
+      }
       default -> throw new IllegalArgumentException(kind + " is no failure");
     }
+  }
+
+  /** Returns once the cluster has had the time to leave the node out. */
+  private void halfBreak(FaultKind kind, int node) {
+    disruption.halfBreak(kind.gray().orElseThrow(), node, otherThan(node));
+    Clock.sleepMillis(4000);
   }
 
   private void flap(int node) throws IOException {

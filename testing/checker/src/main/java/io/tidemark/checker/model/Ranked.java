@@ -29,7 +29,8 @@ final class Ranked {
         events.upserts().rows().stream().map(row -> new long[] {row[0], row[2]});
     return switch (query) {
       case PAGE_FORWARD -> first(PAGE, RISING, upserts.filter(row -> row[AMOUNT] >= LOW));
-      case PAGE_BACKWARD -> first(PAGE, RISING.reversed(), upserts.filter(row -> row[AMOUNT] < LOW));
+      case PAGE_BACKWARD ->
+          first(PAGE, RISING.reversed(), upserts.filter(row -> row[AMOUNT] < LOW));
       case LABELS_BETWEEN ->
           withFiller(
               upserts
@@ -37,8 +38,7 @@ final class Ranked {
                   .toList());
       case LAST_LABELS -> withFiller(first(2 * PAGE, byLabel().reversed(), upserts));
       case LAST_OF_GROUP ->
-          withFiller(
-              first(PAGE, BEST_FIRST.reversed(), upserts.filter(row -> group(row) == 1)));
+          withFiller(first(PAGE, BEST_FIRST.reversed(), upserts.filter(row -> group(row) == 1)));
       case LEADERS -> first(Schema.TOP, BEST_FIRST, upserts);
       case GROUP_LEADERS -> groupLeaders(upserts);
       case WINNERS ->
@@ -79,8 +79,8 @@ final class Ranked {
 
   private static List<long[]> withFiller(List<long[]> rows) {
     return rows.stream()
-        .map(row ->
-            new long[] {row[KEY], row[AMOUNT], row[KEY] % RARE == 0 ? Rankings.LONG_ROW : 1})
+        .map(
+            row -> new long[] {row[KEY], row[AMOUNT], row[KEY] % RARE == 0 ? Rankings.LONG_ROW : 1})
         .toList();
   }
 

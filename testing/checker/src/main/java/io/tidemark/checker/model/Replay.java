@@ -76,7 +76,14 @@ public final class Replay {
       case PRICED_GROUPS -> priced(epoch, versions, EventTotals::groups, (_, _) -> true);
       case CURRENT_GROUPS -> priced(epoch, swaps, EventTotals::groups, (_, _) -> true);
       case CRITICAL, LAGGING -> groupsAndDials(epoch);
-      case PAGE_FORWARD, PAGE_BACKWARD, LABELS_BETWEEN, LAST_LABELS, LAST_OF_GROUP, LEADERS, GROUP_LEADERS, WINNERS ->
+      case PAGE_FORWARD,
+          PAGE_BACKWARD,
+          LABELS_BETWEEN,
+          LAST_LABELS,
+          LAST_OF_GROUP,
+          LEADERS,
+          GROUP_LEADERS,
+          WINNERS ->
           eventsAt(epoch).map(totals -> Ranked.rows(query, totals));
       case NEW_VIEW -> rows(epoch, Schema.twinOfView(argument), 0);
       case OFFSETS,
@@ -84,7 +91,16 @@ public final class Replay {
           COUNTER,
           COUNTERS,
           PIN,
-          CLOSED, BY_TIME, BY_ROWS, PREVIOUS, NEIGHBOURS, WITH_LATE, CLOSING, AS_OF_TAG, AS_OF_MARKET, TWIN,
+          CLOSED,
+          BY_TIME,
+          BY_ROWS,
+          PREVIOUS,
+          NEIGHBOURS,
+          WITH_LATE,
+          CLOSING,
+          AS_OF_TAG,
+          AS_OF_MARKET,
+          TWIN,
           BULK,
           BULK_BY_KEYS,
           BULK_BY_INDEX,

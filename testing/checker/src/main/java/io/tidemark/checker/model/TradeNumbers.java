@@ -103,8 +103,7 @@ final class TradeNumbers {
         };
   }
 
-  private static long field(
-      List<Trade> trades, int at, Function<Trade, @Nullable Number> field) {
+  private static long field(List<Trade> trades, int at, Function<Trade, @Nullable Number> field) {
     Number value = at < 0 || at >= trades.size() ? null : field.apply(trades.get(at));
     return value == null ? NULL : value.longValue();
   }

@@ -68,8 +68,9 @@ public enum Query {
       "k, amount FROM check_upserts WHERE amount < %d ORDER BY amount DESC, k DESC LIMIT %d"
           .formatted(Rankings.LOW, Rankings.PAGE)),
   LABELS_BETWEEN(
-      Rankings.LABEL_COLUMNS + " WHERE label >= %s AND label < %s"
-          .formatted(Rankings.label(Rankings.LOW), Rankings.label(Rankings.HIGH))),
+      Rankings.LABEL_COLUMNS
+          + " WHERE label >= %s AND label < %s"
+              .formatted(Rankings.label(Rankings.LOW), Rankings.label(Rankings.HIGH))),
   LAST_LABELS(Rankings.LABEL_COLUMNS + " ORDER BY label DESC, k DESC LIMIT " + 2 * Rankings.PAGE),
   LAST_OF_GROUP(
       Rankings.LABEL_COLUMNS + " WHERE g = 1 ORDER BY amount, k DESC LIMIT " + Rankings.PAGE),

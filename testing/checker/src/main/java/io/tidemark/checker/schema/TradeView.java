@@ -35,9 +35,11 @@ public enum TradeView {
   WITH_LATE(Stored.GROUPS, Selects.NEIGHBOURS),
   CLOSING(Stored.ROWS, BY_TIME.select + " EMIT ON WINDOW CLOSE"),
   AS_OF_TAG(
-      Stored.ROWS, Selects.QUOTE + " ASOF LEFT JOIN check_quotes q ON e.tag = q.tag AND e.t >= q.t"),
+      Stored.ROWS,
+      Selects.QUOTE + " ASOF LEFT JOIN check_quotes q ON e.tag = q.tag AND e.t >= q.t"),
   AS_OF_MARKET(
-      Stored.GROUPS, Selects.QUOTE + " ASOF JOIN check_quotes q ON e.market = q.market AND e.t > q.t");
+      Stored.GROUPS,
+      Selects.QUOTE + " ASOF JOIN check_quotes q ON e.market = q.market AND e.t > q.t");
 
   public static final int NUMBERS = 4;
 

@@ -1,10 +1,10 @@
 package io.tidemark.checker.workload;
 
-import io.tidemark.checker.schema.Trade;
 import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.schema.Events;
 import io.tidemark.checker.schema.Schema;
+import io.tidemark.checker.schema.Trade;
 import io.tidemark.checker.schema.Windows;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.tidemark.checker.workload;
 
-import java.util.ArrayList;
-import io.tidemark.checker.schema.TradeView;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
+import io.tidemark.checker.schema.TradeView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;

@@ -1,15 +1,15 @@
 package io.tidemark.checker.workload;
 
-import io.tidemark.checker.schema.TradeView;
-import io.tidemark.checker.schema.Rankings;
 import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.schema.Lagging;
 import io.tidemark.checker.schema.Migration;
 import io.tidemark.checker.schema.Query;
+import io.tidemark.checker.schema.Rankings;
 import io.tidemark.checker.schema.Reload;
 import io.tidemark.checker.schema.Schema;
+import io.tidemark.checker.schema.TradeView;
 import io.tidemark.checker.schema.Windows;
 import java.util.ArrayList;
 import java.util.List;

@@ -60,6 +60,32 @@ class FaultsUnderLoadTest {
         "--restore");
   }
 
+  @Test
+  void framesIndexesAndLeaderboardsKeepThemAndSoDoesARestore(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    check(
+        dir,
+        4,
+        "--kinds=kill-leader,kill-all,stutter-and-wipe,narrow-link",
+        "--rate=1000",
+        "--keys=2000",
+        "--ordered",
+        "--restore");
+  }
+
+  @Test
+  void theyAreKeptWhileOneOfFourMachinesHalfWorks(
+      @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path dir) {
+    check(
+        dir,
+        4,
+        "--kinds=stutter-leader,quarter-cpu,slow-fsync,narrow-links",
+        "--nodes=4",
+        "--rate=1000",
+        "--keys=2000",
+        "--ordered");
+  }
+
   private static void check(Path dir, int faults, String... options) {
     ProcessBuilder check =
         Commands.tidemark(

@@ -1,45 +1,79 @@
-package io.tidemark.checker.faults;
+package io.tidemark.testkit.faults;
 
-import io.tidemark.checker.history.Clock;
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Carries all traffic between nodes, so that it can be held in either direction. It needs no
- * privileges. Unlike a packet filter it can cut one direction of a connection and keep the other.
+ * Carries all traffic between nodes, so that it can be held or slowed in either direction. It needs
+ * no privileges. Unlike a packet filter it can cut one direction of a connection and keep the
+ * other.
  */
-final class Network implements AutoCloseable {
+public final class Network implements AutoCloseable {
   /** The bytes that one node sends to another, on all connections between them. */
-  record Link(int from, int to) {}
+  public record Link(int from, int to) {
+    public boolean touches(int node) {
+      return from == node || to == node;
+    }
+  }
 
   /** Holds bytes on these links: until it is removed, or for a time if that is above 0. */
-  record Obstacle(Predicate<Link> links, long delayMillis) {}
+  public record Obstacle(Predicate<Link> links, long delayMillis) {}
+
+  /**
+   * How well a link carries each of its connections. Unlike an obstacle's delay, its latency does
+   * not hold the sender back.
+   *
+   * @param loss the share of writes that arrive only after TCP's pauses
+   * @param bytesPerSecond 0 for any number
+   */
+  record Quality(Duration latency, double loss, long bytesPerSecond) {
+    static final Quality PERFECT = new Quality(Duration.ZERO, 0, 0);
+
+    /** TCP sends a lost packet again after 0.2 s, and then twice as late each time. */
+    Duration drawDelay() {
+      long lostMillis = 0;
+      while (lostMillis < 3000 && ThreadLocalRandom.current().nextDouble() < loss) {
+        lostMillis = 2 * lostMillis + 200;
+      }
+      return latency.plusMillis(lostMillis);
+    }
+  }
+
+  private record Impairment(Predicate<Link> links, Quality quality) {}
+
+  private static final int NARROW_WRITE_BYTES = 16 << 10;
 
   private record Circuit(Link link, Socket caller, Socket callee) {}
 
   private final Supplier<List<Long>> pids;
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final Set<Obstacle> obstacles = ConcurrentHashMap.newKeySet();
+  private final List<Impairment> impairments = new CopyOnWriteArrayList<>();
   private final Set<Circuit> circuits = ConcurrentHashMap.newKeySet();
 
-  Network(Supplier<List<Long>> pids) {
+  /** Takes what gives the nodes' processes, by their numbers. Nobody else gets through. */
+  public Network(Supplier<List<Long>> pids) {
     this.pids = pids;
   }
 
   /** Passes connections to a node's advertised port on to the one that it listens on. */
-  void forward(int node, int advertisedPort, int port) throws IOException {
+  public void forward(int node, int advertisedPort, int port) throws IOException {
     ServerSocket listener = new ServerSocket(advertisedPort, 100, InetAddress.getLoopbackAddress());
     listeners.add(listener);
     spawn(() -> {
@@ -54,12 +88,12 @@ final class Network implements AutoCloseable {
     });
   }
 
-  void add(Obstacle obstacle) {
+  public void add(Obstacle obstacle) {
     obstacles.add(obstacle);
   }
 
   /** What was held then arrives late, or is lost with its connections. */
-  void remove(Obstacle obstacle, boolean loseHeldBytes) {
+  public void remove(Obstacle obstacle, boolean loseHeldBytes) {
     for (Circuit circuit : circuits) {
       Link link = circuit.link();
       if (loseHeldBytes
@@ -71,11 +105,19 @@ final class Network implements AutoCloseable {
     obstacles.remove(obstacle);
   }
 
+  /** Returns what makes the links perfect again. */
+  Runnable impair(Predicate<Link> links, Quality quality) {
+    Impairment impairment = new Impairment(links, quality);
+    impairments.add(impairment);
+    return () -> impairments.remove(impairment);
+  }
+
   @Override
   public void close() {
     listeners.forEach(Network::closeQuietly);
     circuits.forEach(this::hangUp);
     obstacles.clear();
+    impairments.clear();
   }
 
   private void connect(Socket caller, int node, int port) {
@@ -97,12 +139,13 @@ final class Network implements AutoCloseable {
     try {
       target.setTcpNoDelay(true);
       InputStream in = source.getInputStream();
-      OutputStream out = target.getOutputStream();
+      DelayLine out = new DelayLine(target.getOutputStream());
       byte[] buffer = new byte[256 * 1024];
       for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
         awaitPassage(link);
-        out.write(buffer, 0, length);
+        carry(buffer, length, link, out);
       }
+      out.drain();
     } catch (IOException broken) {
       // Passed on below, like an orderly end.
     }
@@ -110,13 +153,36 @@ final class Network implements AutoCloseable {
     hangUp(circuit);
   }
 
+  private void carry(byte[] buffer, int length, Link link, DelayLine out) throws IOException {
+    for (int sent = 0; sent < length; ) {
+      Quality quality = qualityOf(link);
+      boolean narrow = quality.bytesPerSecond() > 0;
+      int part = narrow ? Math.min(length - sent, NARROW_WRITE_BYTES) : length - sent;
+      if (narrow) {
+        sleepUninterruptibly(Duration.ofSeconds(part).dividedBy(quality.bytesPerSecond()));
+      }
+      out.write(buffer, sent, part, quality.drawDelay());
+      sent += part;
+    }
+  }
+
+  private Quality qualityOf(Link link) {
+    for (Impairment impairment : impairments) {
+      if (impairment.links().test(link)) {
+        return impairment.quality();
+      }
+    }
+    return Quality.PERFECT;
+  }
+
   private void awaitPassage(Link link) {
-    long arrived = Clock.now();
+    long arrivedNanos = System.nanoTime();
     while (obstacles.stream()
         .anyMatch(o ->
             o.links().test(link)
-                && (o.delayMillis() == 0 || Clock.now() < arrived + o.delayMillis() * 1000))) {
-      Clock.sleepMillis(5);
+                && (o.delayMillis() == 0
+                    || System.nanoTime() - arrivedNanos < o.delayMillis() * 1_000_000))) {
+      sleepUninterruptibly(Duration.ofMillis(5));
     }
   }
 

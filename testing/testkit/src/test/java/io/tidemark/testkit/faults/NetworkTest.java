@@ -1,11 +1,11 @@
-package io.tidemark.checker.faults;
+package io.tidemark.testkit.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.checker.faults.Network.Link;
-import io.tidemark.checker.faults.Network.Obstacle;
 import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.faults.Network.Link;
+import io.tidemark.testkit.faults.Network.Obstacle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

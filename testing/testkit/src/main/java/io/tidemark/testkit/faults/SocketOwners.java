@@ -1,4 +1,4 @@
-package io.tidemark.checker.faults;
+package io.tidemark.testkit.faults;
 
 import com.google.common.base.Splitter;
 import java.io.IOException;
