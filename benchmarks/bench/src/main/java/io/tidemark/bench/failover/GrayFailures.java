@@ -1,11 +1,11 @@
 package io.tidemark.bench.failover;
 
+import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.marrowgate.Harness;
 import io.tidemark.bench.marrowgate.Scenario;
-import io.tidemark.bench.overload.Stage;
-import io.tidemark.bench.overload.Target;
+import io.tidemark.bench.check.Target;
 import io.tidemark.bench.watch.CopyWatcher;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
@@ -172,7 +172,7 @@ final class GrayFailures implements Scenario, GrayFault.Machines {
 
   /** Takes the node that is hit, or -1 if there is no single one. */
   private Episode begin(GrayCase what, int node) {
-    Stage.announce(node < 0 ? what.toString() : what + " " + name(node));
+    System.out.println(Instant.now() + "  " + what + (node < 0 ? "" : " " + name(node)));
     Episode episode =
         new Episode(what, node < 0 ? 0 : cluster().sqlPort(node), System.currentTimeMillis());
     episodes.add(episode);

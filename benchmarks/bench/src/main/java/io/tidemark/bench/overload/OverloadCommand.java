@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.bench.check.Target;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.bench.marrowgate.MainJob;

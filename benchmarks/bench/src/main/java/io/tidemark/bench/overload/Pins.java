@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.bench.check.Target;
 import io.tidemark.bench.wire.Gateway;
 import java.sql.Connection;
 import java.sql.ResultSet;

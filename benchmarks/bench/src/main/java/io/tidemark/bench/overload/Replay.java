@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.bench.check.Target;
 import io.tidemark.bench.load.Scripts;
 import io.tidemark.connectors.marketplace.EventStream;
 import java.sql.SQLException;

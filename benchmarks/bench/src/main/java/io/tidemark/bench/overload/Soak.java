@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.bench.check.Target;
 import io.tidemark.bench.failover.Fault;
 import io.tidemark.testkit.LocalCluster;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.bench.check.Target;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;

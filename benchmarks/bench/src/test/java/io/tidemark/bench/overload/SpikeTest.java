@@ -1,5 +1,6 @@
 package io.tidemark.bench.overload;
 
+import io.tidemark.bench.check.Target;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bench.failover.Second;

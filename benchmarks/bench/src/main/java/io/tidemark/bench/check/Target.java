@@ -1,4 +1,4 @@
-package io.tidemark.bench.overload;
+package io.tidemark.bench.check;
 
 import java.util.Locale;
 
@@ -8,7 +8,7 @@ public record Target(String claim, boolean met, String measured) {
     return new Target(claim, value <= (double) limit, figures(value, "at most", limit, unit));
   }
 
-  static Target atLeast(String claim, double value, long limit, String unit) {
+  public static Target atLeast(String claim, double value, long limit, String unit) {
     return new Target(claim, value >= (double) limit, figures(value, "at least", limit, unit));
   }
 
