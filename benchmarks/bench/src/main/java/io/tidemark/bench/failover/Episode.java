@@ -1,7 +1,7 @@
 package io.tidemark.bench.failover;
 
-import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.check.Target;
+import io.tidemark.bench.load.QueryLoad;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.connectors.marketplace.Schedule;
 import java.util.Arrays;

@@ -1,11 +1,10 @@
 package io.tidemark.bench.failover;
 
-import java.time.Instant;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.bench.check.Target;
 import io.tidemark.bench.marrowgate.Harness;
 import io.tidemark.bench.marrowgate.Scenario;
-import io.tidemark.bench.check.Target;
 import io.tidemark.bench.watch.CopyWatcher;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.wire.Gateway;
@@ -17,6 +16,7 @@ import io.tidemark.testkit.faults.Network;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -1,8 +1,8 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.bench.check.Target;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.bench.check.Target;
 import io.tidemark.bench.marrowgate.MainJob;
 import io.tidemark.connectors.marketplace.EventStream;
 import io.tidemark.connectors.marketplace.Schedule;

@@ -1,7 +1,7 @@
 package io.tidemark.bench.peakday;
 
-import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.check.Target;
+import io.tidemark.bench.load.QueryResults;
 import io.tidemark.bench.watch.Freshness;
 import io.tidemark.bench.watch.Sighting;
 import io.tidemark.bench.watch.StalenessWatcher;

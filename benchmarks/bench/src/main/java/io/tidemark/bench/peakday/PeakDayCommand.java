@@ -1,7 +1,7 @@
 package io.tidemark.bench.peakday;
 
-import io.tidemark.bench.marrowgate.MainJob;
 import io.tidemark.bench.check.Target;
+import io.tidemark.bench.marrowgate.MainJob;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package io.tidemark.bench.overload;
 
-import io.tidemark.bench.check.Target;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bench.check.Target;
 import io.tidemark.bench.failover.Second;
 import io.tidemark.bench.watch.StorageWatcher;
 import java.util.Arrays;
