@@ -53,8 +53,20 @@ public record RestorePoint(
     return new RestorePoint(shards, first, published, stateFormat);
   }
 
+  /** Returns this with all its sources paused, so that its rows stay those of its moment. */
+  public RestorePoint paused() {
+    Catalog resting =
+        new Restoring() {
+          @Override
+          public Relation relation(Relation relation) {
+            return relation instanceof Relation.Source source ? source.withPaused(true) : relation;
+          }
+        }.applyTo(catalog);
+    return new RestorePoint(shards, epoch, resting.asVersion(catalog.version()), stateFormat);
+  }
+
   /** The original may still run, so whatever changes anything outside the cluster is paused. */
-  private static final class Restoring implements CatalogRewrite {
+  private static class Restoring implements CatalogRewrite {
     @Override
     public Relation relation(Relation relation) {
       return switch (relation) {

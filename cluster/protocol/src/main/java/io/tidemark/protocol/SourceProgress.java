@@ -89,7 +89,7 @@ public record SourceProgress(
                 flat.keysChecked,
                 flat.unfilled,
                 flat.hasTrustedGap,
-                flat.leaderProofs));
+                flat.leaderProofs, flat.tailPrints, flat.mirrors));
   }
 
   @JsonValue
@@ -114,7 +114,7 @@ public record SourceProgress(
         topic.keysChecked(),
         topic.unfilled(),
         topic.hasTrustedGap(),
-        topic.leaderProofs(),
+        topic.leaderProofs(), topic.tailPrints(), topic.mirrors(),
         connector instanceof TopicState ? null : connector);
   }
 
@@ -143,6 +143,6 @@ public record SourceProgress(
       boolean keysChecked,
       @Nullable UnfilledReads unfilled,
       boolean hasTrustedGap,
-      @Nullable SortedMap<Integer, LeaderProof> leaderProofs,
+      @Nullable SortedMap<Integer, LeaderProof> leaderProofs, long[] tailPrints, int mirrors,
       @Nullable ConnectorState connector) {}
 }

@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import io.tidemark.plan.progress.StreamProgress;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
@@ -50,6 +52,11 @@ public interface Connectors {
   /** Opens the survey of a source that has a registry. This does not block. */
   default SchemaSurvey survey(Relation.Source source) {
     return _ -> null;
+  }
+
+  /** Begins to compare a source's log with what it has read of another. This does not block. */
+  default MirrorCheck checkMirror(Relation.Source source, StreamProgress read) {
+    return MirrorCheck.failed("only a Kafka topic has mirrors");
   }
 
   /** Returns where a sink sends its changes. This contacts nobody. */

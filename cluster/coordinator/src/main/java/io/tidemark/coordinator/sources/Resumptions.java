@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.sources;
 
+import io.tidemark.connectors.MirrorCheck;
+
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -53,7 +55,9 @@ public final class Resumptions {
 
   private record GoOn(@Nullable SourceGaps skipping) implements Verdict {}
 
-  private record Refuse(String reason) implements Verdict {}
+  private record Follow(String mirrors) implements Verdict {}
+
+private record Refuse(String reason) implements Verdict {}
 
   /** Takes a request if it has a RESUME, and returns whether it has. */
   public boolean take(CommitLogRecord.Submitted request) {
@@ -101,7 +105,8 @@ public final class Resumptions {
               .orElse(GO_ON);
       switch (verdict) {
         case GoOn(var gaps) -> steps.add(gaps == null ? step : step.skipping(gaps));
-        case Refuse(String reason) -> {
+        case Follow(String mirrors) -> steps.add(step.with(((Statement.PauseSource) step.ddl()).following(mirrors)));
+case Refuse(String reason) -> {
           return new CommitLogRecord.Administered(
               request.gateway(),
               request.id(),
@@ -161,6 +166,10 @@ public final class Resumptions {
       return reject(source, resume.reject());
     }
     SourceProgress progress = state.history().latest().sources().get(source.id());
+    Verdict ofMirror = resume.mirror() == null || progress == null ? null : followMirror(source, progress);
+    if (ofMirror != null) {
+      return ofMirror;
+    }
     if (outlastsTrial(state.failureOf(source.id()), resume, source, progress)) {
       return new Refuse(
           "source %s cannot go on: %s".formatted(source.name(), state.whyStopped(source.id())));
@@ -184,8 +193,7 @@ public final class Resumptions {
     }
     if (!found.identity().equals(progress.identity())) {
       return new Refuse(
-          "the topic of source %s was deleted and created again; create a new source"
-              .formatted(source.name()));
+          "source %s cannot go on: %s".formatted(source.name(), WayOn.inOtherTopic(source.name())));
     }
     if (!source.paused() && state.whyStopped(source.id()) == null) {
       return GO_ON;
@@ -220,6 +228,29 @@ public final class Resumptions {
     return (stop != null && stop.kind() == SourceFailure.Kind.KEY_MOVED)
         ? !KeyOrder.isByRecordTime(source)
         : !resume.skipsGaps() && missesRecords(stop) && !skipsMissingOffsets(source, progress);
+  }
+
+  /** Returns null if the topic is the one that the source has been reading. */
+  private @Nullable Verdict followMirror(Relation.Source source, SourceProgress progress) {
+    Relation.Source committed = (Relation.Source) state.history().newestCatalog().get(source.id());
+    boolean isStopped = state.whyStopped(source.id()) != null;
+    boolean isRedirected = !committed.options().equals(source.options());
+    if (isRedirected && !isStopped && !committed.paused()) {
+      return new Refuse(
+          "source %s may still be reading, so commit its new options before the RESUME".formatted(source.name()));
+    }
+    if (!isRedirected && !isStopped && watch.isReading(source, progress)) {
+      return null;
+    }
+    return switch (watch.compareMirror(source, progress)) {
+      case null -> new Wait();
+      case MirrorCheck.SameTopic _ -> null;
+      // The planner is about to stop it, which would undo an earlier RESUME.
+      case MirrorCheck.Follows(String option) ->
+          isStopped || isRedirected || watch.isUnreachable(source.id()) ? new Follow(option) : new Wait();
+      case MirrorCheck.Doubted(String reason) ->
+          new Refuse("source %s cannot go on: %s".formatted(source.name(), reason));
+    };
   }
 
   /** Makes no trial, which bad events in two partitions would each fail for the other. */

@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.sources;
 
+import io.tidemark.connectors.MirrorCheck;
+import java.util.Arrays;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -56,7 +59,8 @@ public final class SourceWatch implements AutoCloseable {
   private final SortedMap<RelationId, Long> unreachableNanos = new TreeMap<>();
   private final SortedMap<RelationId, TrialRead> trials = new TreeMap<>();
 
-  private List<NodeId> betterPlaced = List.of();
+  private final SortedMap<RelationId, Comparison> comparisons = new TreeMap<>();
+private List<NodeId> betterPlaced = List.of();
 
   /** Whether neither this node's worker nor any of its monitors reaches a source. */
   private boolean blind;
@@ -67,7 +71,9 @@ public final class SourceWatch implements AutoCloseable {
   /** Those of which workers have read events since their monitors had the last one. */
   private final SortedSet<RelationId> readByOthers = new TreeSet<>();
 
-  private record Watched(
+  private record Comparison(Map<String, String> options, long[] offsets, MirrorCheck check) {}
+
+private record Watched(
       Map<String, String> options,
       SourceMonitor monitor,
       long sinceNanos,
@@ -233,7 +239,31 @@ public final class SourceWatch implements AutoCloseable {
         _ -> true);
   }
 
+  /** Returns whether a source's present options are known to lead to the log that it has read. */
+  boolean isReading(Relation.Source source, SourceProgress progress) {
+    Watched entry = watched.get(source.id());
+    return entry != null
+        && entry.options.equals(source.options())
+        && entry.monitor.latestOfLog() instanceof SourceMonitor.Found found
+        && found.identity().equals(progress.identity());
+  }
+
+  /** Takes the comparison with a mirror a step further. It begins anew if the source has changed. */
+  MirrorCheck.@Nullable Finding compareMirror(Relation.Source source, SourceProgress progress) {
+    Comparison known = comparisons.get(source.id());
+    if (known == null || !known.options.equals(source.options()) || !Arrays.equals(known.offsets, progress.offsets())) {
+      endTrial(source.id());
+      known = new Comparison(source.options(), progress.offsets(), connectors.checkMirror(source, progress));
+      comparisons.put(source.id(), known);
+    }
+    return known.check.step();
+  }
+
   void endTrial(RelationId source) {
+    Comparison comparison = comparisons.remove(source);
+    if (comparison != null) {
+      comparison.check.close();
+    }
     TrialRead trial = trials.remove(source);
     if (trial != null) {
       trial.close();

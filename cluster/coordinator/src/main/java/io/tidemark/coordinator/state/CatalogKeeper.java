@@ -138,7 +138,7 @@ final class CatalogKeeper {
     draft.define(after);
     draft.stoppedSources().removeIf(source -> after.find(source).isEmpty());
     for (Statement.Step step : steps) {
-      if (step.ddl() instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _)
+      if (step.ddl() instanceof Statement.PauseSource(QualifiedName name, boolean paused, _, _, _)
           && !paused) {
         RelationId source = step.targets().get(name);
         if (source == null) {

@@ -1,5 +1,7 @@
 package io.tidemark.server.cli;
 
+import io.tidemark.server.backup.PausedRestoreSource;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.BackupDefinition;
@@ -40,6 +42,11 @@ final class RestoreOptions {
           "With --restore URL: takes the last epoch up to this time, such as 2027-01-04T22:00:00Z. Default: the newest.")
   @Nullable Instant at;
 
+  @Option(
+      names = "--paused",
+      description = "With --restore: stays at the backup's moment, with all sources paused. Default: they read on.")
+  boolean paused;
+
   /** Fills data folders from a backup. */
   interface Loading {
     void from(RestoreSource source) throws IOException, InterruptedException;
@@ -49,6 +56,9 @@ final class RestoreOptions {
     if (at != null && (from == null || !from.contains("://"))) {
       throw new CommandFailure("--at needs --restore with the URL of a continuous backup");
     }
+    if (paused && from == null) {
+      throw new CommandFailure("--paused needs --restore");
+    }
     return from != null;
   }
 
@@ -57,7 +67,11 @@ final class RestoreOptions {
       System.out.printf(
           "Restoring epoch %d, committed at %s%n",
           source.origin().epoch().epoch(), Instant.ofEpochMilli(source.timeMillis()));
-      loading.from(source);
+      System.out.println(
+          paused
+              ? "Its sources are paused; ALTER SOURCE ... RESUME lets one go on"
+              : "Its sources read on from there; to stay at that moment, restore with --paused");
+      loading.from(paused ? new PausedRestoreSource(source) : source);
     } catch (ObjectStoreFailure | StorageFailure | IllegalStateException e) {
       throw new CommandFailure("cannot restore from %s: %s".formatted(from, e.getMessage()));
     }
@@ -65,7 +79,7 @@ final class RestoreOptions {
 
   @Override
   public String toString() {
-    return from + (at == null ? "" : " --at " + at);
+    return from + (at == null ? "" : " --at " + at) + (paused ? " --paused" : "");
   }
 
   private RestoreSource open(String place) {

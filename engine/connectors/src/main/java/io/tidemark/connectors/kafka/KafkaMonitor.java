@@ -242,7 +242,7 @@ final class KafkaMonitor implements TopicMonitor {
             layout,
             clock.nanos(),
             new Found(
-                layout.identity(),
+                link.identityOf(layout),
                 starts.offsets(),
                 ends.offsets(),
                 written.offsets(),

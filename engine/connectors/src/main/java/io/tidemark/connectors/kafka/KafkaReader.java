@@ -200,6 +200,13 @@ final class KafkaReader implements TopicReader {
   }
 
   @Override
+  public long tailPrint(int partition) {
+    synchronized (partitions) {
+      return partitions.get(partition).print.packed();
+    }
+  }
+
+  @Override
   public void expect(int partition, int mark) {
     synchronized (partitions) {
       partitions.get(partition).expect(mark);

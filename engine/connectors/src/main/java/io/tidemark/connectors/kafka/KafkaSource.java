@@ -1,5 +1,12 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.Set;
+import io.tidemark.plan.progress.StreamProgress;
+import io.tidemark.connectors.MirrorCheck;
+import io.tidemark.connectors.records.ErrorPolicy;
+import io.tidemark.connectors.records.RawRecords;
+import io.tidemark.plan.source.Mirrors;
+
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceType;
@@ -45,11 +52,12 @@ public record KafkaSource(
     BrokerLogin login,
     SourceFormat format,
     long startAt,
-    GapRule.Options gaps)
+    GapRule.Options gaps, Mirrors mirrors)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
   public static KafkaSource of(Relation.Source source, SourceOptions options) {
+var _ = options.optionalText(Mirrors.OPTION);
     return new KafkaSource(
         source.id(),
         seeds(options),
@@ -64,7 +72,7 @@ public record KafkaSource(
             source.name(),
             options
                 .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
-                .equals(SourceGaps.SKIP)));
+                .equals(SourceGaps.SKIP)), Mirrors.of(source.options()));
   }
 
   /** Reads the option {@code brokers}. */
@@ -123,9 +131,34 @@ public record KafkaSource(
     return reader;
   }
 
-  TopicAddress address() {
-    return new TopicAddress(seeds, topic, login);
+  /** Opens a reader that decodes nothing. A record that is too large goes to the poll's sink. */
+  TopicReader rawReader(Surroundings surroundings, RawRecords receiver) {
+    return new KafkaReader(
+        relation,
+        new TopicLink(address(), LinkThreads.Job.FETCH, surroundings),
+        receiver::asDecoder,
+        new ErrorPolicy(false, Set.of()),
+        SourceFormat.Widths.NONE,
+        FetchBudget.of(surroundings),
+        gaps,
+        surroundings);
   }
+
+  /** Begins to compare the topic with what the source has read of another. */
+  public MirrorCheck checkAsMirror(StreamProgress read, Surroundings surroundings) {
+    KafkaSource bare = new KafkaSource(relation, seeds, topic, login, format, startAt, gaps, Mirrors.NONE);
+    return new TailComparison(
+        read,
+        mirrors,
+        KafkaMonitor.start(
+            new TopicLink(bare.address(), LinkThreads.Job.MONITOR, surroundings),
+            ListOffsetsRequest.EARLIEST_TIMESTAMP,
+            surroundings.clock()),
+        receiver -> bare.rawReader(surroundings, receiver),
+        surroundings.clock());
+  }
+
+  TopicAddress address() { return new TopicAddress(seeds, topic, login, mirrors); }
 
   public SchemaSurvey survey(Clock clock) {
     return format.survey(topic, clock);

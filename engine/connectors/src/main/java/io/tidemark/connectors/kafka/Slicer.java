@@ -71,6 +71,9 @@ public final class Slicer {
   /** The offset of the record at which a slice of no records ended. */
   long nextOffset;
 
+  /** That of its last records. It is empty for a replay. */
+  final TailPrint print = new TailPrint();
+
   public final RowPositions positions = new RowPositions();
 
   private final FetchBudget budget;
@@ -83,6 +86,9 @@ public final class Slicer {
 
   /** The first records of the slice, if the decoder takes them all at once. */
   private final RecordRun run = new RecordRun(record);
+
+  /** Where the last records after the run begin, each at its number modulo the length. */
+  private final int[] lastStarts = new int[TailPrint.LEAST_RECORDS];
 
   private boolean runWasCounted;
   private @Nullable BufferSupplier spareBuffers;
@@ -114,6 +120,7 @@ public final class Slicer {
     count = 0;
     run.size = 0;
     bytes = 0;
+print.clear();
     oversizedBytes = 0;
     grantedToFirst = 0;
     resting = null;
@@ -241,17 +248,31 @@ public final class Slicer {
     while (count < most && bytes < maxBytes && record.next()) {
       if (record.offset >= order.limit() || !mayTake(order, start)) {
         record.at = start;
-        open.remaining -= count;
-        return count > 0;
-      }
-      note(weight);
+        return finishTaking(open); } lastStarts[count % lastStarts.length] = start; note(weight);
       start = record.at;
     }
     if (count == 0) {
       throw record.malformed();
     }
+    return finishTaking(open); }
+
+  /** Returns whether the slice has any record, and leaves the cursor where it is. */
+  private boolean finishTaking(OpenBatch open) throws UnreadableLog {
     open.remaining -= count;
-    return true;
+    if (count > 0 && !positions.isReplay()) {
+      int end = record.at;
+      int first = Math.max(0, count - lastStarts.length);
+      if (first >= run.size) {
+        record.at = lastStarts[first % lastStarts.length];
+      } else {
+        record.at = first == 0 ? 0 : run.recordEnds[first - 1];
+      }
+      for (int i = first; i < count && record.next(); i++) {
+        print.add(record);
+      }
+      record.at = end;
+    }
+    return count > 0;
   }
 
   /** Takes the first records, as far as they have one verdict and cannot stop the source. */

@@ -392,5 +392,7 @@ public final class SourceFormat {
       UnaryOperator<Batch> cutSpaces,
       BooleanSupplier droppedLargeValues,
       Supplier<DecodingNotes> notes,
-      Supplier<List<UnfilledColumn>> unfilled) {}
+      Supplier<List<UnfilledColumn>> unfilled) {
+    public static final Widths NONE = new Widths(UnaryOperator.identity(), () -> false, () -> DecodingNotes.NONE, List::of);
+  }
 }

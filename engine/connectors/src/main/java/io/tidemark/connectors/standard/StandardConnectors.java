@@ -1,5 +1,8 @@
 package io.tidemark.connectors.standard;
 
+import io.tidemark.plan.progress.StreamProgress;
+import io.tidemark.connectors.MirrorCheck;
+
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SinkTarget;
@@ -99,6 +102,15 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   }
 
   @Override
+  public MirrorCheck checkMirror(Relation.Source source, StreamProgress read) {
+    return SecretOptions.missingFrom(source.options())
+        .map(MirrorCheck::failed)
+        .orElseGet(() -> typeOf(source) instanceof KafkaSource kafka
+            ? noted(kafka.checkAsMirror(read, surroundings))
+            : Connectors.super.checkMirror(source, read));
+  }
+
+  @Override
   public SourceReader reader(Relation.Source source, BitSet columns) {
     return reader(source, new WantedColumns(columns));
   }
@@ -117,8 +129,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
       if (each instanceof SourceReader reader) {
         reader.close();
       } else if (each instanceof SourceMonitor monitor) {
-        monitor.close();
-      } else if (each instanceof SinkTarget.SliceWriter writer) {
+        monitor.close(); } else if (each instanceof MirrorCheck check) { check.close(); } else if (each instanceof SinkTarget.SliceWriter writer) {
         writer.close();
       }
     }

@@ -21,7 +21,7 @@ final class ReaderNeeds {
   static int[] marksAt(ProgressKeeper.Start start) {
     StreamProgress progress = start.progress();
     long[] starts = start.offsets();
-    int[] marks = TopicState.of(progress.connector()).marks().clone();
+    int[] marks = TopicState.of(progress.connector()).inTopicOf(start.source()).marks().clone();
     Arrays.setAll(marks, p -> starts[p] == progress.offsets()[p] ? marks[p] : TopicReader.NO_MARK);
     return marks;
   }

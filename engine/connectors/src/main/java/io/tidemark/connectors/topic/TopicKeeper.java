@@ -1,5 +1,8 @@
 package io.tidemark.connectors.topic;
 
+import io.tidemark.plan.source.Mirrors;
+import static java.util.Objects.requireNonNull;
+
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.ProgressKeeper;
@@ -69,7 +72,7 @@ public final class TopicKeeper implements ProgressKeeper {
     long goneMillis =
         settings.deletesGoneMillis(TopicState.of(last).deletesGoneMillis(), nowMillis);
     return new TopicState(
-        latest.marks(), goneMillis == 0 ? 0 : Math.max(goneMillis, unwatchedMillis));
+        latest.marks(), goneMillis == 0 ? 0 : Math.max(goneMillis, unwatchedMillis)).withMirrors(latest.mirrors());
   }
 
   @Override
@@ -78,7 +81,7 @@ public final class TopicKeeper implements ProgressKeeper {
         ReaderNeeds.marksAt(start),
         ReaderNeeds.neededRecords(start)
             .unwatchedUntil(unwatchedMillis(committed, start.nowMillis()))
-            .provenBy(committed == null ? null : stateOf(committed).leaderProofs())
+            .provenBy(committed == null ? null : stateOf(committed).inTopicOf(start.source()).leaderProofs())
             .clearing(gaps.cleared()),
         ReaderNeeds.knownHoles(start.source(), committed));
   }
@@ -87,19 +90,19 @@ public final class TopicKeeper implements ProgressKeeper {
   public ReaderOrders ordersForTrial(Start start) {
     return new TopicOrders(
         ReaderNeeds.marksAt(start),
-        ReaderNeeds.neededRecords(start).provenBy(stateOf(start.progress()).leaderProofs()),
+        ReaderNeeds.neededRecords(start).provenBy(stateOf(start.progress()).inTopicOf(start.source()).leaderProofs()),
         null);
   }
 
   @Override
   public ConnectorState after(Epoch epoch) {
-    TopicState before = epoch.before() == null ? null : stateOf(epoch.before());
+    TopicState before = epoch.before() == null ? null : stateOf(epoch.before()).inTopicOf(epoch.source());
     List<TopicReport> live =
         epoch.heard().stream()
             .filter(each -> each.view() == null)
             .map(each -> TopicReport.of(each.report()))
             .toList();
-    Places read = new Places(epoch.offsets(), marks(epoch, live));
+    Places read = new Places(epoch.offsets(), marks(epoch, before, live));
     SortedMap<Integer, TailDoubt> doubts = new TreeMap<>();
     if (epoch.isSighted()) {
       read = new Places(epoch.offsets(), monitor.marksAt(read));
@@ -116,7 +119,14 @@ public final class TopicKeeper implements ProgressKeeper {
         unfilled(epoch, before),
         gaps.oweComparison(before),
         monitor.leaderProofs(
-            read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)));
+            read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)),
+        tailPrints(epoch, before, live),
+        Mirrors.of(epoch.source().options()).followed().size()); }
+
+  private static long[] tailPrints(Epoch epoch, @Nullable TopicState before, List<TopicReport> live) {
+    long[] prints = Arrays.copyOf(before == null ? new long[0] : before.tailPrints(), epoch.offsets().length);
+    live.forEach(report -> report.tailPrints().forEach((partition, print) -> prints[partition] = print));
+    return prints;
   }
 
   /** Extends some proofs to the leaders at which readers have found the last record read. */
@@ -161,20 +171,16 @@ public final class TopicKeeper implements ProgressKeeper {
     return Math.min(settings.unwatchedMillis(sightedMillis, nowMillis), nowMillis);
   }
 
-  private static int[] marks(Epoch epoch, List<TopicReport> live) {
+  private static int[] marks(Epoch epoch, @Nullable TopicState before, List<TopicReport> live) {
     int[] marks = new int[epoch.starts().length];
-    Arrays.setAll(marks, p -> epoch.rested().test(p) ? restingMark(epoch, p) : 0);
+    Arrays.setAll(marks, p -> epoch.rested().test(p) ? restingMark(epoch, before, p) : 0);
     live.forEach(report -> report.marks().forEach((partition, mark) -> marks[partition] = mark));
     return marks;
   }
 
-  private static int restingMark(Epoch epoch, int partition) {
+  private static int restingMark(Epoch epoch, @Nullable TopicState before, int partition) {
     long offset = epoch.offsets()[partition];
-    StreamProgress before = epoch.before();
-    if (before != null
-        && partition < stateOf(before).marks().length
-        && before.offsets()[partition] == offset) {
-      return stateOf(before).marks()[partition];
+    if (before != null && partition < before.marks().length && requireNonNull(epoch.before()).offsets()[partition] == offset) { return before.marks()[partition];
     }
     int[] ordered = TopicOrders.of(epoch.orders()).marks();
     return partition < ordered.length && epoch.starts()[partition] == offset

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a cursor's marks, its needs and the holes that it has met, from one reader to the next. */
 public final class TopicMemory implements ReaderMemory {
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
-  private NeededRecords needs = NeededRecords.NONE;
+  private final SortedMap<Integer, Long> prints = new TreeMap<>();
+private NeededRecords needs = NeededRecords.NONE;
   private Places expected = new Places(new long[0], new int[0]);
 
   /** Null while it need not look for any. */
@@ -64,7 +65,8 @@ public final class TopicMemory implements ReaderMemory {
 
   @Override
   public void moved(int partition, ReaderOrders orders) {
-    int[] given = TopicOrders.of(orders).marks();
+    prints.remove(partition);
+int[] given = TopicOrders.of(orders).marks();
     marks.put(partition, partition < given.length ? given[partition] : TopicReader.NO_MARK);
   }
 
@@ -79,6 +81,7 @@ public final class TopicMemory implements ReaderMemory {
   @Override
   public void retain(Set<Integer> partitions) {
     marks.keySet().retainAll(partitions);
+prints.keySet().retainAll(partitions);
   }
 
   /** A warm-up may give it any reader, since earlier releases stored a topic's state for all. */
@@ -106,6 +109,12 @@ public final class TopicMemory implements ReaderMemory {
     TopicReader open = reader;
     if (open != null) {
       marks.replaceAll((partition, _) -> open.mark(partition));
+      for (int partition : marks.keySet()) {
+        long print = open.tailPrint(partition);
+        if (print != 0) {
+          prints.put(partition, print);
+        }
+      }
     }
   }
 
@@ -135,7 +144,7 @@ public final class TopicMemory implements ReaderMemory {
   @Override
   public ReaderReport report(boolean hasPositions) {
     return new TopicReport(
-        hasPositions ? new TreeMap<>(marks) : new TreeMap<>(), holes(), gaps(), List.of());
+        hasPositions ? new TreeMap<>(marks) : new TreeMap<>(), hasPositions ? new TreeMap<>(prints) : new TreeMap<>(), holes(), gaps(), List.of());
   }
 
   /** Returns the holes that this reader or an earlier one has found. */

@@ -28,6 +28,11 @@ public interface TopicReader extends SourceReader {
    */
   default void expect(int partition, int mark) {}
 
+  /** Returns a checksum of the last records delivered since the partition's seek, or 0 for none. */
+  default long tailPrint(int partition) {
+    return 0;
+  }
+
   /**
    * Has reading fail if the log before these places is not the one that their marks were taken of.
    * Only what is fetched afterwards is checked.

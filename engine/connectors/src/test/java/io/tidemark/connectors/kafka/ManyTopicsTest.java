@@ -138,7 +138,7 @@ class ManyTopicsTest implements SourceReader.Sink {
         any.login(),
         any.format(),
         any.startAt(),
-        any.gaps());
+        any.gaps(), any.mirrors());
   }
 
   @Override

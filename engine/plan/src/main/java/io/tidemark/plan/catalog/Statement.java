@@ -217,12 +217,16 @@ public sealed interface Statement {
    *
    * @param skipsGaps whether it resumes past events that the log has lost
    * @param reject the event at which it has stopped, if it is to go on without that
+   * @param mirror null unless it is to follow a mirror. It is empty until the leader has compared
+   *     that, and then the value of {@link io.tidemark.plan.source.Mirrors#OPTION}.
    */
   record PauseSource(
-      QualifiedName name, boolean paused, boolean skipsGaps, @Nullable EventOffset reject)
-      implements Ddl {
+      QualifiedName name, boolean paused, boolean skipsGaps, @Nullable EventOffset reject, @Nullable String mirror) implements Ddl {
     public PauseSource(QualifiedName name, boolean paused) {
-      this(name, paused, false, null);
+      this(name, paused, false, null, null); }
+
+    public PauseSource following(@Nullable String option) {
+      return new PauseSource(name, paused, skipsGaps, reject, option);
     }
   }
 

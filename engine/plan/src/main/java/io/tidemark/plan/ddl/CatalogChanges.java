@@ -1,5 +1,8 @@
 package io.tidemark.plan.ddl;
 
+import java.util.LinkedHashMap;
+import io.tidemark.plan.source.Mirrors;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Build;
@@ -318,9 +321,11 @@ public final class CatalogChanges {
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
     Relation.Source source = (Relation.Source) require(catalog, pause.name(), ObjectKind.SOURCE);
     EventOffset reject = pause.reject();
-    return catalog.updating(
-        source.with(
-            reject == null ? source.options() : reject.listedIn(source.options()), pause.paused()));
+    Map<String, String> options = new LinkedHashMap<>(reject == null ? source.options() : reject.listedIn(source.options()));
+    if (pause.mirror() != null && !pause.mirror().isEmpty()) {
+      options.put(Mirrors.OPTION, pause.mirror());
+    }
+    return catalog.updating(source.with(options, pause.paused()));
   }
 
   private static Catalog reconnect(Catalog catalog, Statement.ReconnectSource change) {

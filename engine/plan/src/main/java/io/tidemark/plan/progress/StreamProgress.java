@@ -2,6 +2,8 @@ package io.tidemark.plan.progress;
 
 /** The part of a stream's progress that its connector sees. The commit record explains each. */
 public interface StreamProgress {
+  String identity();
+
   long[] origins();
 
   long[] offsets();

@@ -12,11 +12,12 @@ import java.util.stream.Stream;
  * What a reader of a topic has found.
  *
  * @param marks those of its offsets, by partition. Only a stream's own reader reports any, or gaps.
+ * @param tailPrints likewise, of the partitions in which it has read records
  * @param holes those that it knows of
  * @param unfilled the columns that its events of this epoch had no field for
  */
 public record TopicReport(
-    SortedMap<Integer, Integer> marks,
+    SortedMap<Integer, Integer> marks, SortedMap<Integer, Long> tailPrints,
     LogHoles holes,
     GapReport gaps,
     List<UnfilledColumn> unfilled)
@@ -24,7 +25,7 @@ public record TopicReport(
   private static final TopicReport EMPTY = new TopicReport(LogHoles.NONE, List.of());
 
   public TopicReport(LogHoles holes, List<UnfilledColumn> unfilled) {
-    this(Collections.emptySortedMap(), holes, GapReport.NONE, unfilled);
+    this(Collections.emptySortedMap(), Collections.emptySortedMap(), holes, GapReport.NONE, unfilled);
   }
 
   public static TopicReport of(ReaderReport report) {
@@ -37,7 +38,7 @@ public record TopicReport(
       return this;
     }
     return new TopicReport(
-        marks.isEmpty() ? more.marks : marks,
+        marks.isEmpty() ? more.marks : marks, tailPrints.isEmpty() ? more.tailPrints : tailPrints,
         holes.plus(more.holes),
         gaps.equals(GapReport.NONE) ? more.gaps : gaps,
         more.unfilled.isEmpty()

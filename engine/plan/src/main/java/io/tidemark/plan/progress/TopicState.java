@@ -1,5 +1,10 @@
 package io.tidemark.plan.progress;
 
+import io.tidemark.plan.catalog.Relation;
+import java.util.TreeMap;
+import io.tidemark.plan.source.Mirrors;
+import java.util.Arrays;
+
 import io.soabase.recordbuilder.core.RecordBuilder;
 import io.tidemark.plan.catalog.UnfilledReads;
 import io.tidemark.plan.source.DecodingNotes;
@@ -27,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasTrustedGap whether it has surely passed such a gap. Its rows are not served meanwhile.
  * @param leaderProofs by partition, where the mark alone does not do. It is null in what releases
  *     up to 0.5.0 stored.
+ * @param tailPrints checksums of each partition's last records, by which a mirror is known, or 0
+ * @param mirrors how many the source had followed when the marks and proofs were made
  */
 @RecordBuilder
 public record TopicState(
@@ -38,7 +45,7 @@ public record TopicState(
     boolean keysChecked,
     @Nullable UnfilledReads unfilled,
     boolean hasTrustedGap,
-    @Nullable SortedMap<Integer, LeaderProof> leaderProofs)
+    @Nullable SortedMap<Integer, LeaderProof> leaderProofs, long[] tailPrints, int mirrors)
     implements ConnectorState, TopicStateBuilder.With {
   private static final TopicState EMPTY = new TopicState(new int[0], 0);
 
@@ -50,10 +57,17 @@ public record TopicState(
         Collections.emptySortedMap(),
         null,
         Collections.emptySortedMap(),
-        false,
-        null,
-        false,
-        null);
+        false, null, false, null, new long[0], 0); }
+
+  /** Returns it for the topic that a source reads now. A mirror numbers its leaders for itself. */
+  public TopicState inTopicOf(Relation.Source source) {
+    int followed = Mirrors.of(source.options()).followed().size();
+    if (followed == mirrors) {
+      return this;
+    }
+    int[] none = new int[marks.length];
+    Arrays.fill(none, -1);
+    return withMarks(none).withTailDoubts(new TreeMap<>()).withLeaderProofs(new TreeMap<>()).withMirrors(followed);
   }
 
   public static TopicState of(ConnectorState state) {

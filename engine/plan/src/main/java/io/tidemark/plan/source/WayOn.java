@@ -12,6 +12,13 @@ public final class WayOn {
         .formatted(Identifiers.quoted(source), option, value);
   }
 
+  /** Returns why a source cannot go on in the topic that now has its name, and what to do. */
+  public static String inOtherTopic(String source) {
+    return ("its topic was deleted and created again, or is another cluster's; create a new source, or if it is"
+            + " a mirror with the same offsets, run ALTER SOURCE %s RESUME WITH (mirror = 'same_offsets')")
+        .formatted(Identifiers.quoted(source));
+  }
+
   /** Returns the clause that ends the report of records which are gone. */
   public static String pastGap(String source) {
     return "to go on without them, run ALTER SOURCE %s RESUME WITH (history = 'available')"

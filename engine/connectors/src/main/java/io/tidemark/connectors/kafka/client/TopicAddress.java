@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka.client;
 
+import io.tidemark.plan.source.Mirrors;
+
 import java.util.List;
 import org.apache.kafka.common.Node;
 
@@ -8,4 +10,4 @@ import org.apache.kafka.common.Node;
  *
  * @param seeds the brokers to ask first, with negative ids that no real broker has
  */
-public record TopicAddress(List<Node> seeds, String topic, BrokerLogin login) {}
+public record TopicAddress(List<Node> seeds, String topic, BrokerLogin login, Mirrors mirrors) {}

@@ -54,9 +54,7 @@ public final class TopicLink implements AutoCloseable {
       return leaderEpochs.getOrDefault(partition, -1);
     }
 
-    public String identity() {
-      return id.toString();
-    }
+    
 
     boolean isOlderThan(Layout other) {
       return id.equals(other.id)
@@ -117,6 +115,11 @@ public final class TopicLink implements AutoCloseable {
 
   public String topic() {
     return address.topic();
+  }
+
+  /** See {@link io.tidemark.connectors.SourceMonitor.Found#identity}. */
+  public String identityOf(Layout told) {
+    return address.mirrors().identityOf(told.id().toString());
   }
 
   public Brokers brokers() {
@@ -272,7 +275,7 @@ public final class TopicLink implements AutoCloseable {
       return OUTDATED;
     }
     layout = told;
-    sighting = new Sighting(told.identity(), told.partitions(), answer.askedMillis());
+    sighting = new Sighting(identityOf(told), told.partitions(), answer.askedMillis());
     return null;
   }
 

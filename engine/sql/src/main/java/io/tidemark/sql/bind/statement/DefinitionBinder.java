@@ -186,13 +186,13 @@ final class DefinitionBinder {
     Map<String, String> options = Options.of(alter.withOptions());
     String reject = options.get("reject");
     if (reject != null && options.size() == 1) {
-      return new Statement.PauseSource(name, false, false, EventOffset.parse(reject));
+      return new Statement.PauseSource(name, false, false, EventOffset.parse(reject), null);
     } else if (options.equals(Map.of(ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
-      return new Statement.PauseSource(name, false, true, null);
-    }
+      return new Statement.PauseSource(name, false, true, null, null); } else if (options.equals(Map.of("mirror", "same_offsets"))) {
+      return new Statement.PauseSource(name, false).following(""); }
     throw Errors.of(
         SqlState.INVALID_PARAMETER_VALUE,
-        "the only option of RESUME is history = 'available' or reject = 'PARTITION:OFFSET'");
+        "the only option of RESUME is history = 'available', reject = 'PARTITION:OFFSET' or mirror = 'same_offsets'");
   }
 
   private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {

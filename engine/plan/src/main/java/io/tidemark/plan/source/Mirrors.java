@@ -1,0 +1,77 @@
+package io.tidemark.plan.source;
+
+import java.util.stream.Collectors;
+import io.tidemark.types.SqlState;
+import io.tidemark.types.SqlException;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.List;
+import java.util.regex.Pattern;
+
+
+/**
+ * The mirrors that a source has followed its topic to, oldest first. Its log keeps the identity
+ * that it had at first, so that all which was counted of it stays comparable.
+ *
+ * @param identity that of the first topic, or empty if there has been no other
+ */
+public record Mirrors(String identity, List<Mirror> followed) {
+  /** The option in which a source lists them. */
+  public static final String OPTION = "followed_mirrors";
+
+  public static final Mirrors NONE = new Mirrors("", List.of());
+
+  private static final Pattern TEXT = Pattern.compile("[\\w-]++( [\\w-]++(:\\d{1,18})++)++");
+
+  /**
+   * One topic.
+   *
+   * @param offsets where the source went over to it. The topic before may differ from there on.
+   */
+  public record Mirror(String topicId, List<Long> offsets) {
+    public long offsetIn(int partition) {
+      return partition < offsets.size() ? offsets.get(partition) : 0;
+    }
+  }
+
+  /** Throws a {@link SqlException} if the option is malformed. */
+  public static Mirrors of(Map<String, String> options) {
+    String text = options.get(OPTION);
+    if (text == null) {
+      return NONE;
+    } else if (!TEXT.matcher(text).matches()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "option \"%s\" is set by RESUME WITH (mirror = 'same_offsets')".formatted(OPTION));
+    }
+    String[] words = text.split(" ", -1);
+    return new Mirrors(
+        words[0],
+        Stream.of(words)
+            .skip(1)
+            .map(word -> word.split(":", -1))
+            .map(parts -> new Mirror(parts[0], Stream.of(parts).skip(1).map(Long::valueOf).toList()))
+            .toList());
+  }
+
+  /** Returns the option's value once the source has gone over to another topic. */
+  public String then(String logIdentity, String topicId, long[] offsets) {
+    return Stream.concat(
+            followed.stream(),
+            Stream.of(new Mirror(topicId, LongStream.of(offsets).boxed().toList())))
+        .map(each -> each.topicId + each.offsets.stream().map(at -> ":" + at).collect(Collectors.joining()))
+        .collect(Collectors.joining(" ", logIdentity + " ", ""));
+  }
+
+  /**
+   * Returns the identity of the log in a topic. Once a source has left a topic, that is another log,
+   * since it may have gone on with other records.
+   */
+  public String identityOf(String topicId) {
+    if (followed.isEmpty()) {
+      return topicId;
+    }
+    return followed.getLast().topicId.equals(topicId) ? identity : "not followed " + topicId;
+  }
+}

@@ -1,0 +1,160 @@
+package io.tidemark.systemtests.operations;
+
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.Map;
+import java.io.IOException;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.KafkaBroker;
+import java.nio.file.Files;
+import org.junit.jupiter.api.Timeout;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.function.IntUnaryOperator;
+import io.tidemark.testkit.Commands;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.tidemark.systemtests.operations.Sql.await;
+import static io.tidemark.systemtests.operations.Sql.run;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+@Timeout(600)
+class LostRegionTest {
+  private static final String FOLLOW = "ALTER SOURCE orders RESUME WITH (mirror = 'same_offsets')";
+  private static final String TOTALS = "SELECT n || ' ' || total FROM revenue";
+
+  @TempDir Path dir;
+
+  @Test
+  void theManualsDrillGoesOnFromAMirrorWithExactTotals() throws Exception {
+    String url = "file://" + dir.resolve("backup");
+    try (KafkaBroker mirror = KafkaBroker.start(dir.resolve("mirror"))) {
+      try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
+          LocalCluster original = LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));
+          Connection sql = original.connect(0)) {
+        kafka.createTopic("orders", 3);
+        produce(kafka, 0, 500, id -> id);
+        run(sql,
+            "CREATE SOURCE orders (id bigint) WITH (connector = 'kafka', brokers = '%s', topic = 'orders', format = 'json')"
+                .formatted(kafka.address()));
+        run(sql, "CREATE MATERIALIZED VIEW revenue AS SELECT count(*) AS n, sum(id) AS total FROM orders");
+        // The original's leaders are then numbered higher than the mirror's.
+        kafka.restart();
+        produce(kafka, 500, 1000, id -> id);
+        await(sql, TOTALS, totalsOf(1000));
+        run(sql, "CREATE BACKUP offsite WITH (url = '%s')".formatted(url));
+        await(sql, "SELECT newest_epoch IS NOT NULL FROM tidemark.backups", "t");
+        original.killAll();
+      }
+
+      String[] restore = drill(0).strip().replaceFirst(".*--restore \\S+", "--restore=" + url).split(" ", -1);
+      try (LocalCluster copy = LocalCluster.start(dir.resolve("copy"), LocalCluster.Options.SMALL.withNodes(2), Map.of(), restore);
+          Connection sql = copy.connect(0)) {
+        assertThat(copy.output()).contains("sources are paused");
+        assertThat(run(sql, TOTALS)).isEqualTo(totalsOf(1000));
+        String[] steps = drill(1).strip().replace("mirror1:9092", mirror.address()).split(";\n?", 0);
+        run(sql, steps[0]);
+        assertRefused(sql, FOLLOW, "cannot be compared");
+
+        mirror.createTopic("orders", 3);
+        await(sql, "SELECT error LIKE '%RESUME WITH (mirror%' FROM tidemark.sources", "t");
+        produce(mirror, 0, 990, id -> id);
+        assertRefused(sql, FOLLOW, "has not reached");
+        produce(mirror, 990, 1100, id -> id == 997 ? 0 : id);
+        assertRefused(sql, FOLLOW, "of partition 1 differ");
+        assertRefused(sql, "ALTER SOURCE orders RESUME", "same_offsets");
+
+        recreate(mirror);
+        produce(mirror, 0, 1100, id -> id);
+        mirror.expire("orders", 500);
+        assertRefused(sql, FOLLOW, "no longer has");
+
+        recreate(mirror);
+        produce(mirror, 0, 1100, id -> id);
+        run(sql, steps[1]);
+        run(sql, steps[2]);
+        await(sql, TOTALS, totalsOf(1100));
+
+        copy.killAll();
+        produce(mirror, 1100, 1200, id -> id);
+        copy.restart();
+        try (Connection again = copy.connect(1)) {
+          await(again, TOTALS, totalsOf(1200));
+          run(again, FOLLOW);
+          run(again, "CREATE OR REPLACE MATERIALIZED VIEW revenue AS SELECT count(id) AS n, sum(id + 1) - count(id) AS total FROM orders");
+          assertThat(run(again, TOTALS)).isEqualTo(totalsOf(1200));
+          assertThat(run(again, "SELECT state FROM tidemark.sources")).isEqualTo("running");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aPausedRestoreStaysAtItsMomentUntilItsSourceIsResumed() throws Exception {
+    Path backup = dir.resolve("backup");
+    try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"))) {
+      kafka.createTopic("orders", 3);
+      produce(kafka, 0, 100, id -> id);
+      try (LocalCluster original = LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));
+          Connection sql = original.connect(0)) {
+        run(sql,
+            "CREATE SOURCE orders (id bigint) WITH (connector = 'kafka', brokers = '%s', topic = 'orders', format = 'json')"
+                .formatted(kafka.address()));
+        run(sql, "CREATE MATERIALIZED VIEW revenue AS SELECT count(*) AS n, sum(id) AS total FROM orders");
+        await(sql, TOTALS, totalsOf(100));
+        Commands.run(original.launcher().tidemark("backup", "--gateway=127.0.0.1:" + original.sqlPort(0), "--dir=" + backup)).checkedOutput();
+      }
+      produce(kafka, 100, 150, id -> id);
+      try (LocalCluster copy = LocalCluster.start(dir.resolve("copy"), LocalCluster.Options.SMALL.withNodes(1), Map.of(), "--restore=" + backup, "--paused");
+          Connection sql = copy.connect(0)) {
+        await(sql, "SELECT state || ' ' || lag_events FROM tidemark.sources", "paused 50");
+        assertThat(run(sql, TOTALS)).isEqualTo(totalsOf(100));
+        run(sql, "ALTER SOURCE orders RESUME");
+        await(sql, TOTALS, totalsOf(150));
+      }
+    }
+  }
+
+  private static String totalsOf(long events) {
+    return events + " " + events * (events - 1) / 2;
+  }
+
+  private static void assertRefused(Connection sql, String statement, String reason) {
+    assertThatThrownBy(() -> run(sql, statement))
+        .hasMessageContaining(reason)
+        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("55000"));
+  }
+
+  private static void recreate(KafkaBroker broker) throws Exception {
+    try (Admin admin = broker.admin()) {
+      admin.deleteTopics(List.of("orders")).all().get();
+    }
+    broker.createTopic("orders", 3);
+  }
+
+  /** The last partition stays empty. */
+  private static void produce(KafkaBroker kafka, int from, int to, IntUnaryOperator values) {
+    try (var producer = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+      for (int id = from; id < to; id++) {
+        var _ = producer.send(new ProducerRecord<>("orders", id % 2, null, "{\"id\": %d}".formatted(values.applyAsInt(id))));
+      }
+    }
+  }
+
+  private static String drill(int block) throws IOException {
+    String page = Files.readString(Commands.home().resolve("docs/backup.md"));
+    return Pattern.compile("(?s)```\\w+\n(.*?)```")
+        .matcher(page.substring(page.indexOf("## A lost region")))
+        .results()
+        .toList()
+        .get(block)
+        .group(1);
+  }
+}
