@@ -89,7 +89,9 @@ public record SourceProgress(
                 flat.keysChecked,
                 flat.unfilled,
                 flat.hasTrustedGap,
-                flat.leaderProofs, flat.tailPrints, flat.mirrors));
+                flat.leaderProofs,
+                flat.tailPrints,
+                flat.mirrors));
   }
 
   @JsonValue
@@ -114,7 +116,9 @@ public record SourceProgress(
         topic.keysChecked(),
         topic.unfilled(),
         topic.hasTrustedGap(),
-        topic.leaderProofs(), topic.tailPrints(), topic.mirrors(),
+        topic.leaderProofs(),
+        topic.tailPrints(),
+        topic.mirrors(),
         connector instanceof TopicState ? null : connector);
   }
 
@@ -143,6 +147,8 @@ public record SourceProgress(
       boolean keysChecked,
       @Nullable UnfilledReads unfilled,
       boolean hasTrustedGap,
-      @Nullable SortedMap<Integer, LeaderProof> leaderProofs, long[] tailPrints, int mirrors,
+      @Nullable SortedMap<Integer, LeaderProof> leaderProofs,
+      long[] tailPrints,
+      int mirrors,
       @Nullable ConnectorState connector) {}
 }

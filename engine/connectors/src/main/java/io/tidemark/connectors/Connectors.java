@@ -1,12 +1,11 @@
 package io.tidemark.connectors;
 
-import io.tidemark.plan.progress.StreamProgress;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SourceStream;
+import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;

@@ -2,7 +2,6 @@ package io.tidemark.connectors;
 
 import org.jspecify.annotations.Nullable;
 
-
 /** Finds out whether a topic has the last records that a source has counted. No call blocks. */
 public interface MirrorCheck extends AutoCloseable {
   /** Goes a step further, and returns the outcome, or null if there is none yet. */

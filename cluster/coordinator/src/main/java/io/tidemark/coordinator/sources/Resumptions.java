@@ -1,7 +1,6 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.MirrorCheck;
-
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
@@ -57,7 +56,7 @@ public final class Resumptions {
 
   private record Follow(String mirrors) implements Verdict {}
 
-private record Refuse(String reason) implements Verdict {}
+  private record Refuse(String reason) implements Verdict {}
 
   /** Takes a request if it has a RESUME, and returns whether it has. */
   public boolean take(CommitLogRecord.Submitted request) {
@@ -105,8 +104,9 @@ private record Refuse(String reason) implements Verdict {}
               .orElse(GO_ON);
       switch (verdict) {
         case GoOn(var gaps) -> steps.add(gaps == null ? step : step.skipping(gaps));
-        case Follow(String mirrors) -> steps.add(step.with(((Statement.PauseSource) step.ddl()).following(mirrors)));
-case Refuse(String reason) -> {
+        case Follow(String mirrors) ->
+            steps.add(step.with(((Statement.PauseSource) step.ddl()).following(mirrors)));
+        case Refuse(String reason) -> {
           return new CommitLogRecord.Administered(
               request.gateway(),
               request.id(),
@@ -166,7 +166,8 @@ case Refuse(String reason) -> {
       return reject(source, resume.reject());
     }
     SourceProgress progress = state.history().latest().sources().get(source.id());
-    Verdict ofMirror = resume.mirror() == null || progress == null ? null : followMirror(source, progress);
+    Verdict ofMirror =
+        resume.mirror() == null || progress == null ? null : followMirror(source, progress);
     if (ofMirror != null) {
       return ofMirror;
     }
@@ -237,7 +238,8 @@ case Refuse(String reason) -> {
     boolean isRedirected = !committed.options().equals(source.options());
     if (isRedirected && !isStopped && !committed.paused()) {
       return new Refuse(
-          "source %s may still be reading, so commit its new options before the RESUME".formatted(source.name()));
+          "source %s may still be reading, so commit its new options before the RESUME"
+              .formatted(source.name()));
     }
     if (!isRedirected && !isStopped && watch.isReading(source, progress)) {
       return null;
@@ -247,7 +249,9 @@ case Refuse(String reason) -> {
       case MirrorCheck.SameTopic _ -> null;
       // The planner is about to stop it, which would undo an earlier RESUME.
       case MirrorCheck.Follows(String option) ->
-          isStopped || isRedirected || watch.isUnreachable(source.id()) ? new Follow(option) : new Wait();
+          isStopped || isRedirected || watch.isUnreachable(source.id())
+              ? new Follow(option)
+              : new Wait();
       case MirrorCheck.Doubted(String reason) ->
           new Refuse("source %s cannot go on: %s".formatted(source.name(), reason));
     };

@@ -1,11 +1,9 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.connectors.MirrorCheck;
-import java.util.Arrays;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.standard.ProgressParts;
@@ -18,6 +16,7 @@ import io.tidemark.runtime.Clock;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +59,7 @@ public final class SourceWatch implements AutoCloseable {
   private final SortedMap<RelationId, TrialRead> trials = new TreeMap<>();
 
   private final SortedMap<RelationId, Comparison> comparisons = new TreeMap<>();
-private List<NodeId> betterPlaced = List.of();
+  private List<NodeId> betterPlaced = List.of();
 
   /** Whether neither this node's worker nor any of its monitors reaches a source. */
   private boolean blind;
@@ -73,7 +72,7 @@ private List<NodeId> betterPlaced = List.of();
 
   private record Comparison(Map<String, String> options, long[] offsets, MirrorCheck check) {}
 
-private record Watched(
+  private record Watched(
       Map<String, String> options,
       SourceMonitor monitor,
       long sinceNanos,
@@ -248,12 +247,18 @@ private record Watched(
         && found.identity().equals(progress.identity());
   }
 
-  /** Takes the comparison with a mirror a step further. It begins anew if the source has changed. */
+  /**
+   * Takes the comparison with a mirror a step further. It begins anew if the source has changed.
+   */
   MirrorCheck.@Nullable Finding compareMirror(Relation.Source source, SourceProgress progress) {
     Comparison known = comparisons.get(source.id());
-    if (known == null || !known.options.equals(source.options()) || !Arrays.equals(known.offsets, progress.offsets())) {
+    if (known == null
+        || !known.options.equals(source.options())
+        || !Arrays.equals(known.offsets, progress.offsets())) {
       endTrial(source.id());
-      known = new Comparison(source.options(), progress.offsets(), connectors.checkMirror(source, progress));
+      known =
+          new Comparison(
+              source.options(), progress.offsets(), connectors.checkMirror(source, progress));
       comparisons.put(source.id(), known);
     }
     return known.check.step();

@@ -1,10 +1,9 @@
 package io.tidemark.server.backup;
 
 import io.tidemark.protocol.RestorePoint;
-import java.util.function.IntFunction;
-import java.util.List;
 import io.tidemark.storage.Store;
-
+import java.util.List;
+import java.util.function.IntFunction;
 
 /** A backup's epoch, with its sources paused. */
 public record PausedRestoreSource(RestoreSource backup) implements RestoreSource {

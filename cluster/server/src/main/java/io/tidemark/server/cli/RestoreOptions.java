@@ -1,7 +1,5 @@
 package io.tidemark.server.cli;
 
-import io.tidemark.server.backup.PausedRestoreSource;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.BackupDefinition;
@@ -10,6 +8,7 @@ import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.BackupFolder;
 import io.tidemark.server.backup.ContinuousRestoreSource;
 import io.tidemark.server.backup.ManualRestoreSource;
+import io.tidemark.server.backup.PausedRestoreSource;
 import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.server.objects.ObjectStores;
 import io.tidemark.storage.StorageFailure;
@@ -44,7 +43,8 @@ final class RestoreOptions {
 
   @Option(
       names = "--paused",
-      description = "With --restore: stays at the backup's moment, with all sources paused. Default: they read on.")
+      description =
+          "With --restore: stays at the backup's moment, with all sources paused. Default: they read on.")
   boolean paused;
 
   /** Fills data folders from a backup. */

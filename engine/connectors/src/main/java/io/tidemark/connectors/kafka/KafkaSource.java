@@ -1,12 +1,6 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.Set;
-import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.connectors.MirrorCheck;
-import io.tidemark.connectors.records.ErrorPolicy;
-import io.tidemark.connectors.records.RawRecords;
-import io.tidemark.plan.source.Mirrors;
-
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceType;
@@ -17,6 +11,8 @@ import io.tidemark.connectors.kafka.client.TopicAddress;
 import io.tidemark.connectors.kafka.client.TopicLink;
 import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.records.Decoders;
+import io.tidemark.connectors.records.ErrorPolicy;
+import io.tidemark.connectors.records.RawRecords;
 import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.UnfilledNotes;
@@ -24,6 +20,8 @@ import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.connectors.topic.TopicReader;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
+import io.tidemark.plan.progress.StreamProgress;
+import io.tidemark.plan.source.Mirrors;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
@@ -34,6 +32,7 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.TextFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -52,12 +51,13 @@ public record KafkaSource(
     BrokerLogin login,
     SourceFormat format,
     long startAt,
-    GapRule.Options gaps, Mirrors mirrors)
+    GapRule.Options gaps,
+    Mirrors mirrors)
     implements SourceType {
   private static final int MAX_PORT = 65_535;
 
   public static KafkaSource of(Relation.Source source, SourceOptions options) {
-var _ = options.optionalText(Mirrors.OPTION);
+    var _ = options.optionalText(Mirrors.OPTION);
     return new KafkaSource(
         source.id(),
         seeds(options),
@@ -72,7 +72,8 @@ var _ = options.optionalText(Mirrors.OPTION);
             source.name(),
             options
                 .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
-                .equals(SourceGaps.SKIP)), Mirrors.of(source.options()));
+                .equals(SourceGaps.SKIP)),
+        Mirrors.of(source.options()));
   }
 
   /** Reads the option {@code brokers}. */
@@ -146,7 +147,8 @@ var _ = options.optionalText(Mirrors.OPTION);
 
   /** Begins to compare the topic with what the source has read of another. */
   public MirrorCheck checkAsMirror(StreamProgress read, Surroundings surroundings) {
-    KafkaSource bare = new KafkaSource(relation, seeds, topic, login, format, startAt, gaps, Mirrors.NONE);
+    KafkaSource bare =
+        new KafkaSource(relation, seeds, topic, login, format, startAt, gaps, Mirrors.NONE);
     return new TailComparison(
         read,
         mirrors,
@@ -158,7 +160,9 @@ var _ = options.optionalText(Mirrors.OPTION);
         surroundings.clock());
   }
 
-  TopicAddress address() { return new TopicAddress(seeds, topic, login, mirrors); }
+  TopicAddress address() {
+    return new TopicAddress(seeds, topic, login, mirrors);
+  }
 
   public SchemaSurvey survey(Clock clock) {
     return format.survey(topic, clock);

@@ -73,7 +73,7 @@ public final class PartitionBuffer {
 
   final Continuity continuity = new Continuity();
   final Drought drought = new Drought();
-final TailPrint print = new TailPrint();
+  final TailPrint print = new TailPrint();
 
   private final FetchBudget budget;
   private final Deque<Held> batches = new ArrayDeque<>();
@@ -304,7 +304,7 @@ final TailPrint print = new TailPrint();
     waiting = slice.end == Slicer.End.WAIT;
     if (slice.count > 0) {
       position = slice.lastOffset + 1;
-print.append(slice.print, slice.count);
+      print.append(slice.print, slice.count);
       deliveredMark = Marks.exact(order.batch().partitionLeaderEpoch());
     } else if (slice.end != Slicer.End.BATCH
         && Math.min(order.limit(), slice.nextOffset) > position) {

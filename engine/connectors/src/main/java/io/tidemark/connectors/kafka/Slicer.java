@@ -120,7 +120,7 @@ public final class Slicer {
     count = 0;
     run.size = 0;
     bytes = 0;
-print.clear();
+    print.clear();
     oversizedBytes = 0;
     grantedToFirst = 0;
     resting = null;
@@ -248,13 +248,17 @@ print.clear();
     while (count < most && bytes < maxBytes && record.next()) {
       if (record.offset >= order.limit() || !mayTake(order, start)) {
         record.at = start;
-        return finishTaking(open); } lastStarts[count % lastStarts.length] = start; note(weight);
+        return finishTaking(open);
+      }
+      lastStarts[count % lastStarts.length] = start;
+      note(weight);
       start = record.at;
     }
     if (count == 0) {
       throw record.malformed();
     }
-    return finishTaking(open); }
+    return finishTaking(open);
+  }
 
   /** Returns whether the slice has any record, and leaves the cursor where it is. */
   private boolean finishTaking(OpenBatch open) throws UnreadableLog {

@@ -1,23 +1,23 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.Function;
-import io.tidemark.plan.progress.StreamProgress;
-import io.tidemark.plan.progress.TopicState;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.source.Mirrors;
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.connectors.records.RawRecords;
-import io.tidemark.runtime.Clock;
-import java.time.Duration;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.Arrays;
-import io.tidemark.connectors.MirrorCheck;
-import io.tidemark.connectors.SourceReader;
-import io.tidemark.types.Batch;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.MirrorCheck;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.records.RawRecords;
+import io.tidemark.plan.progress.StreamProgress;
+import io.tidemark.plan.progress.TopicState;
+import io.tidemark.plan.source.Mirrors;
+import io.tidemark.runtime.Clock;
+import io.tidemark.types.Batch;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads from a topic the records that a source has committed {@link TailPrint}s of. */
 final class TailComparison implements MirrorCheck, SourceReader.Sink {
@@ -46,7 +46,8 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
     this.monitor = monitor;
     this.clock = clock;
     committed = Arrays.copyOf(TopicState.of(read.connector()).tailPrints(), read.offsets().length);
-    reader = readers.apply((partition, record) -> requireNonNull(prints.get(partition)).add(record));
+    reader =
+        readers.apply((partition, record) -> requireNonNull(prints.get(partition)).add(record));
     beganNanos = clock.nanos();
   }
 
@@ -78,7 +79,8 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
                 .formatted(offsets[p], p, found.ends()[p]));
       }
       // Without a print, the source must have counted nothing.
-      long first = committed[p] == 0 ? read.origins()[p] : TailPrint.firstOffsetOf(committed[p], offsets[p]);
+      long first =
+          committed[p] == 0 ? read.origins()[p] : TailPrint.firstOffsetOf(committed[p], offsets[p]);
       if (first == offsets[p]) {
         continue;
       } else if (first < found.starts()[p]) {
@@ -119,7 +121,9 @@ final class TailComparison implements MirrorCheck, SourceReader.Sink {
     if (isOver) {
       return new Follows(mirrors.then(read.identity(), id, read.offsets()));
     }
-    return clock.nanos() - beganNanos > PATIENCE_NANOS ? notCompared("its brokers give no records") : null;
+    return clock.nanos() - beganNanos > PATIENCE_NANOS
+        ? notCompared("its brokers give no records")
+        : null;
   }
 
   private static Finding notCompared(String reason) {

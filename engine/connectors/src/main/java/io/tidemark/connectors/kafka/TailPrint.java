@@ -3,7 +3,6 @@ package io.tidemark.connectors.kafka;
 import io.tidemark.connectors.records.RawRecord;
 import io.tidemark.types.codec.Hashing;
 
-
 /**
  * A checksum of the last few records read of a partition: their offsets, keys and values. Times and
  * headers are left out, since mirrors may change those. Prints are stored, so this must not change.
@@ -25,14 +24,20 @@ final class TailPrint {
 
   void add(RawRecord record) {
     firstOffset = records++ == 0 ? record.offset : firstOffset;
-    long key = record.keyLength < 0 ? 0 : Hashing.hash(record.bytes, record.keyStart, record.keyLength);
-    long value = record.valueLength < 0 ? 0 : Hashing.hash(record.bytes, record.valueStart, record.valueLength);
+    long key =
+        record.keyLength < 0 ? 0 : Hashing.hash(record.bytes, record.keyStart, record.keyLength);
+    long value =
+        record.valueLength < 0
+            ? 0
+            : Hashing.hash(record.bytes, record.valueStart, record.valueLength);
     sum += (int) (((value + 31 * key) * (2 * record.offset + 1)) >>> Integer.SIZE);
   }
 
-  /** Goes on with the end of a slice of so many records. It forgets older ones once it has enough. */
+  /**
+   * Goes on with the end of a slice of so many records. It forgets older ones once it has enough.
+   */
   void append(TailPrint later, int sliceRecords) {
-    if (sliceRecords >= LEAST_RECORDS ||  records >= MOST_RECORDS) {
+    if (sliceRecords >= LEAST_RECORDS || records >= MOST_RECORDS) {
       clear();
     }
     firstOffset = records == 0 ? later.firstOffset : firstOffset;
@@ -42,7 +47,9 @@ final class TailPrint {
 
   /** Returns the sum and the low half of the first offset, or 0 if it covers no record. */
   long packed() {
-    return records == 0 ? 0 : (long) sum << Integer.SIZE | Integer.toUnsignedLong((int) firstOffset);
+    return records == 0
+        ? 0
+        : (long) sum << Integer.SIZE | Integer.toUnsignedLong((int) firstOffset);
   }
 
   /** Returns where the records of a packed print begin, given an offset soon after them. */

@@ -1,9 +1,8 @@
 package io.tidemark.connectors.records;
 
-import java.util.function.Consumer;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.types.Batch;
-
+import java.util.function.Consumer;
 
 /** Takes records as they are in the log. Each is lent only for the call. */
 public interface RawRecords {

@@ -393,6 +393,7 @@ public final class SourceFormat {
       BooleanSupplier droppedLargeValues,
       Supplier<DecodingNotes> notes,
       Supplier<List<UnfilledColumn>> unfilled) {
-    public static final Widths NONE = new Widths(UnaryOperator.identity(), () -> false, () -> DecodingNotes.NONE, List::of);
+    public static final Widths NONE =
+        new Widths(UnaryOperator.identity(), () -> false, () -> DecodingNotes.NONE, List::of);
   }
 }

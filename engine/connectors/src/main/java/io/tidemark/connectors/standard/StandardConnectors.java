@@ -1,9 +1,7 @@
 package io.tidemark.connectors.standard;
 
-import io.tidemark.plan.progress.StreamProgress;
-import io.tidemark.connectors.MirrorCheck;
-
 import io.tidemark.connectors.Connectors;
+import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SinkTarget;
 import io.tidemark.connectors.SourceMonitor;
@@ -19,6 +17,7 @@ import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
@@ -105,9 +104,10 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   public MirrorCheck checkMirror(Relation.Source source, StreamProgress read) {
     return SecretOptions.missingFrom(source.options())
         .map(MirrorCheck::failed)
-        .orElseGet(() -> typeOf(source) instanceof KafkaSource kafka
-            ? noted(kafka.checkAsMirror(read, surroundings))
-            : Connectors.super.checkMirror(source, read));
+        .orElseGet(() ->
+            typeOf(source) instanceof KafkaSource kafka
+                ? noted(kafka.checkAsMirror(read, surroundings))
+                : Connectors.super.checkMirror(source, read));
   }
 
   @Override
@@ -129,7 +129,10 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
       if (each instanceof SourceReader reader) {
         reader.close();
       } else if (each instanceof SourceMonitor monitor) {
-        monitor.close(); } else if (each instanceof MirrorCheck check) { check.close(); } else if (each instanceof SinkTarget.SliceWriter writer) {
+        monitor.close();
+      } else if (each instanceof MirrorCheck check) {
+        check.close();
+      } else if (each instanceof SinkTarget.SliceWriter writer) {
         writer.close();
       }
     }

@@ -1,8 +1,6 @@
 package io.tidemark.connectors.topic;
 
-import io.tidemark.plan.source.Mirrors;
 import static java.util.Objects.requireNonNull;
-
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.connectors.ProgressKeeper;
@@ -20,6 +18,7 @@ import io.tidemark.plan.progress.TopicReport;
 import io.tidemark.plan.progress.TopicState;
 import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.Mirrors;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.plan.source.TailDoubt;
 import io.tidemark.plan.source.UnfilledColumn;
@@ -72,7 +71,8 @@ public final class TopicKeeper implements ProgressKeeper {
     long goneMillis =
         settings.deletesGoneMillis(TopicState.of(last).deletesGoneMillis(), nowMillis);
     return new TopicState(
-        latest.marks(), goneMillis == 0 ? 0 : Math.max(goneMillis, unwatchedMillis)).withMirrors(latest.mirrors());
+            latest.marks(), goneMillis == 0 ? 0 : Math.max(goneMillis, unwatchedMillis))
+        .withMirrors(latest.mirrors());
   }
 
   @Override
@@ -81,7 +81,10 @@ public final class TopicKeeper implements ProgressKeeper {
         ReaderNeeds.marksAt(start),
         ReaderNeeds.neededRecords(start)
             .unwatchedUntil(unwatchedMillis(committed, start.nowMillis()))
-            .provenBy(committed == null ? null : stateOf(committed).inTopicOf(start.source()).leaderProofs())
+            .provenBy(
+                committed == null
+                    ? null
+                    : stateOf(committed).inTopicOf(start.source()).leaderProofs())
             .clearing(gaps.cleared()),
         ReaderNeeds.knownHoles(start.source(), committed));
   }
@@ -90,13 +93,15 @@ public final class TopicKeeper implements ProgressKeeper {
   public ReaderOrders ordersForTrial(Start start) {
     return new TopicOrders(
         ReaderNeeds.marksAt(start),
-        ReaderNeeds.neededRecords(start).provenBy(stateOf(start.progress()).inTopicOf(start.source()).leaderProofs()),
+        ReaderNeeds.neededRecords(start)
+            .provenBy(stateOf(start.progress()).inTopicOf(start.source()).leaderProofs()),
         null);
   }
 
   @Override
   public ConnectorState after(Epoch epoch) {
-    TopicState before = epoch.before() == null ? null : stateOf(epoch.before()).inTopicOf(epoch.source());
+    TopicState before =
+        epoch.before() == null ? null : stateOf(epoch.before()).inTopicOf(epoch.source());
     List<TopicReport> live =
         epoch.heard().stream()
             .filter(each -> each.view() == null)
@@ -121,11 +126,15 @@ public final class TopicKeeper implements ProgressKeeper {
         monitor.leaderProofs(
             read, witnessed(before == null ? new TreeMap<>() : before.leaderProofs(), live)),
         tailPrints(epoch, before, live),
-        Mirrors.of(epoch.source().options()).followed().size()); }
+        Mirrors.of(epoch.source().options()).followed().size());
+  }
 
-  private static long[] tailPrints(Epoch epoch, @Nullable TopicState before, List<TopicReport> live) {
-    long[] prints = Arrays.copyOf(before == null ? new long[0] : before.tailPrints(), epoch.offsets().length);
-    live.forEach(report -> report.tailPrints().forEach((partition, print) -> prints[partition] = print));
+  private static long[] tailPrints(
+      Epoch epoch, @Nullable TopicState before, List<TopicReport> live) {
+    long[] prints =
+        Arrays.copyOf(before == null ? new long[0] : before.tailPrints(), epoch.offsets().length);
+    live.forEach(
+        report -> report.tailPrints().forEach((partition, print) -> prints[partition] = print));
     return prints;
   }
 
@@ -180,7 +189,10 @@ public final class TopicKeeper implements ProgressKeeper {
 
   private static int restingMark(Epoch epoch, @Nullable TopicState before, int partition) {
     long offset = epoch.offsets()[partition];
-    if (before != null && partition < before.marks().length && requireNonNull(epoch.before()).offsets()[partition] == offset) { return before.marks()[partition];
+    if (before != null
+        && partition < before.marks().length
+        && requireNonNull(epoch.before()).offsets()[partition] == offset) {
+      return before.marks()[partition];
     }
     int[] ordered = TopicOrders.of(epoch.orders()).marks();
     return partition < ordered.length && epoch.starts()[partition] == offset

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class TopicMemory implements ReaderMemory {
   private final SortedMap<Integer, Integer> marks = new TreeMap<>();
   private final SortedMap<Integer, Long> prints = new TreeMap<>();
-private NeededRecords needs = NeededRecords.NONE;
+  private NeededRecords needs = NeededRecords.NONE;
   private Places expected = new Places(new long[0], new int[0]);
 
   /** Null while it need not look for any. */
@@ -66,7 +66,7 @@ private NeededRecords needs = NeededRecords.NONE;
   @Override
   public void moved(int partition, ReaderOrders orders) {
     prints.remove(partition);
-int[] given = TopicOrders.of(orders).marks();
+    int[] given = TopicOrders.of(orders).marks();
     marks.put(partition, partition < given.length ? given[partition] : TopicReader.NO_MARK);
   }
 
@@ -81,7 +81,7 @@ int[] given = TopicOrders.of(orders).marks();
   @Override
   public void retain(Set<Integer> partitions) {
     marks.keySet().retainAll(partitions);
-prints.keySet().retainAll(partitions);
+    prints.keySet().retainAll(partitions);
   }
 
   /** A warm-up may give it any reader, since earlier releases stored a topic's state for all. */
@@ -144,7 +144,11 @@ prints.keySet().retainAll(partitions);
   @Override
   public ReaderReport report(boolean hasPositions) {
     return new TopicReport(
-        hasPositions ? new TreeMap<>(marks) : new TreeMap<>(), hasPositions ? new TreeMap<>(prints) : new TreeMap<>(), holes(), gaps(), List.of());
+        hasPositions ? new TreeMap<>(marks) : new TreeMap<>(),
+        hasPositions ? new TreeMap<>(prints) : new TreeMap<>(),
+        holes(),
+        gaps(),
+        List.of());
   }
 
   /** Returns the holes that this reader or an earlier one has found. */

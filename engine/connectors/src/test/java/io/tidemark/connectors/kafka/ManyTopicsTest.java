@@ -138,7 +138,8 @@ class ManyTopicsTest implements SourceReader.Sink {
         any.login(),
         any.format(),
         any.startAt(),
-        any.gaps(), any.mirrors());
+        any.gaps(),
+        any.mirrors());
   }
 
   @Override

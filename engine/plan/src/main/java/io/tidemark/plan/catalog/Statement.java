@@ -221,9 +221,15 @@ public sealed interface Statement {
    *     that, and then the value of {@link io.tidemark.plan.source.Mirrors#OPTION}.
    */
   record PauseSource(
-      QualifiedName name, boolean paused, boolean skipsGaps, @Nullable EventOffset reject, @Nullable String mirror) implements Ddl {
+      QualifiedName name,
+      boolean paused,
+      boolean skipsGaps,
+      @Nullable EventOffset reject,
+      @Nullable String mirror)
+      implements Ddl {
     public PauseSource(QualifiedName name, boolean paused) {
-      this(name, paused, false, null, null); }
+      this(name, paused, false, null, null);
+    }
 
     public PauseSource following(@Nullable String option) {
       return new PauseSource(name, paused, skipsGaps, reject, option);

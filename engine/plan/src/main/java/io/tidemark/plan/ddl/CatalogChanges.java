@@ -1,8 +1,5 @@
 package io.tidemark.plan.ddl;
 
-import java.util.LinkedHashMap;
-import io.tidemark.plan.source.Mirrors;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Build;
@@ -14,6 +11,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.EventOffset;
+import io.tidemark.plan.source.Mirrors;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.RelationId;
@@ -21,6 +19,7 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -321,7 +320,8 @@ public final class CatalogChanges {
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
     Relation.Source source = (Relation.Source) require(catalog, pause.name(), ObjectKind.SOURCE);
     EventOffset reject = pause.reject();
-    Map<String, String> options = new LinkedHashMap<>(reject == null ? source.options() : reject.listedIn(source.options()));
+    Map<String, String> options =
+        new LinkedHashMap<>(reject == null ? source.options() : reject.listedIn(source.options()));
     if (pause.mirror() != null && !pause.mirror().isEmpty()) {
       options.put(Mirrors.OPTION, pause.mirror());
     }

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * @param unfilled the columns that its events of this epoch had no field for
  */
 public record TopicReport(
-    SortedMap<Integer, Integer> marks, SortedMap<Integer, Long> tailPrints,
+    SortedMap<Integer, Integer> marks,
+    SortedMap<Integer, Long> tailPrints,
     LogHoles holes,
     GapReport gaps,
     List<UnfilledColumn> unfilled)
@@ -25,7 +26,12 @@ public record TopicReport(
   private static final TopicReport EMPTY = new TopicReport(LogHoles.NONE, List.of());
 
   public TopicReport(LogHoles holes, List<UnfilledColumn> unfilled) {
-    this(Collections.emptySortedMap(), Collections.emptySortedMap(), holes, GapReport.NONE, unfilled);
+    this(
+        Collections.emptySortedMap(),
+        Collections.emptySortedMap(),
+        holes,
+        GapReport.NONE,
+        unfilled);
   }
 
   public static TopicReport of(ReaderReport report) {
@@ -38,7 +44,8 @@ public record TopicReport(
       return this;
     }
     return new TopicReport(
-        marks.isEmpty() ? more.marks : marks, tailPrints.isEmpty() ? more.tailPrints : tailPrints,
+        marks.isEmpty() ? more.marks : marks,
+        tailPrints.isEmpty() ? more.tailPrints : tailPrints,
         holes.plus(more.holes),
         gaps.equals(GapReport.NONE) ? more.gaps : gaps,
         more.unfilled.isEmpty()

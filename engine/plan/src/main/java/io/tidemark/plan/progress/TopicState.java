@@ -1,19 +1,18 @@
 package io.tidemark.plan.progress;
 
-import io.tidemark.plan.catalog.Relation;
-import java.util.TreeMap;
-import io.tidemark.plan.source.Mirrors;
-import java.util.Arrays;
-
 import io.soabase.recordbuilder.core.RecordBuilder;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.UnfilledReads;
 import io.tidemark.plan.source.DecodingNotes;
 import io.tidemark.plan.source.LeaderProof;
 import io.tidemark.plan.source.LogHoles;
+import io.tidemark.plan.source.Mirrors;
 import io.tidemark.plan.source.NeededRecords;
 import io.tidemark.plan.source.TailDoubt;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +44,9 @@ public record TopicState(
     boolean keysChecked,
     @Nullable UnfilledReads unfilled,
     boolean hasTrustedGap,
-    @Nullable SortedMap<Integer, LeaderProof> leaderProofs, long[] tailPrints, int mirrors)
+    @Nullable SortedMap<Integer, LeaderProof> leaderProofs,
+    long[] tailPrints,
+    int mirrors)
     implements ConnectorState, TopicStateBuilder.With {
   private static final TopicState EMPTY = new TopicState(new int[0], 0);
 
@@ -57,7 +58,13 @@ public record TopicState(
         Collections.emptySortedMap(),
         null,
         Collections.emptySortedMap(),
-        false, null, false, null, new long[0], 0); }
+        false,
+        null,
+        false,
+        null,
+        new long[0],
+        0);
+  }
 
   /** Returns it for the topic that a source reads now. A mirror numbers its leaders for itself. */
   public TopicState inTopicOf(Relation.Source source) {
@@ -67,7 +74,10 @@ public record TopicState(
     }
     int[] none = new int[marks.length];
     Arrays.fill(none, -1);
-    return withMarks(none).withTailDoubts(new TreeMap<>()).withLeaderProofs(new TreeMap<>()).withMirrors(followed);
+    return withMarks(none)
+        .withTailDoubts(new TreeMap<>())
+        .withLeaderProofs(new TreeMap<>())
+        .withMirrors(followed);
   }
 
   public static TopicState of(ConnectorState state) {

@@ -1,14 +1,13 @@
 package io.tidemark.plan.source;
 
-import java.util.stream.Collectors;
-import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlException;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.stream.LongStream;
+import io.tidemark.types.SqlState;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
-
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The mirrors that a source has followed its topic to, oldest first. Its log keeps the identity
@@ -51,7 +50,8 @@ public record Mirrors(String identity, List<Mirror> followed) {
         Stream.of(words)
             .skip(1)
             .map(word -> word.split(":", -1))
-            .map(parts -> new Mirror(parts[0], Stream.of(parts).skip(1).map(Long::valueOf).toList()))
+            .map(
+                parts -> new Mirror(parts[0], Stream.of(parts).skip(1).map(Long::valueOf).toList()))
             .toList());
   }
 
@@ -60,13 +60,14 @@ public record Mirrors(String identity, List<Mirror> followed) {
     return Stream.concat(
             followed.stream(),
             Stream.of(new Mirror(topicId, LongStream.of(offsets).boxed().toList())))
-        .map(each -> each.topicId + each.offsets.stream().map(at -> ":" + at).collect(Collectors.joining()))
+        .map(each ->
+            each.topicId + each.offsets.stream().map(at -> ":" + at).collect(Collectors.joining()))
         .collect(Collectors.joining(" ", logIdentity + " ", ""));
   }
 
   /**
-   * Returns the identity of the log in a topic. Once a source has left a topic, that is another log,
-   * since it may have gone on with other records.
+   * Returns the identity of the log in a topic. Once a source has left a topic, that is another
+   * log, since it may have gone on with other records.
    */
   public String identityOf(String topicId) {
     if (followed.isEmpty()) {

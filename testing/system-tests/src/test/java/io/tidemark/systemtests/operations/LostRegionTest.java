@@ -1,29 +1,29 @@
 package io.tidemark.systemtests.operations;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.Map;
-import java.io.IOException;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import io.tidemark.testkit.LocalCluster;
-import io.tidemark.testkit.KafkaBroker;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Timeout;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.function.IntUnaryOperator;
-import io.tidemark.testkit.Commands;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import static io.tidemark.systemtests.operations.Sql.await;
+import static io.tidemark.systemtests.operations.Sql.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.tidemark.systemtests.operations.Sql.await;
-import static io.tidemark.systemtests.operations.Sql.run;
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.KafkaBroker;
+import io.tidemark.testkit.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(600)
 class LostRegionTest {
@@ -37,14 +37,18 @@ class LostRegionTest {
     String url = "file://" + dir.resolve("backup");
     try (KafkaBroker mirror = KafkaBroker.start(dir.resolve("mirror"))) {
       try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"));
-          LocalCluster original = LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));
+          LocalCluster original =
+              LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));
           Connection sql = original.connect(0)) {
         kafka.createTopic("orders", 3);
         produce(kafka, 0, 500, id -> id);
-        run(sql,
+        run(
+            sql,
             "CREATE SOURCE orders (id bigint) WITH (connector = 'kafka', brokers = '%s', topic = 'orders', format = 'json')"
                 .formatted(kafka.address()));
-        run(sql, "CREATE MATERIALIZED VIEW revenue AS SELECT count(*) AS n, sum(id) AS total FROM orders");
+        run(
+            sql,
+            "CREATE MATERIALIZED VIEW revenue AS SELECT count(*) AS n, sum(id) AS total FROM orders");
         // The original's leaders are then numbered higher than the mirror's.
         kafka.restart();
         produce(kafka, 500, 1000, id -> id);
@@ -54,12 +58,16 @@ class LostRegionTest {
         original.killAll();
       }
 
-      String[] restore = drill(0).strip().replaceFirst(".*--restore \\S+", "--restore=" + url).split(" ", -1);
-      try (LocalCluster copy = LocalCluster.start(dir.resolve("copy"), LocalCluster.Options.SMALL.withNodes(2), Map.of(), restore);
+      String[] restore =
+          drill(0).strip().replaceFirst(".*--restore \\S+", "--restore=" + url).split(" ", -1);
+      try (LocalCluster copy =
+              LocalCluster.start(
+                  dir.resolve("copy"), LocalCluster.Options.SMALL.withNodes(2), Map.of(), restore);
           Connection sql = copy.connect(0)) {
         assertThat(copy.output()).contains("sources are paused");
         assertThat(run(sql, TOTALS)).isEqualTo(totalsOf(1000));
-        String[] steps = drill(1).strip().replace("mirror1:9092", mirror.address()).split(";\n?", 0);
+        String[] steps =
+            drill(1).strip().replace("mirror1:9092", mirror.address()).split(";\n?", 0);
         run(sql, steps[0]);
         assertRefused(sql, FOLLOW, "cannot be compared");
 
@@ -88,7 +96,9 @@ class LostRegionTest {
         try (Connection again = copy.connect(1)) {
           await(again, TOTALS, totalsOf(1200));
           run(again, FOLLOW);
-          run(again, "CREATE OR REPLACE MATERIALIZED VIEW revenue AS SELECT count(id) AS n, sum(id + 1) - count(id) AS total FROM orders");
+          run(
+              again,
+              "CREATE OR REPLACE MATERIALIZED VIEW revenue AS SELECT count(id) AS n, sum(id + 1) - count(id) AS total FROM orders");
           assertThat(run(again, TOTALS)).isEqualTo(totalsOf(1200));
           assertThat(run(again, "SELECT state FROM tidemark.sources")).isEqualTo("running");
         }
@@ -102,17 +112,32 @@ class LostRegionTest {
     try (KafkaBroker kafka = KafkaBroker.start(dir.resolve("kafka"))) {
       kafka.createTopic("orders", 3);
       produce(kafka, 0, 100, id -> id);
-      try (LocalCluster original = LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));
+      try (LocalCluster original =
+              LocalCluster.start(dir.resolve("original"), LocalCluster.Options.SMALL.withNodes(1));
           Connection sql = original.connect(0)) {
-        run(sql,
+        run(
+            sql,
             "CREATE SOURCE orders (id bigint) WITH (connector = 'kafka', brokers = '%s', topic = 'orders', format = 'json')"
                 .formatted(kafka.address()));
-        run(sql, "CREATE MATERIALIZED VIEW revenue AS SELECT count(*) AS n, sum(id) AS total FROM orders");
+        run(
+            sql,
+            "CREATE MATERIALIZED VIEW revenue AS SELECT count(*) AS n, sum(id) AS total FROM orders");
         await(sql, TOTALS, totalsOf(100));
-        Commands.run(original.launcher().tidemark("backup", "--gateway=127.0.0.1:" + original.sqlPort(0), "--dir=" + backup)).checkedOutput();
+        Commands.run(
+                original
+                    .launcher()
+                    .tidemark(
+                        "backup", "--gateway=127.0.0.1:" + original.sqlPort(0), "--dir=" + backup))
+            .checkedOutput();
       }
       produce(kafka, 100, 150, id -> id);
-      try (LocalCluster copy = LocalCluster.start(dir.resolve("copy"), LocalCluster.Options.SMALL.withNodes(1), Map.of(), "--restore=" + backup, "--paused");
+      try (LocalCluster copy =
+              LocalCluster.start(
+                  dir.resolve("copy"),
+                  LocalCluster.Options.SMALL.withNodes(1),
+                  Map.of(),
+                  "--restore=" + backup,
+                  "--paused");
           Connection sql = copy.connect(0)) {
         await(sql, "SELECT state || ' ' || lag_events FROM tidemark.sources", "paused 50");
         assertThat(run(sql, TOTALS)).isEqualTo(totalsOf(100));
@@ -129,7 +154,8 @@ class LostRegionTest {
   private static void assertRefused(Connection sql, String statement, String reason) {
     assertThatThrownBy(() -> run(sql, statement))
         .hasMessageContaining(reason)
-        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("55000"));
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("55000"));
   }
 
   private static void recreate(KafkaBroker broker) throws Exception {
@@ -141,9 +167,16 @@ class LostRegionTest {
 
   /** The last partition stays empty. */
   private static void produce(KafkaBroker kafka, int from, int to, IntUnaryOperator values) {
-    try (var producer = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", kafka.address()), new StringSerializer(), new StringSerializer())) {
+    try (var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", kafka.address()),
+            new StringSerializer(),
+            new StringSerializer())) {
       for (int id = from; id < to; id++) {
-        var _ = producer.send(new ProducerRecord<>("orders", id % 2, null, "{\"id\": %d}".formatted(values.applyAsInt(id))));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    "orders", id % 2, null, "{\"id\": %d}".formatted(values.applyAsInt(id))));
       }
     }
   }

@@ -1,7 +1,6 @@
 package io.tidemark.connectors.kafka.client;
 
 import io.tidemark.plan.source.Mirrors;
-
 import java.util.List;
 import org.apache.kafka.common.Node;
 

@@ -54,8 +54,6 @@ public final class TopicLink implements AutoCloseable {
       return leaderEpochs.getOrDefault(partition, -1);
     }
 
-    
-
     boolean isOlderThan(Layout other) {
       return id.equals(other.id)
           && (partitions < other.partitions

@@ -188,8 +188,10 @@ final class DefinitionBinder {
     if (reject != null && options.size() == 1) {
       return new Statement.PauseSource(name, false, false, EventOffset.parse(reject), null);
     } else if (options.equals(Map.of(ViewOptions.HISTORY, ViewOptions.AVAILABLE))) {
-      return new Statement.PauseSource(name, false, true, null, null); } else if (options.equals(Map.of("mirror", "same_offsets"))) {
-      return new Statement.PauseSource(name, false).following(""); }
+      return new Statement.PauseSource(name, false, true, null, null);
+    } else if (options.equals(Map.of("mirror", "same_offsets"))) {
+      return new Statement.PauseSource(name, false).following("");
+    }
     throw Errors.of(
         SqlState.INVALID_PARAMETER_VALUE,
         "the only option of RESUME is history = 'available', reject = 'PARTITION:OFFSET' or mirror = 'same_offsets'");
