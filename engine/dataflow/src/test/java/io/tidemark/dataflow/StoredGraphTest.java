@@ -29,7 +29,7 @@ class StoredGraphTest {
 
   private static Engine start(int shards) {
     return new Engine(shards, 1)
-        .create(Sql.source("e", "k int, q int, at timestamptz"))
+        .create(Sql.source("e", "k int, q int, at timestamptz, WATERMARK FOR at AS at"))
         .create("CREATE TABLE t (k int PRIMARY KEY, g int)");
   }
 
@@ -65,6 +65,7 @@ class StoredGraphTest {
       case NARROW_SLICES -> "SELECT q, count(*) FROM e WHERE k = 1 GROUP BY q";
       case LISTED_CONSTANTS ->
           "SELECT n, sum(q) FROM generate_series(0, 99) n LEFT JOIN e ON k = n GROUP BY n";
+      case LOGGED_WINDOWS -> "SELECT k, lag(q) OVER (PARTITION BY k ORDER BY at) FROM e";
       case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
       case HASHED_EXTREMES -> "SELECT max(n) FROM (SELECT k, -sum(q) n FROM e GROUP BY k) s";
     };
@@ -92,12 +93,16 @@ class StoredGraphTest {
   @ParameterizedTest
   @EnumSource(Optimization.class)
   void aViewGoesOnAndKeepsItsStateWhenTheCompilerLearnsAnOptimization(Optimization learnt) {
+    String view =
+        learnt == Optimization.LOGGED_WINDOWS
+            ? "MATERIALIZED VIEW v WITH (late_events = 'skip') AS "
+            : "MATERIALIZED VIEW v AS ";
     String query = queryFor(learnt);
     Engine engine = startFor(learnt);
-    Engine today = startFor(learnt).create("CREATE MATERIALIZED VIEW v AS " + query);
+    Engine today = startFor(learnt).create("CREATE " + view + query);
     engine
         .compileWith(Optimization.ALL.stream().filter(each -> each != learnt).toList())
-        .create("CREATE MATERIALIZED VIEW v AS " + query);
+        .create("CREATE " + view + query);
     PhysicalGraph stored = graphIn(engine);
     assertThat(stored.nodes()).isNotEqualTo(graphIn(today).nodes());
     assertThat(change(engine, 0)).isNotEmpty().isEqualTo(change(today, 0));
@@ -111,7 +116,7 @@ class StoredGraphTest {
     assertThat(change(engine, 1)).isEqualTo(change(today, 1));
 
     String wider =
-        "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT *, 1 AS one FROM (%s) q".formatted(query);
+        "CREATE OR REPLACE %sSELECT *, 1 AS one FROM (%s) q".formatted(view, query);
     assertThat(viewIn(engine.replace(wider).publish()).backfills())
         .doesNotContain(engine.relation("e").id());
     assertThat(change(engine, 2)).isEqualTo(change(today.replace(wider).publish(), 2));

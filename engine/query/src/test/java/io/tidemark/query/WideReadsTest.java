@@ -6,6 +6,7 @@ import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.BytesVector;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,6 +55,11 @@ class WideReadsTest {
     @Override
     public void put(TableId table, BytesVector keys, BytesVector values) {
       rows.put(table, keys, values);
+    }
+
+    @Override
+    public LeaderMemory openLeaderMemory(TableId table) {
+      return rows.openLeaderMemory(table);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidemark.storage;
 
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.BytesVector;
 import java.util.function.Consumer;
 
@@ -18,4 +19,7 @@ public interface ShardWriter extends ShardReader {
   default boolean edit(TableId table, ValueEditor.Format format, Consumer<ValueEditor> work) {
     return false;
   }
+
+  /** Opens the memory that this replica keeps beside a table. The caller must close it. */
+  LeaderMemory openLeaderMemory(TableId table);
 }

@@ -113,6 +113,11 @@ public final class TurnBudget {
     return scheduler.isSlowed(view);
   }
 
+  /** Returns whether the size of the output says little about what becomes of it. */
+  public boolean inflates() {
+    return inflates;
+  }
+
   public void countInput(long bytes) {
     long room = slowed || HeapGuard.isCrowded() ? 0 : MAX_FREE_GROWTH_BYTES;
     freeBytes += Math.min(FREE_GROWTH * bytes, 2 * bytes + room);

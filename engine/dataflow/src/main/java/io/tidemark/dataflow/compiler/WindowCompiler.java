@@ -1,5 +1,11 @@
 package io.tidemark.dataflow.compiler;
 
+import java.util.OptionalLong;
+import java.util.Optional;
+import com.google.common.math.LongMath;
+import io.tidemark.types.Timestamps;
+import io.tidemark.dataflow.graph.Optimization;
+import io.tidemark.dataflow.logged.LoggedPlan;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Finality;
 import io.tidemark.dataflow.graph.NodeInput;
@@ -58,17 +64,19 @@ final class WindowCompiler {
             gathered.edges(),
             gathered.placement(),
             SortKey.total(plan.partition(), plan.order(), columns.size()));
+    Finality time = timeOf(plan, input.edges());
     OperatorNode node =
         new OperatorNode.Windowing(
             input,
             plan,
             rangeOffsets(window.calls()).allMatch(this::rises),
-            timeOf(plan, input.edges()),
+            time,
             new WindowOperator.Tables(
                 compiler.newTable(false),
                 compiler.newTable(true),
                 compiler.newTable(true),
-                compiler.newTable(true)));
+                compiler.newTable(true)),
+            time == null || input.traits().retractable() ? null : loggedPlanOf(plan));
     List<Integer> outputs =
         IntStream.range(0, plan.types().size())
             .filter(column -> column < width || column >= columns.size())
@@ -90,6 +98,12 @@ final class WindowCompiler {
     SortKey key = plan.order().getFirst();
     return isTimestamp(plan.types().get(key.column())) && !key.descending()
         ? compiler.finalityOf(rows, List.of(key.column()))
+        : null;
+  }
+
+  private @Nullable LoggedPlan loggedPlanOf(Rel.Window plan) {
+    return compiler.uses(Optimization.LOGGED_WINDOWS) && plan.order().equals(window.order())
+        ? LoggedPlan.of(plan, this::microsOf).orElse(null)
         : null;
   }
 
@@ -202,17 +216,31 @@ final class WindowCompiler {
 
   /** Returns whether a limit is known to lie at the same distance from every key. */
   private boolean rises(Bound bound) {
-    Expr limit = bound.values().getFirst();
-    if (!isTimestamp(limit.type())) {
-      return true;
-    }
-    return limit instanceof Expr.ColumnRef column
-        && window.input() instanceof Rel.Project project
-        && project.expressions().get(column.index()) instanceof Expr.Call shift
-        && shift.arguments().get(1) instanceof Expr.Literal offset
-        && ((ObjectVector) Evaluator.valueOf(offset)).values[0] instanceof Interval interval
-        && interval.months() == 0
-        && (interval.days() == 0 || !shift.function().equals(Zoning.ADD));
+    return !isTimestamp(bound.values().getFirst().type()) || fixedOffsetOf(bound).isPresent();
+  }
+
+  private Optional<Interval> fixedOffsetOf(Bound bound) {
+    return bound.values().getFirst() instanceof Expr.ColumnRef column
+            && window.input() instanceof Rel.Project project
+            && column.index() < project.expressions().size()
+            && project.expressions().get(column.index()) instanceof Expr.Call shift
+            && shift.arguments().get(1) instanceof Expr.Literal offset
+            && ((ObjectVector) Evaluator.valueOf(offset)).values[0] instanceof Interval interval
+            && interval.months() == 0
+            && (interval.days() == 0 || !shift.function().equals(Zoning.ADD))
+        ? Optional.of(interval)
+        : Optional.empty();
+  }
+
+  /** Returns how far a limit of time lies from every key. A zoned shift has its sign inside. */
+  private OptionalLong microsOf(Bound bound) {
+    return fixedOffsetOf(bound).stream()
+        .mapToLong(offset ->
+            LongMath.saturatedAdd(
+                LongMath.saturatedMultiply(offset.days(), Timestamps.MICROS_PER_DAY),
+                offset.micros()))
+        .map(micros -> micros < 0 ? LongMath.saturatedSubtract(0, micros) : micros)
+        .findAny();
   }
 
   private static String nameOf(WindowCall call) {

@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.graph;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.dataflow.logged.LoggedPlan;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
@@ -129,13 +130,15 @@ public sealed interface OperatorNode {
    * @param input has all columns as its key, in the order of the window
    * @param limitsRise whether the limits of its ranges are known to be in the order of their rows
    * @param time that of the first key of its order, if it frees rows by that
+   * @param logged if it keeps a log, and has trees only in the shards where that will not do
    */
   record Windowing(
       NodeInput input,
       Rel.Window window,
       boolean limitsRise,
       @Nullable Finality time,
-      WindowOperator.Tables tables)
+      WindowOperator.Tables tables,
+      @Nullable LoggedPlan logged)
       implements Unary {
     @Override
     public TableId table() {

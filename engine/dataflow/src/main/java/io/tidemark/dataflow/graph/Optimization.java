@@ -28,6 +28,9 @@ public enum Optimization {
   /** Stores rows by the columns that identify them, and not where they arise. */
   IDENTIFYING_COLUMNS,
 
+  /** Has a window over input that only grows store a log of that, and no trees. */
+  LOGGED_WINDOWS,
+
   /** Keeps the groups of one of many slices of a source in a single band. */
   NARROW_SLICES,
 

@@ -100,6 +100,11 @@ public record ViewGraph(
     return new TableId(own.relation(), own.part() + 16 * PARTS, false);
   }
 
+  /** Returns the table that has the chunks of a window with this table. */
+  public static TableId windowLogTable(TableId own) {
+    return new TableId(own.relation(), own.part() + 20 * PARTS, false);
+  }
+
   /** Returns the table that sums up the long lists of a top-N with this table. */
   public static TableId segmentTable(TableId own) {
     return new TableId(own.relation(), own.part() + 2 * PARTS, true);

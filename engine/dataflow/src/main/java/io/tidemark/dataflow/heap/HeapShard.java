@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.heap;
 
+import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Tables that live on the heap and have no versions. It belongs to one thread. */
 public final class HeapShard implements ShardWriter {
   private final Map<TableId, NavigableMap<byte[], byte[]>> tables = new HashMap<>();
+  private final Map<TableId, LeaderMemory> leaderMemory = new HashMap<>();
+  private Budget budget = new Budget(Runtime.getRuntime().maxMemory());
   private long scannedRows;
   private long readKeys;
   private int largestGetBytes;
@@ -94,6 +98,18 @@ public final class HeapShard implements ShardWriter {
     }
     scannedRows += count;
     return count;
+  }
+
+  @Override
+  public LeaderMemory openLeaderMemory(TableId table) {
+    return leaderMemory.computeIfAbsent(table, _ -> new LeaderMemory(budget)).open();
+  }
+
+  /** Loses what a leader keeps in memory, as if the shard had gone to a store with this budget. */
+  public void moveTo(Budget other) {
+    leaderMemory.values().forEach(LeaderMemory::discard);
+    leaderMemory.clear();
+    budget = other;
   }
 
   /** Returns how many rows all scans have read. */

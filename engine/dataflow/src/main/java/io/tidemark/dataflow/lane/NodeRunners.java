@@ -28,6 +28,7 @@ import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
+import io.tidemark.dataflow.runner.WindowRunner;
 import io.tidemark.dataflow.runner.AppendingRunner;
 import io.tidemark.dataflow.runner.ClosingQueues;
 import io.tidemark.dataflow.runner.ErrorLog;
@@ -135,7 +136,12 @@ record NodeRunners(
           node.hasLostRows()
               ? refusal(node)
               : overKeptRows(task, node, kept -> ranking(task.view(), node, kept));
-      case OperatorNode.Windowing node -> windowing(task.view(), node);
+      case OperatorNode.Windowing node -> new WindowRunner(
+              task.view(),
+              node,
+              scheduler,
+              failedRows(task.view(), node.input().types()),
+              lagOf(node.table()));
       case OperatorNode.Bounding node -> bounding(task.view(), node);
       case OperatorNode.Unnesting node -> unnesting(task.view(), node);
       case OperatorNode.Expanding node -> expanding(task.view(), node);
@@ -388,29 +394,6 @@ record NodeRunners(
             unnest.process(inputs.getFirst(), turn.state(), activeRoutes::publish),
             turn.timeMicros(),
             turn.state());
-  }
-
-  private NodeRunner windowing(RelationId view, OperatorNode.Windowing node) {
-    Deadlines time = node.time() == null ? null : new Deadlines(node.time());
-    WindowOperator window =
-        new WindowOperator(
-            node.window(),
-            node.input().key(),
-            node.limitsRise(),
-            time != null,
-            node.tables(),
-            new TurnBudget(scheduler, view),
-            failedRows(view, node.input().types()));
-    Lag lag = lagOf(node.table());
-    return (turn, inputs, activeRoutes) -> {
-      long watermark =
-          time == null ? Watermark.NONE : time.frontier(turn.epoch().watermarks(), view);
-      boolean wasBehind = lag.exists(turn.state());
-      boolean isBehind =
-          window.process(
-              inputs.getFirst(), wasBehind, watermark, turn.state(), activeRoutes::publish);
-      lag.note(wasBehind, isBehind, turn.timeMicros(), turn.state());
-    };
   }
 
   private JoinOperator.FailedPairs failedRows(RelationId view, List<SqlType> types) {

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.PendingWork;
 import io.tidemark.dataflow.budget.TurnBudget;
@@ -109,6 +110,11 @@ final class SmallSteps implements PendingWork, ShardWriter {
       BytesVector keys,
       BytesVector values) {
     return state.scan(table, range, after, limit, keys, values);
+  }
+
+  @Override
+  public LeaderMemory openLeaderMemory(TableId table) {
+    return state.openLeaderMemory(table);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.runner;
 
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.exchange.Records;
@@ -137,6 +138,11 @@ public final class StateSweep {
           format,
           work.andThen(editor -> rows += tables.contains(table) ? editor.size() : 0));
     }
+
+  @Override
+  public LeaderMemory openLeaderMemory(TableId table) {
+    return state.openLeaderMemory(table);
+  }
 
     @Override
     public void get(TableId table, BytesVector keys, BytesVector values) {

@@ -55,6 +55,15 @@ final class RowTree {
   private long lastTaken;
   private long takenVersion = -1;
 
+  /** What a stored root starts with. */
+  record Header(long lastId, long finalRows, long due) {
+    static final Header EMPTY = new Header(NodeTable.ROOT, 0, Sweeper.NEVER);
+
+    static Header read(NodeReader in) {
+      return new Header(in.number(), in.number(), in.flag() ? in.number() : Sweeper.NEVER);
+    }
+  }
+
   RowTree(NodeTable store, RowColumns columns) {
     this.store = store;
     this.columns = columns;
@@ -72,9 +81,10 @@ final class RowTree {
     columns.enter(partitionKey);
     root = new Item.Node(LEAST_KEY, NodeTable.ROOT);
     NodeReader stored = roots.isNull(row) ? null : new NodeReader(roots, row);
-    lastId = stored == null ? NodeTable.ROOT : stored.number();
-    finalRows = stored == null ? 0 : stored.number();
-    due = stored != null && stored.flag() ? stored.number() : Sweeper.NEVER;
+    Header header = stored == null ? Header.EMPTY : Header.read(stored);
+    lastId = header.lastId;
+    finalRows = header.finalRows;
+    due = header.due;
     root.hold(stored == null ? new Items() : store.itemsOf(stored));
     heldBytes = 0;
     depth = 0;

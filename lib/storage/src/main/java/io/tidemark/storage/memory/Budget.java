@@ -23,6 +23,9 @@ public final class Budget {
    */
   private static final int EXTRA_BITS_IF_NEWER = 4;
 
+  /** What leaders have worked out cannot be evicted, so most of the budget is kept from it. */
+  private static final double LEADER_SHARE = 0.4;
+
   private static final double SMALL_TABLES_SHARE = 0.1;
   private static final long SMALLEST_ARCHIVE_BYTES = 256 << 10;
 
@@ -30,6 +33,7 @@ public final class Budget {
   public final long bytes;
   private final AtomicLong storedKeys = new AtomicLong();
   private final AtomicLong indexBytes = new AtomicLong();
+  private final AtomicLong leaderBytes = new AtomicLong();
   private long loadingBytes;
   private volatile int replicas = 1;
 
@@ -50,6 +54,18 @@ public final class Budget {
   /** Counts the memory of segments' indexes and filters. */
   public void countIndexBytes(long added) {
     indexBytes.addAndGet(added);
+  }
+
+  void countLeaderBytes(long added) {
+    leaderBytes.addAndGet(added);
+  }
+
+  long leaderBytes() {
+    return leaderBytes.get();
+  }
+
+  long leaderLimitBytes() {
+    return (long) (LEADER_SHARE * bytes);
   }
 
   public boolean needsEviction() {

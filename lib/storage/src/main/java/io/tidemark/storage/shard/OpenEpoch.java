@@ -1,5 +1,7 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.ValueEditor;
@@ -43,11 +45,15 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   /** The last get from each table, which spares a put of the same keys its search. */
   private final Map<TableId, Probes> lastGets = new HashMap<>();
 
-  OpenEpoch(Tables tables) {
+  private final Budget budget;
+  private boolean hasLeaderMemory;
+
+  OpenEpoch(Tables tables, Budget budget) {
     super(
         tables,
         new EpochState(new Stamp(Long.MAX_VALUE, Long.MAX_VALUE), Long.MAX_VALUE, 0, List.of()),
         true);
+    this.budget = budget;
     residency = new Residency(tables);
     Frame.DELTA.begin(delta);
   }
@@ -112,6 +118,19 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
     }
   }
 
+  @Override
+  public LeaderMemory openLeaderMemory(TableId id) {
+    synchronized (tables) {
+      tables.requireOpen();
+      Table table = tables.findOrCreate(id);
+      if (table.leaderMemory == null) {
+        table.leaderMemory = new LeaderMemory(budget);
+        hasLeaderMemory = true;
+      }
+      return table.leaderMemory.open();
+    }
+  }
+
   /** Returns the delta of all edits and puts since the last call. */
   byte[] takeDelta() {
     lastGets.clear();
@@ -122,6 +141,10 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   }
 
   void apply(byte[] changes) {
+    if (hasLeaderMemory) {
+      hasLeaderMemory = false;
+      tables.all().forEach(Table::discardLeaderMemory);
+    }
     Input in = Frame.DELTA.open(changes);
     BytesVector keys = new BytesVector();
     while (in.hasMore()) {

@@ -49,7 +49,7 @@ public final class ShardState {
   ShardState(int shard, Budget budget, List<Stamp> pinsAndHorizon) {
     chain = new EpochChain(pinsAndHorizon);
     tables = new Tables(shard, budget.memory, chain.horizon().mark);
-    open = new OpenEpoch(tables);
+    open = new OpenEpoch(tables, budget);
     measuring = new TableSweepSchedule(tables);
     dropping = new TableSweepSchedule(tables);
     repacking = new TableSweepSchedule(tables);

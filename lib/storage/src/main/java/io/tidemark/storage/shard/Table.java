@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Memory;
@@ -37,6 +38,8 @@ final class Table {
 
   /** About how many tombstones are left for the next checkpoint to make useless. */
   long keptTombstones;
+
+  @Nullable LeaderMemory leaderMemory;
 
   Table(Memory memory, TableId id) {
     this.id = id;
@@ -93,8 +96,16 @@ final class Table {
     Row.copy(entry, rows.move(slot, key, Row.bytes(entry)));
   }
 
+  void discardLeaderMemory() {
+    if (leaderMemory != null) {
+      leaderMemory.discard();
+      leaderMemory = null;
+    }
+  }
+
   void free() {
     dropped = true;
+    discardLeaderMemory();
     rows.free();
     if (history != null) {
       history.rows.free();

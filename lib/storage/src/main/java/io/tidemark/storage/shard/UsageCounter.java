@@ -73,7 +73,8 @@ record UsageCounter(Tables tables, EpochChain chain) {
             : Math.min(storedForPins, history == null ? 0 : history.dataBytes());
     long liveFile = (long) ((double) live / Math.max(1, data) * file);
     long pinnedFile = (long) ((double) pinned / Math.max(1, data) * file);
-    holdings.add(relation, Purpose.LIVE_ROWS, table.rows.bytes(), liveFile);
+    long leaderBytes = table.leaderMemory == null ? 0 : table.leaderMemory.heldBytes();
+    holdings.add(relation, Purpose.LIVE_ROWS, table.rows.bytes() + leaderBytes, liveFile);
     holdings.add(
         relation, Purpose.PINNED_VERSIONS, history == null ? 0 : history.rows.bytes(), pinnedFile);
     holdings.add(relation, Purpose.OBSOLETE_VERSIONS, 0, file - liveFile - pinnedFile);

@@ -1,0 +1,95 @@
+package io.tidemark.dataflow.logged;
+
+import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.storage.memory.Memory;
+import io.tidemark.storage.memory.Native;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Allocates one index's blocks. Small ones are cut from slabs in four sizes to each doubling, and
+ * are reused through a list for each size.
+ */
+final class Blocks {
+  private static final int MAX_SMALL_BYTES = 4 << 10;
+  private static final int MAX_SLAB_BYTES = 256 << 10;
+  private static final int LEAST_WASTE_BYTES = 16 << 10;
+
+  private final LeaderMemory memory;
+  private final long[] firstFree = new long[sizeFor(MAX_SMALL_BYTES) + 1];
+  private final List<Long> slabs = new ArrayList<>();
+  private long slabBytes;
+  private long usedBytes;
+  private long next;
+  private long end;
+
+  Blocks(LeaderMemory memory) {
+    this.memory = memory;
+  }
+
+  /** Returns the number of the least size that holds so many bytes. It fits a byte. */
+  static int sizeFor(long wantedBytes) {
+    long bytes = wantedBytes > MAX_SMALL_BYTES ? Memory.blockBytes(wantedBytes) : wantedBytes;
+    if (bytes <= 64) {
+      return (int) (bytes + 15) >> 4;
+    }
+    int bits = Long.SIZE - 1 - Long.numberOfLeadingZeros(bytes - 1);
+    return 4 * (bits - 6) + (int) ((bytes - 1) >> (bits - 2)) + 1;
+  }
+
+  static int bytesOf(int size) {
+    return size <= 4 ? 16 * size : (((size - 5) & 3) + 5) << (((size - 5) >> 2) + 4);
+  }
+
+  long allocate(int size) {
+    int bytes = bytesOf(size);
+    if (bytes > MAX_SMALL_BYTES) {
+      return memory.allocate(bytes);
+    }
+    usedBytes += bytes;
+    long block = firstFree[size];
+    if (block != 0) {
+      firstFree[size] = Native.getLong(block);
+      return block;
+    }
+    if (end - next < bytes) {
+      long slab = Memory.blockBytes(Math.clamp(slabBytes / 4, bytes, MAX_SLAB_BYTES));
+      next = memory.allocate(slab);
+      end = next + slab;
+      slabs.add(next);
+      slabBytes += slab;
+    }
+    next += bytes;
+    return next - bytes;
+  }
+
+  void free(long block, int size) {
+    int bytes = bytesOf(size);
+    if (bytes > MAX_SMALL_BYTES) {
+      memory.free(block);
+      return;
+    }
+    usedBytes -= bytes;
+    Native.putLong(block, firstFree[size]);
+    firstFree[size] = block;
+  }
+
+  /** Returns whether most of the slabs lie unused, as they do after a spike. */
+  boolean isWasteful() {
+    return slabBytes > 4 * usedBytes + LEAST_WASTE_BYTES;
+  }
+
+  /** Takes over another allocator's block, and returns where that is now. */
+  long adopt(long block, int size) {
+    if (bytesOf(size) > MAX_SMALL_BYTES) {
+      return block;
+    }
+    long copy = allocate(size);
+    Native.copyWords(block, copy, bytesOf(size));
+    return copy;
+  }
+
+  void freeSlabs() {
+    slabs.forEach(memory::free);
+  }
+}

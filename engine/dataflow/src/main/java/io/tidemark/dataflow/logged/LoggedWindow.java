@@ -1,0 +1,328 @@
+package io.tidemark.dataflow.logged;
+
+import io.tidemark.dataflow.budget.EpochScheduler;
+import io.tidemark.dataflow.budget.Priority;
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.logged.ChunkLog.Home;
+import io.tidemark.dataflow.window.WindowOperator;
+import io.tidemark.plan.Rel;
+import io.tidemark.plan.SortKey;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.format.Counts;
+import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.types.Batch;
+import io.tidemark.types.BytesVector;
+import io.tidemark.types.RelationId;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A window over input that only grows. It stores its rows in a {@link ChunkLog}, so followers do
+ * nothing for each row, and finds them through a {@link WindowIndex} that only the leader has.
+ *
+ * <p>No result is stored. What must be retracted is computed from a partition's rows before a
+ * change. If the log's token is not the index's, epochs were lost and are undone, or else the index
+ * is built from the log while the input waits. What an index cannot do makes the shard {@linkplain
+ * Moves move} to the trees of a {@link WindowOperator}. It belongs to one lane.
+ */
+public final class LoggedWindow {
+  private static final int STEP_ROWS = 32 << 10;
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** A view that inflates rows takes steps that are smaller by this factor. */
+  private static final int WARINESS = 512;
+
+  /** Each copy of a row takes a slot, and only the trees can add them bit by bit. */
+  private static final int MAX_COPIES = 64;
+
+  /** Paying reads the clock, so small amounts add up first. */
+  private static final int UNPAID_BYTES = 32 << 10;
+
+  private final Shape shape;
+  private final TableId table;
+  private final long maxRevisedBytes;
+  private final ChunkLog log;
+  private final Arrivals arrivals;
+  private final Results results;
+  private final Indexer indexer;
+  private final LogCleaner cleaner;
+  private final Moves moves;
+  private final TurnBudget budget;
+  private final TurnBudget building;
+  private final TurnBudget cleaning;
+  private final ChunkLog.Page page = new ChunkLog.Page();
+  private final Records step = new Records();
+  private final StringList added = new StringList();
+  private int[] chosen = {};
+
+  /**
+   * One call for one shard.
+   *
+   * @param epoch its number, or 0 if that is not known
+   * @param watermark before which no row comes now or after any rollback, or the least long
+   */
+  public record Turn(
+      ShardWriter state, long epoch, long timeMicros, long watermark, Consumer<Batch> output) {}
+
+  /**
+   * Makes an operator for one lane.
+   *
+   * @param key how the input is encoded: by the partition, the window's order, and all the rest
+   * @param trees computes the same window
+   * @param maxRevisedBytes how much output the new rows of one partition may revise at once
+   */
+  public LoggedWindow(
+      Rel.Window window,
+      List<SortKey> key,
+      LoggedPlan plan,
+      TableId table,
+      WindowOperator trees,
+      EpochScheduler scheduler,
+      RelationId view,
+      long maxRevisedBytes) {
+    this.table = table;
+    this.maxRevisedBytes = maxRevisedBytes;
+    shape = new Shape(window, key, plan);
+    log = new ChunkLog(table);
+    arrivals = new Arrivals(shape);
+    results = new Results(shape);
+    indexer = new Indexer(shape, arrivals, results);
+    cleaner = new LogCleaner(shape, arrivals, indexer);
+    budget = new TurnBudget(scheduler, view);
+    building = new TurnBudget(scheduler, view, Priority.PACED);
+    cleaning = new TurnBudget(scheduler, view, Priority.PACED_LAST);
+    moves = new Moves(log, trees, building);
+  }
+
+  /** Takes some new rows, and returns whether results are still owed. */
+  public boolean process(Records input, Turn turn) {
+    if (!log.open(turn.state) && input.size() == 0) {
+      return false;
+    }
+    try (LeaderMemory memory = turn.state.openLeaderMemory(table)) {
+      if (log.home == Home.TREES) {
+        runTrees(input, turn);
+        moves.considerReturn(turn, memory);
+      } else if (log.home == Home.LOG) {
+        runLog(input, turn, memory);
+      } else {
+        putOff(input, 0);
+      }
+      if (log.home != Home.LOG || log.isEmpty()) {
+        memory.clear();
+      }
+      moves.advance(turn);
+    }
+    log.close();
+    return log.hasWaiting() || (log.home == Home.TREES && log.treesAreBehind);
+  }
+
+  private void runTrees(Records input, Turn turn) {
+    if (!log.hasWaiting()) {
+      moves.feedTrees(input, turn);
+      return;
+    }
+    putOff(input, 0);
+    building.beginTurn();
+    // However late the epoch is, more must leave the queue than has joined it.
+    for (long owed = 2L * input.size(); log.hasWaiting() && (owed > 0 || building.isLeft()); ) {
+      Records rows = log.takeWaiting(page, 0);
+      moves.feedTrees(rows, turn);
+      building.pay(TurnBudget.bytesOf(rows.keys));
+      owed -= rows.size();
+    }
+  }
+
+  private void runLog(Records input, Turn turn, LeaderMemory memory) {
+    WindowIndex index = indexIn(memory);
+    index.isChanging = true;
+    index.enter(turn.epoch);
+    index.watermark = Math.max(index.watermark, turn.watermark);
+    if (!build(index, memory) || (input.size() > 0 && memory.roomBytes() < 0)) {
+      moves.leaveLog(turn);
+    }
+    if (log.home != Home.LOG || !index.isComplete()) {
+      putOff(input, 0);
+      index.isChanging = false;
+      return;
+    }
+    int rows = 0;
+    if (input.size() > 0 || log.hasWaiting()) {
+      budget.beginTurn();
+      budget.countInput(TurnBudget.bytesOf(input.keys));
+      results.begin(index.scales, turn.output);
+      rows = addAll(input, turn, index, memory);
+      results.flush();
+    }
+    if (log.home == Home.LOG) {
+      cleaner.clean(log, index, rows, cleaning);
+    }
+    index.isChanging = false;
+  }
+
+  /** Returns an index that goes with the log, but may not be complete. */
+  private WindowIndex indexIn(LeaderMemory memory) {
+    if (memory.content instanceof WindowIndex index && !index.isChanging && catchUp(index)) {
+      return index;
+    }
+    memory.clear();
+    WindowIndex index = new WindowIndex(memory, shape.types().size(), log);
+    memory.content = index;
+    return index;
+  }
+
+  private boolean catchUp(WindowIndex index) {
+    if (index.token == log.token) {
+      return index.isComplete() || (index.firstChunk == log.first && index.endChunk == log.end);
+    }
+    index.isChanging = true;
+    boolean isSound = index.canGoBackTo(log.token);
+    while (isSound && index.token != log.token) {
+      byte[] lost = index.takeLastStep();
+      BytesVector rows = new BytesVector();
+      StringList.split(lost, 0, lost.length, rows);
+      isSound = indexer.remove(index, rows);
+    }
+    return isSound;
+  }
+
+  /** Reads chunks into an index while there is time, and returns false if it cannot take them. */
+  private boolean build(WindowIndex index, LeaderMemory memory) {
+    if (index.isComplete()) {
+      return true;
+    }
+    building.beginTurn();
+    while (!index.isComplete() && building.isLeft()) {
+      page.clear();
+      while (!index.isComplete() && !page.isFull()) {
+        log.read(index.nextChunk++, page);
+        page.accept();
+      }
+      if (memory.roomBytes() < 0 || !indexer.restore(index, page.strings)) {
+        return false;
+      }
+      building.pay((long) Long.BYTES * page.strings.size);
+    }
+    return true;
+  }
+
+  /** Takes rows in the order in which they came, and returns about how many. */
+  private int addAll(Records input, Turn turn, WindowIndex index, LeaderMemory memory) {
+    if (!log.hasWaiting()) {
+      var _ = add(input, turn, index, memory);
+      return input.size();
+    }
+    putOff(input, 0);
+    int rows = 0;
+    for (boolean goesOn = budget.isLeft(); goesOn && log.hasWaiting(); ) {
+      Records waiting = log.takeWaiting(page, Math.min(STEP_BYTES, budget.available() / 4));
+      goesOn = add(waiting, turn, index, memory) && pay();
+      rows += waiting.size();
+    }
+    return rows;
+  }
+
+  /** Adds rows step by step, and returns whether none was put off. */
+  private boolean add(Records input, Turn turn, WindowIndex index, LeaderMemory memory) {
+    int wariness = budget.inflates() ? WARINESS : 1;
+    for (int next = 0; next < input.size(); ) {
+      int from = next;
+      next = chooseStep(input, from, STEP_ROWS / wariness);
+      boolean suits =
+          next > from
+              && memory.roomBytes() >= 0
+              && arrivals.read(step.keys)
+              && arrivals.measure(index.scales);
+      if (!suits) {
+        moves.leaveLog(turn);
+        putOff(input, from);
+        return false;
+      }
+      if (!addStep(turn, index, maxRevisedBytes / wariness) || (next < input.size() && !pay())) {
+        putOff(input, next);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Puts each copy of the next rows into the step, and returns where those end in the input. */
+  private int chooseStep(Records input, int from, int maxRows) {
+    chosen = Scratch.atLeast(chosen, Math.min(maxRows, input.size()) + MAX_COPIES);
+    int count = 0;
+    int row = from;
+    for (long bytes = 0; row < input.size() && count < maxRows && bytes < STEP_BYTES; row++) {
+      long copies = Counts.read(input.values, row);
+      if (copies < 0 || copies > MAX_COPIES) {
+        break;
+      }
+      chosen = Scratch.atLeast(chosen, count + MAX_COPIES);
+      for (int copy = 0; copy < copies; copy++) {
+        chosen[count++] = row;
+      }
+      bytes += copies * input.keys.lengths[row];
+    }
+    step.keys.select(input.keys, chosen, count);
+    return row;
+  }
+
+  /** Adds the groups of the arrivals while it can, and returns whether that was all of them. */
+  private boolean addStep(Turn turn, WindowIndex index, long maxBytes) {
+    arrivals.locate(index, true);
+    arrivals.arrange();
+    int done = 0;
+    for (boolean goesOn = true; goesOn && done < arrivals.groupCount; done++) {
+      indexer.fetch(done);
+      if (!indexer.add(index, done, maxBytes)) {
+        moves.leaveLog(turn);
+        break;
+      }
+      goesOn = results.unpaidBytes() + indexer.workedSlots < UNPAID_BYTES || pay();
+    }
+    logGroups(index, done);
+    for (int group = done; group < arrivals.groupCount; group++) {
+      indexer.dropIfEmpty(index, group);
+    }
+    return done == arrivals.groupCount;
+  }
+
+  /** Logs the rows of the first groups, and has the others wait. */
+  private void logGroups(WindowIndex index, int groups) {
+    int count = arrivals.firsts[groups];
+    long latest = Long.MIN_VALUE;
+    added.clear();
+    for (int i = 0; i < count; i++) {
+      added.add(step.keys, arrivals.order[i]);
+      latest = Math.max(latest, arrivals.times[arrivals.order[i]]);
+    }
+    if (count > 0) {
+      log.add(added, LogCleaner.ripeMicros(latest, index.watermark, 0));
+      index.remember(added, log.token);
+    }
+    if (count < step.size()) {
+      step.values.clear();
+      for (int row = 0; row < step.size(); row++) {
+        Counts.append(step.values, 1);
+      }
+      int[] left = Arrays.copyOfRange(arrivals.order, count, step.size());
+      log.addWaiting(step, left, left.length);
+    }
+  }
+
+  private boolean pay() {
+    long bytes = results.unpaidBytes() + indexer.workedSlots / 4;
+    results.markPaid();
+    indexer.workedSlots = 0;
+    return budget.pay(bytes);
+  }
+
+  private void putOff(Records input, int from) {
+    int[] rows = new int[input.size() - from];
+    Arrays.setAll(rows, i -> from + i);
+    log.addWaiting(input, rows, rows.length);
+  }
+}

@@ -1,0 +1,46 @@
+package io.tidemark.dataflow.logged;
+
+import com.google.common.math.LongMath;
+import io.tidemark.types.Timestamps;
+
+/**
+ * A frame with two limits, in rows or in microseconds after the current row. It finds one row's
+ * frame from that of the row before.
+ */
+final class Span {
+  final boolean isOfTime;
+  final long first;
+  final long last;
+
+  /** The rows of the frame that was {@linkplain #find found} last. It is never negative in size. */
+  int start;
+
+  int end;
+
+  Span(boolean isOfTime, long first, long last) {
+    this.isOfTime = isOfTime;
+    this.first = first;
+    this.last = last;
+  }
+
+  static long shifted(long time, long micros) {
+    return Timestamps.isFinite(time) ? LongMath.saturatedAdd(time, micros) : time;
+  }
+
+  /** Turns to another list, or to one whose rows have moved. */
+  void reset() {
+    start = -1;
+  }
+
+  void find(RowList list, int row) {
+    if (isOfTime) {
+      long time = list.time(row);
+      int likelyEnd = start < 0 ? row : Math.max(end, row);
+      start = list.seek(RowList.TIME, shifted(time, first), start < 0 && first >= 0 ? row : start);
+      end = Math.max(start, list.after(shifted(time, last), likelyEnd));
+    } else {
+      start = list.clamp(row + first);
+      end = Math.max(start, list.clamp(row + last + 1));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tidemark.dataflow.logged;
+
+import io.tidemark.storage.format.NativeWords;
+import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.storage.memory.Native;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * The rows of one shard's {@link ChunkLog} by partition, as its leader has them in memory. It has
+ * every row that can still matter, and may lack any other.
+ */
+final class WindowIndex {
+  /** More epochs than can wait for their commit. */
+  private static final int UNDONE_EPOCHS = 6;
+
+  /** The rows of one step, as a {@link StringList} wrote them, and the token before it. */
+  private record Step(long turn, long tokenBefore, long address, int bytes) {}
+
+  final Cells cells;
+  Blocks blocks;
+
+  /** By column, the scale that all of its measured numerics have. */
+  final int[] scales;
+
+  /** The {@linkplain ChunkLog#token token} of the log that it stands for. */
+  long token;
+
+  /** Set during a turn. It stays set if that fails halfway. */
+  boolean isChanging;
+
+  // The chunks that the log had when the index was begun, and the first that it still lacks.
+  final long firstChunk;
+  final long endChunk;
+  long nextChunk;
+
+  long watermark = Long.MIN_VALUE;
+
+  /** Until the log's first chunk changes, it is no use reading that before this is reached. */
+  long firstRipeMicros = Long.MIN_VALUE;
+
+  private final LeaderMemory memory;
+  private final Deque<Step> steps = new ArrayDeque<>();
+  private long lastEpoch;
+  private long turns;
+
+  WindowIndex(LeaderMemory memory, int columns, ChunkLog log) {
+    this.memory = memory;
+    cells = new Cells(memory);
+    blocks = new Blocks(memory);
+    scales = new int[columns];
+    Arrays.fill(scales, Measures.NO_SCALE);
+    token = log.token;
+    firstChunk = log.first;
+    nextChunk = log.first;
+    endChunk = log.end;
+  }
+
+  boolean isComplete() {
+    return nextChunk == endChunk;
+  }
+
+  /** Forgets how to undo the steps that are committed by the time that an epoch runs. */
+  void enter(long epoch) {
+    turns += epoch == lastEpoch && epoch != 0 ? 0 : 1;
+    lastEpoch = epoch;
+    while (!steps.isEmpty() && steps.getFirst().turn < turns - UNDONE_EPOCHS) {
+      memory.free(steps.removeFirst().address);
+    }
+  }
+
+  /** Notes that some rows have been added, which has given the log another token. */
+  void remember(StringList rows, long newToken) {
+    long address = memory.allocate(NativeWords.padded(rows.used));
+    NativeWords.store(rows.data, 0, rows.used, address);
+    steps.add(new Step(turns, token, address, rows.used));
+    token = newToken;
+  }
+
+  boolean canGoBackTo(long earlierToken) {
+    return steps.stream().anyMatch(step -> step.tokenBefore == earlierToken);
+  }
+
+  /** Goes back to the token before the last step, and returns the rows that must be removed. */
+  byte[] takeLastStep() {
+    Step step = steps.removeLast();
+    byte[] rows = new byte[step.bytes];
+    Native.load(step.address, rows, 0, step.bytes);
+    memory.free(step.address);
+    token = step.tokenBefore;
+    firstRipeMicros = Long.MIN_VALUE;
+    return rows;
+  }
+
+  /** Gives back the slabs' memory if little of it is in use. */
+  void repack() {
+    if (blocks.isWasteful()) {
+      Blocks packed = new Blocks(memory);
+      cells.replaceAll(block -> packed.adopt(block, RowList.sizeOf(block)));
+      blocks.freeSlabs();
+      blocks = packed;
+    }
+  }
+}

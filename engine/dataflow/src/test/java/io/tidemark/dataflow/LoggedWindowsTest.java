@@ -1,0 +1,268 @@
+package io.tidemark.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.dataflow.RandomWindows.Event;
+import io.tidemark.dataflow.compiler.ViewGraphs;
+import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.storage.memory.Budget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A window that keeps a log gives what trees give. {@code -Dseeds} tries more cases. */
+class LoggedWindowsTest {
+  private static final String SKIP = "CREATE MATERIALIZED VIEW v WITH (late_events = 'skip') AS ";
+  private static final String COUNT =
+      "SELECT id, count(*) OVER (PARTITION BY k ORDER BY ts RANGE '20 seconds' PRECEDING) FROM a";
+  private static final String LAG = "SELECT id, lag(s) OVER (PARTITION BY k ORDER BY ts) FROM a";
+  private static final String AS_OF =
+      "SELECT a.id, b.m FROM a ASOF JOIN b ON a.k = b.k AND a.ts >= b.ts";
+  private static final long NONE = Long.MIN_VALUE;
+  private static final long ROOMY = 1L << 32;
+
+  private final Random random = new Random(1);
+  private final RandomWindows windows = new RandomWindows(random);
+
+  private record Epoch(List<Event> a, List<Event> b, long earliest, boolean leftWork) {}
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 60));
+  }
+
+  private List<Event> events(int count, long from, int seconds) {
+    return Stream.generate(() -> windows.event(from + random.nextInt(seconds)))
+        .limit(count)
+        .toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void equalsTheTreesThroughRollbacksNewLeadersAndShortages(int seed) {
+    random.setSeed(seed * 7919L);
+    windows.keys = List.of(1, 6, 6, 300).get(random.nextInt(4));
+    windows.hasOddValues = random.nextInt(6) == 0;
+    String query = windows.query(random.nextBoolean()).sql();
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    boolean isTight = random.nextInt(3) == 0;
+    int busy = 1 << random.nextInt(1, 8);
+    int disorder = List.of(1, 3, 15).get(random.nextInt(3));
+    Deque<Epoch> uncommitted = new ArrayDeque<>();
+    long watermark = NONE;
+    long now = 0;
+    for (int epoch = 0; epoch < 70; epoch++) {
+      now += random.nextInt(random.nextInt(12) == 0 ? 400 : 3);
+      List<Event> a = new ArrayList<>(events(random.nextInt(busy), now, disorder));
+      List<Event> b = new ArrayList<>(events(random.nextInt(1 + busy / 3), now, disorder));
+      a.addAll(events(random.nextInt(30) / 29, now + 900, 100_000));
+      long earliest = now;
+      int lost = random.nextInt(6) == 0 ? random.nextInt(uncommitted.size() + 1) : 0;
+      logged.rollBack(lost);
+      trees.rollBack(lost);
+      for (int i = 0; i < lost; i++) {
+        Epoch again = uncommitted.removeLast();
+        a.addAll(again.a);
+        b.addAll(again.b);
+        earliest = again.earliest;
+      }
+      if (random.nextInt(10) == 0) {
+        logged.shard.moveTo(new Budget(isTight && random.nextBoolean() ? 20_000 : ROOMY));
+      }
+      if (isTight && random.nextInt(5) == 0) {
+        logged.limit(1L << random.nextInt(8, 20), 1L << random.nextInt(10, 24));
+      }
+      logged.process(a, b, now, random.nextInt(10) == 0 ? NONE : watermark);
+      trees.process(a, b, now, NONE);
+      uncommitted.add(new Epoch(a, b, earliest, logged.isBehind));
+      if (uncommitted.size() > 4 && !uncommitted.removeFirst().leftWork) {
+        watermark = uncommitted.getFirst().earliest;
+      }
+      assertThat(logged.isBehind && !isTight && !windows.hasOddValues).as(query).isFalse();
+      assertThat(logged.isBehind || trees.isBehind || logged.output.equals(trees.output))
+          .as("epoch %d of %s", epoch, query)
+          .isTrue();
+    }
+    logged.limit(1 << 30, 1 << 30);
+    while (logged.isBehind || trees.isBehind) {
+      logged.process(List.of(), List.of(), now, watermark);
+      trees.process(List.of(), List.of(), now, NONE);
+    }
+    assertThat(logged.output.equals(trees.output)).as(query).isTrue();
+    assertThat(logged.hasTrees() && !isTight && !windows.hasOddValues).as(query).isFalse();
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aViewEqualsAPlainComputation(int seed) {
+    random.setSeed(seed * 104_729L);
+    RandomWindows.Query query = windows.query(true);
+    Engine engine = new Engine(3, seed).create(RandomWindows.SOURCES);
+    List<Event> a = new ArrayList<>();
+    List<Event> b = new ArrayList<>();
+    int created = random.nextInt(8);
+    for (int epoch = 0, now = 0; epoch < 24; epoch++, now += random.nextInt(12)) {
+      send(engine, "a", events(random.nextInt(16), now, 9), a, now);
+      send(engine, "b", events(random.nextInt(5), now, 9), b, now);
+      if (epoch == created) {
+        engine.create(SKIP + query.sql()).publish();
+      } else if (epoch > created) {
+        switch (random.nextInt(8)) {
+          case 0 -> engine.shard(random.nextInt(3)).moveTo(new Budget(ROOMY));
+          case 1 -> engine.shard(random.nextInt(3)).moveTo(new Budget(5000));
+          case 2 -> engine.slow("v");
+          case 3 -> engine.restart().slow();
+          default -> {}
+        }
+        assertThat(engine.at(RandomWindows.START.plusSeconds(20L * now)).catchUp().read("v"))
+            .as(query.sql())
+            .isEqualTo(Rows.print(query.plainly().apply(a, b)));
+      }
+    }
+  }
+
+  private static void send(
+      Engine engine, String source, List<Event> events, List<Event> all, int now) {
+    all.addAll(events);
+    engine.change(engine.relation(source), events.stream().map(Event::values).toList(), 1);
+    engine.watermark(source, RandomWindows.START.plusSeconds(now));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {COUNT, LAG, AS_OF})
+  void aRollbackReadsNoChunk(String query) {
+    WindowShard logged = new WindowShard(query, true);
+    for (int now = 0; now < 20; now++) {
+      logged.process(events(100, now, 5), events(10, now, 5), now, NONE);
+    }
+    logged.rollBack(4);
+    logged.process(events(100, 16, 5), events(10, 16, 5), 20, NONE);
+    assertThat(logged.readChunks).isZero();
+
+    logged.shard.moveTo(new Budget(ROOMY));
+    logged.process(events(1, 20, 5), List.of(), 21, NONE);
+    assertThat(logged.readChunks).isEqualTo(17);
+  }
+
+  @Test
+  void aNewLeaderBuildsItsIndexBitByBitWhileTheInputWaits() {
+    windows.keys = 1000;
+    WindowShard logged = new WindowShard(LAG, true);
+    for (int now = 0; now < 20; now++) {
+      logged.process(events(500, now, 1), List.of(), now, NONE);
+    }
+    logged.shard.moveTo(new Budget(ROOMY));
+    logged.limit(1 << 10, 1 << 30);
+    logged.process(List.of(), List.of(), 20, NONE);
+    assertThat(logged.isBehind).as("no result waits").isFalse();
+    logged.process(events(1, 20, 1), List.of(), 20, NONE);
+    int epochs = 0;
+    for (; logged.isBehind; epochs++) {
+      logged.process(List.of(), List.of(), 20, NONE);
+    }
+    assertThat(epochs).isBetween(2, 6);
+    assertThat(logged.output).hasSize(10_001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {COUNT, LAG, AS_OF})
+  void aShardWithoutMemoryUsesTreesAndLaterReturns(String query) {
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    logged.shard.moveTo(new Budget(200_000));
+    for (int now = 0; now < 400; now++) {
+      List<Event> a = events(now < 30 ? 100 : 1, now, 1);
+      List<Event> b = events(now % 9 / 8, now, 1);
+      logged.process(a, b, now, now < 30 ? NONE : now - 2);
+      trees.process(a, b, now, NONE);
+      assertThat(logged.indexBytes()).isLessThan(200_000);
+      if (now == 30) {
+        assertThat(logged.hasTrees()).isTrue();
+        assertThat(logged.indexBytes()).isZero();
+      }
+    }
+    assertThat(logged.hasTrees()).isFalse();
+    assertThat(logged.output.equals(trees.output)).isTrue();
+  }
+
+  @Test
+  void aRevisionBeyondItsBoundIsLeftToTheTreesAndTheirBudget() {
+    windows.keys = 1;
+    WindowShard logged = new WindowShard(AS_OF, true);
+    logged.process(events(5000, 10, 5), events(1, 0, 1), 0, NONE);
+    logged.limit(64 << 10, 64 << 10);
+    List<Event> late = events(1, 5, 1);
+    do {
+      long before = logged.outputRows;
+      logged.process(List.of(), late, 1, NONE);
+      assertThat(logged.outputRows - before).isLessThan(2000);
+      late = List.of();
+    } while (logged.isBehind);
+    assertThat(logged.outputRows).isGreaterThan(15_000);
+  }
+
+  /** One event in a hundred lies years ahead, and must not keep the others' chunks. */
+  @ParameterizedTest
+  @ValueSource(strings = {COUNT, LAG, AS_OF})
+  void theLogAndTheIndexStopGrowing(String query) {
+    windows.keys = 50;
+    WindowShard logged = new WindowShard(query, true);
+    long logBytes = 0;
+    long indexBytes = 0;
+    for (int epoch = 0; epoch < 400; epoch++) {
+      long now = 30L * epoch;
+      List<Event> a = new ArrayList<>(events(99, now, 30));
+      a.addAll(events(1, 100_000_000, 1));
+      logged.process(a, events(10, now, 30), now, now);
+      logBytes = epoch < 100 ? Math.max(logBytes, logged.logBytes()) : logBytes;
+      indexBytes = epoch < 100 ? Math.max(indexBytes, logged.indexBytes()) : indexBytes;
+    }
+    assertThat((long) logged.logBytes()).isLessThan(2 * logBytes);
+    assertThat(logged.indexBytes()).isLessThan(2 * indexBytes);
+  }
+
+  @Test
+  void framesOfTimeLeaveNothingBehind() {
+    windows.keys = 1000;
+    WindowShard logged = new WindowShard(COUNT, true);
+    logged.process(events(3000, 0, 50), List.of(), 0, NONE);
+    logged.process(events(3000, 20, 50), List.of(), 0, 20);
+    logged.process(List.of(), List.of(), 0, 100);
+    assertThat(logged.logBytes()).isZero();
+    assertThat(logged.indexBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          avg(m) OVER (PARTITION BY g ORDER BY ts RANGE '1 day' PRECEDING) FROM a | true
+          lag(ts) OVER (ORDER BY ts, s DESC) FROM a | true
+          lag(x) OVER (ORDER BY ts DESC) FROM a | false
+          lag(x) OVER (ORDER BY id) FROM a | false
+          count(*) OVER (ORDER BY ts RANGE '1 month' PRECEDING) FROM a | false
+          sum(f) OVER (ORDER BY ts ROWS 1 PRECEDING) FROM a | false
+          max(s) OVER (ORDER BY ts ROWS 1 PRECEDING) FROM a | false
+          sum(x) OVER (ORDER BY ts ROWS 1 PRECEDING EXCLUDE TIES) FROM a | false
+          lag(n) OVER (ORDER BY ts) FROM (SELECT ts, count(*) n FROM a GROUP BY ts) c | false
+          """)
+  void onlySomeWindowsKeepALog(String query, boolean isLogged) {
+    Engine engine = new Engine(1, 1).create(RandomWindows.SOURCES + SKIP + "SELECT " + query);
+    assertThat(new ViewGraphs(engine.catalog()).of((Relation.View) engine.relation("v")).nodes())
+        .filteredOn(OperatorNode.Windowing.class::isInstance)
+        .singleElement()
+        .matches(node -> (((OperatorNode.Windowing) node).logged() != null) == isLogged);
+  }
+}
