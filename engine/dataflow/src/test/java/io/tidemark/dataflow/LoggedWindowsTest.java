@@ -27,7 +27,7 @@ class LoggedWindowsTest {
       "SELECT id, count(*) OVER (PARTITION BY k ORDER BY ts RANGE '20 seconds' PRECEDING) FROM a";
   private static final String LAG = "SELECT id, lag(s) OVER (PARTITION BY k ORDER BY ts) FROM a";
   private static final String AS_OF =
-      "SELECT a.id, b.m FROM a ASOF JOIN b ON a.k = b.k AND a.ts >= b.ts";
+      "SELECT a.id, b.id AS other FROM a ASOF JOIN b ON a.k = b.k AND a.ts >= b.ts";
   private static final long NONE = Long.MIN_VALUE;
   private static final long ROOMY = 1L << 32;
 

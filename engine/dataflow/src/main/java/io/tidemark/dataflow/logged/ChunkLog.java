@@ -18,15 +18,15 @@ import java.util.Arrays;
  * with its weights. One object serves one shard after another.
  *
  * <pre>
- * chunk: the time at which it is ripe | its round, or SETTLED | strings
+ * chunk: the time at which it is ripe, or LASTING | strings
  * </pre>
  */
 final class ChunkLog {
-  /** The round of a chunk whose rows no watermark makes useless, such as the last of a key. */
-  static final int SETTLED = -1;
+  /** Marks a chunk whose rows no near watermark makes useless, such as the last of each key. */
+  static final long LASTING = Long.MIN_VALUE;
 
   private static final int CHUNK_BYTES = 16 << 10;
-  private static final int CHUNK_HEAD_BYTES = Long.BYTES + 1;
+  private static final int CHUNK_HEAD_BYTES = Long.BYTES;
   private static final int HEADER_WORDS = 11;
   private static final byte HEADER = 0;
   private static final byte LOGGED = 1;
@@ -47,7 +47,7 @@ final class ChunkLog {
 
   long first;
   long end;
-  long settledRows;
+  long lastingRows;
   long otherRows;
   private long firstWaiting;
   private long endOfWaiting;
@@ -87,7 +87,7 @@ final class ChunkLog {
     token = header.getLong();
     first = header.getLong();
     end = header.getLong();
-    settledRows = header.getLong();
+    lastingRows = header.getLong();
     otherRows = header.getLong();
     firstWaiting = header.getLong();
     endOfWaiting = header.getLong();
@@ -123,7 +123,7 @@ final class ChunkLog {
         .putLong(token)
         .putLong(first)
         .putLong(end)
-        .putLong(settledRows)
+        .putLong(lastingRows)
         .putLong(otherRows)
         .putLong(firstWaiting)
         .putLong(endOfWaiting)
@@ -150,31 +150,31 @@ final class ChunkLog {
   /** Logs rows that are new to the log, and so changes the token. */
   void add(StringList rows, long ripeMicros) {
     token = 0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29) + Hashing.hash(rows.data, 0, rows.used);
-    addAgain(rows, ripeMicros, 0);
+    addAgain(rows, Math.max(ripeMicros, LASTING + 1));
   }
 
   /** Logs rows of chunks that have been dropped. */
-  void addAgain(StringList rows, long ripeMicros, int round) {
+  void addAgain(StringList rows, long ripeMicros) {
     for (int from = 0, to; from < rows.used; from = to) {
       to = rows.used - from <= CHUNK_BYTES ? rows.used : from;
       while (to < rows.used && to - from < CHUNK_BYTES) {
         to = rows.skip(to);
       }
-      put(LOGGED, end++, rows.data, from, to, ripeMicros, round);
+      put(LOGGED, end++, rows.data, from, to, ripeMicros);
     }
-    count(round, rows.count);
+    count(ripeMicros, rows.count);
   }
 
-  private void count(int round, long rows) {
-    settledRows += round == SETTLED ? rows : 0;
-    otherRows += round == SETTLED ? 0 : rows;
+  private void count(long ripeMicros, long rows) {
+    lastingRows += ripeMicros == LASTING ? rows : 0;
+    otherRows += ripeMicros == LASTING ? 0 : rows;
   }
 
-  private void put(byte kind, long number, byte[] data, int from, int to, long ripe, int round) {
+  private void put(byte kind, long number, byte[] data, int from, int to, long ripe) {
     addKey(puts.keys, kind, number);
     BytesVector values = puts.values;
     values.reserveBytes(CHUNK_HEAD_BYTES);
-    ByteBuffer.wrap(values.data, values.used, CHUNK_HEAD_BYTES).putLong(ripe).put((byte) round);
+    ByteBuffer.wrap(values.data, values.used, CHUNK_HEAD_BYTES).putLong(ripe);
     values.addWritten(values.append(CHUNK_HEAD_BYTES, data, from, to - from));
     if (values.used > ShardWriter.PAGE_BYTES / 8) {
       flush();
@@ -199,10 +199,6 @@ final class ChunkLog {
     /** Returns when the chunk that was read last is ripe. */
     long ripeMicros() {
       return ByteBuffer.wrap(chunks.data).getLong(chunks.starts[chunks.size - 1]);
-    }
-
-    int round() {
-      return chunks.data[chunks.starts[chunks.size - 1] + Long.BYTES];
     }
 
     /** Adds the strings of the chunk that was read last. */
@@ -234,7 +230,7 @@ final class ChunkLog {
 
   /** Deletes the first chunk, which a page has just accepted. */
   void dropFirst(Page page) {
-    count(page.round(), page.stringsBefore - page.strings.size);
+    count(page.ripeMicros(), page.stringsBefore - page.strings.size);
     delete(LOGGED, first++);
   }
 
@@ -254,7 +250,7 @@ final class ChunkLog {
       waiting.add(input.keys, rows[i]);
       waiting.add(input.values, rows[i]);
       if (waiting.used >= CHUNK_BYTES || i == count - 1) {
-        put(WAITING, endOfWaiting++, waiting.data, 0, waiting.used, 0, 0);
+        put(WAITING, endOfWaiting++, waiting.data, 0, waiting.used, 0);
         waiting.clear();
       }
     }

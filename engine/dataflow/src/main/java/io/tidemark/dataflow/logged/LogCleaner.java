@@ -9,14 +9,12 @@ import io.tidemark.types.Timestamps;
  * Frees a log and its index. It takes the oldest chunks once the watermark has passed them, trims
  * the lists of their rows, and logs again the rows that are still in those.
  *
- * <p>Settled rows may stay for ever, so it works only while they are at most a third of the log.
+ * <p>Some rows may stay for ever, or lie far ahead, so it works only while they are at most a third of the log.
  * Then it logs at most half a row again for each new one.
  */
 final class LogCleaner {
-  /** A chunk waits so long for a row that lies far ahead, and four times longer in each round. */
+  /** A chunk holds up those behind it, so it waits for no row further beyond the watermark. */
   private static final long PATIENCE_MICROS = 600 * Timestamps.MICROS_PER_SECOND;
-
-  private static final int MAX_ROUND = 10;
 
   /** So many rows for each new one need no budget, which keeps up with any input. */
   private static final int FREE_ROWS_PER_ROW = 3;
@@ -25,7 +23,7 @@ final class LogCleaner {
   private final Arrivals arrivals;
   private final Indexer indexer;
   private final ChunkLog.Page page = new ChunkLog.Page();
-  private final StringList settled = new StringList();
+  private final StringList lasting = new StringList();
   private final StringList unripe = new StringList();
   private long[] firstTimes = {};
 
@@ -36,8 +34,8 @@ final class LogCleaner {
   }
 
   /** Returns when a chunk is ripe, given the time of its latest row. */
-  static long ripeMicros(long latest, long watermark, int round) {
-    return Math.min(latest, LongMath.saturatedAdd(watermark, PATIENCE_MICROS << (2 * round)));
+  static long ripeMicros(long latest, long watermark) {
+    return Math.min(latest, LongMath.saturatedAdd(watermark, PATIENCE_MICROS));
   }
 
   void clean(ChunkLog log, WindowIndex index, int newRows, TurnBudget budget) {
@@ -49,9 +47,9 @@ final class LogCleaner {
     }
     budget.beginTurn();
     while (isDue(log, index, end, horizon) && (freeRows > 0 || budget.isLeft())) {
-      int round = takeRipe(log, index, end, horizon);
+      takeRipe(log, index, end, horizon);
       if (page.strings.size > 0) {
-        keepUseful(log, index, horizon, round);
+        keepUseful(log, index, horizon);
         freeRows -= page.strings.size;
         if (freeRows < 0) {
           budget.pay((long) Long.BYTES * page.strings.size);
@@ -64,12 +62,11 @@ final class LogCleaner {
   private static boolean isDue(ChunkLog log, WindowIndex index, long end, long horizon) {
     return log.first < end
         && index.firstRipeMicros < horizon
-        && log.otherRows >= 2 * log.settledRows;
+        && log.otherRows >= 2 * log.lastingRows;
   }
 
-  /** Moves chunks from the log to the page, and returns the next round of their unripe rows. */
-  private int takeRipe(ChunkLog log, WindowIndex index, long end, long horizon) {
-    int round = 0;
+  /** Moves chunks from the log to the page. */
+  private void takeRipe(ChunkLog log, WindowIndex index, long end, long horizon) {
     page.clear();
     while (log.first < end && !page.isFull()) {
       log.read(log.first, page);
@@ -79,12 +76,10 @@ final class LogCleaner {
       }
       page.accept();
       log.dropFirst(page);
-      round = Math.max(round, Math.min(MAX_ROUND, page.round() + 1));
     }
-    return round;
   }
 
-  private void keepUseful(ChunkLog log, WindowIndex index, long horizon, int round) {
+  private void keepUseful(ChunkLog log, WindowIndex index, long horizon) {
     var _ = arrivals.read(page.strings);
     arrivals.locate(index, false);
     firstTimes = Scratch.atLeast(firstTimes, arrivals.groupCount);
@@ -95,21 +90,23 @@ final class LogCleaner {
     // A join that looks back keeps its last marked row, but not the others that follow that.
     boolean keepsUnseen = !(shape.reach instanceof Reach.Matched matched && matched.looksBack());
     long latest = Long.MIN_VALUE;
-    settled.clear();
+    lasting.clear();
     unripe.clear();
     for (int row = 0; row < page.strings.size; row++) {
       int group = arrivals.groups[row];
       long time = arrivals.times[row];
-      if (time >= horizon) {
+      if (time > ripeMicros(time, index.watermark)) {
+        lasting.add(page.strings, row);
+      } else if (time >= horizon) {
         unripe.add(page.strings, row);
         latest = Math.max(latest, time);
       } else if (group >= 0
           && time >= firstTimes[group]
           && (keepsUnseen || arrivals.isSeen(row))) {
-        settled.add(page.strings, row);
+        lasting.add(page.strings, row);
       }
     }
-    log.addAgain(settled, Long.MIN_VALUE, ChunkLog.SETTLED);
-    log.addAgain(unripe, ripeMicros(latest, index.watermark, round), round);
+    log.addAgain(lasting, ChunkLog.LASTING);
+    log.addAgain(unripe, latest);
   }
 }

@@ -37,7 +37,7 @@ public final class LoggedWindow {
   private static final int WARINESS = 512;
 
   /** Each copy of a row takes a slot, and only the trees can add them bit by bit. */
-  private static final int MAX_COPIES = 64;
+  private static final int MAX_COPIES = 1024;
 
   /** Paying reads the clock, so small amounts add up first. */
   private static final int UNPAID_BYTES = 32 << 10;
@@ -252,15 +252,14 @@ public final class LoggedWindow {
 
   /** Puts each copy of the next rows into the step, and returns where those end in the input. */
   private int chooseStep(Records input, int from, int maxRows) {
-    chosen = Scratch.atLeast(chosen, Math.min(maxRows, input.size()) + MAX_COPIES);
     int count = 0;
     int row = from;
     for (long bytes = 0; row < input.size() && count < maxRows && bytes < STEP_BYTES; row++) {
       long copies = Counts.read(input.values, row);
-      if (copies < 0 || copies > MAX_COPIES) {
+      if (copies < 0 || copies > MAX_COPIES || copies * input.keys.lengths[row] > STEP_BYTES) {
         break;
       }
-      chosen = Scratch.atLeast(chosen, count + MAX_COPIES);
+      chosen = Scratch.atLeast(chosen, count + (int) copies);
       for (int copy = 0; copy < copies; copy++) {
         chosen[count++] = row;
       }
@@ -300,7 +299,7 @@ public final class LoggedWindow {
       latest = Math.max(latest, arrivals.times[arrivals.order[i]]);
     }
     if (count > 0) {
-      log.add(added, LogCleaner.ripeMicros(latest, index.watermark, 0));
+      log.add(added, LogCleaner.ripeMicros(latest, index.watermark));
       index.remember(added, log.token);
     }
     if (count < step.size()) {
