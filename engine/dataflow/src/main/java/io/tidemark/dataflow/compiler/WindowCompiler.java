@@ -232,14 +232,13 @@ final class WindowCompiler {
         : Optional.empty();
   }
 
-  /** Returns how far a limit of time lies from every key. A zoned shift has its sign inside. */
+  /** Returns how far a limit of time lies from every key. */
   private OptionalLong microsOf(Bound bound) {
     return fixedOffsetOf(bound).stream()
         .mapToLong(offset ->
             LongMath.saturatedAdd(
                 LongMath.saturatedMultiply(offset.days(), Timestamps.MICROS_PER_DAY),
                 offset.micros()))
-        .map(micros -> micros < 0 ? LongMath.saturatedSubtract(0, micros) : micros)
         .findAny();
   }
 
