@@ -136,7 +136,8 @@ final class RandomWindows {
     int first = Math.min(one, other);
     int last = Math.max(one, other);
     String function =
-        pick("count", "count", "sum", "sum", "min", "max", "first_value", "last_value", "nth_value");
+        pick(
+            "count", "count", "sum", "sum", "min", "max", "first_value", "last_value", "nth_value");
     String column =
         switch (function) {
           case "count" -> pick("*", "*", "s");
@@ -233,11 +234,13 @@ final class RandomWindows {
             Event match =
                 (sign > 0 ? candidates.reversed() : candidates)
                     .stream()
-                    .filter(each ->
-                        sign * (event.second - each.second) >= (comparison.length() == 2 ? 0 : 1))
-                    .filter(each -> !key.contains(null) && key.equals(keyOf(partition).apply(each)))
-                    .findFirst()
-                    .orElse(null);
+                        .filter(each ->
+                            sign * (event.second - each.second)
+                                >= (comparison.length() == 2 ? 0 : 1))
+                        .filter(
+                            each -> !key.contains(null) && key.equals(keyOf(partition).apply(each)))
+                        .findFirst()
+                        .orElse(null);
             if (match != null) {
               rows.add(
                   Arrays.asList(event.get("id"), match.get("id"), match.get("s"), match.get("m")));

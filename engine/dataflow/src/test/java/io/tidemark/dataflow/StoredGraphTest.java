@@ -115,8 +115,7 @@ class StoredGraphTest {
     assertThat(graphIn(engine)).isEqualTo(stored);
     assertThat(change(engine, 1)).isEqualTo(change(today, 1));
 
-    String wider =
-        "CREATE OR REPLACE %sSELECT *, 1 AS one FROM (%s) q".formatted(view, query);
+    String wider = "CREATE OR REPLACE %sSELECT *, 1 AS one FROM (%s) q".formatted(view, query);
     assertThat(viewIn(engine.replace(wider).publish()).backfills())
         .doesNotContain(engine.relation("e").id());
     assertThat(change(engine, 2)).isEqualTo(change(today.replace(wider).publish(), 2));

@@ -182,7 +182,12 @@ final class WindowShard implements ShardWriter {
 
   @Override
   public int scan(
-      TableId table, KeyRange range, byte[] after, int limit, BytesVector keys, BytesVector values) {
+      TableId table,
+      KeyRange range,
+      byte[] after,
+      int limit,
+      BytesVector keys,
+      BytesVector values) {
     return shard.scan(table, range, after, limit, keys, values);
   }
 

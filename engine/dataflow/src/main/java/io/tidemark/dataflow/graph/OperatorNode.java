@@ -1,10 +1,10 @@
 package io.tidemark.dataflow.graph;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.tidemark.dataflow.logged.LoggedPlan;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
 import io.tidemark.dataflow.join.BoundFilter;
+import io.tidemark.dataflow.logged.LoggedPlan;
 import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.time.TimeRule;
 import io.tidemark.dataflow.window.WindowOperator;

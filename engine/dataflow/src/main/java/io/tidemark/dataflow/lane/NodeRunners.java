@@ -8,7 +8,6 @@ import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Distribution;
-import io.tidemark.dataflow.graph.Deadlines;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.Freeing;
 import io.tidemark.dataflow.graph.NodeInput;
@@ -28,7 +27,6 @@ import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.dataflow.layout.StoredLayout;
 import io.tidemark.dataflow.pipeline.ExprTrees;
 import io.tidemark.dataflow.pipeline.Pipeline;
-import io.tidemark.dataflow.runner.WindowRunner;
 import io.tidemark.dataflow.runner.AppendingRunner;
 import io.tidemark.dataflow.runner.ClosingQueues;
 import io.tidemark.dataflow.runner.ErrorLog;
@@ -45,6 +43,7 @@ import io.tidemark.dataflow.runner.SinkRunner;
 import io.tidemark.dataflow.runner.SmallTopNRunner;
 import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.runner.StoringRunner;
+import io.tidemark.dataflow.runner.WindowRunner;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.dataflow.topn.AppendedTopN;
@@ -59,11 +58,9 @@ import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.dataflow.upsert.UpsertRunner;
-import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SkippedRows;
-import io.tidemark.plan.catalog.Watermark;
 import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.storage.ShardWriter;
@@ -136,7 +133,8 @@ record NodeRunners(
           node.hasLostRows()
               ? refusal(node)
               : overKeptRows(task, node, kept -> ranking(task.view(), node, kept));
-      case OperatorNode.Windowing node -> new WindowRunner(
+      case OperatorNode.Windowing node ->
+          new WindowRunner(
               task.view(),
               node,
               scheduler,

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.PendingWork;
 import io.tidemark.dataflow.budget.TurnBudget;
@@ -10,6 +9,7 @@ import io.tidemark.dataflow.waiting.Passes;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.BytesVector;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -252,7 +252,8 @@ final class Arrivals {
     }
     System.arraycopy(order, from, spare, from, middle - from);
     for (int left = from, right = middle, at = from; left < middle; at++) {
-      order[at] = right < to && precedes(order[right], spare[left]) ? order[right++] : spare[left++];
+      order[at] =
+          right < to && precedes(order[right], spare[left]) ? order[right++] : spare[left++];
     }
   }
 

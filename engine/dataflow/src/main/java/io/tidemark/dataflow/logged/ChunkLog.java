@@ -149,7 +149,8 @@ final class ChunkLog {
 
   /** Logs rows that are new to the log, and so changes the token. */
   void add(StringList rows, long ripeMicros) {
-    token = 0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29) + Hashing.hash(rows.data, 0, rows.used);
+    token =
+        0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29) + Hashing.hash(rows.data, 0, rows.used);
     addAgain(rows, Math.max(ripeMicros, LASTING + 1));
   }
 

@@ -169,7 +169,8 @@ final class Indexer {
       int first = Math.max(done, shape.reach.firstChanged(list, places[i - from], time));
       done = first == list.end ? first : shape.reach.endOfChanged(list, places[i - from], time);
       for (int each = first; each < done; each++) {
-        bytes += 2L * (list.bytesOf(each) + TurnBudget.ROW_OVERHEAD_BYTES + arrivals.restLength(row));
+        bytes +=
+            2L * (list.bytesOf(each) + TurnBudget.ROW_OVERHEAD_BYTES + arrivals.restLength(row));
         if (bytes > maxBytes) {
           return false;
         }

@@ -9,8 +9,8 @@ import io.tidemark.types.Timestamps;
  * Frees a log and its index. It takes the oldest chunks once the watermark has passed them, trims
  * the lists of their rows, and logs again the rows that are still in those.
  *
- * <p>Some rows may stay for ever, or lie far ahead, so it works only while they are at most a third of the log.
- * Then it logs at most half a row again for each new one.
+ * <p>Some rows may stay for ever, or lie far ahead, so it works only while they are at most a third
+ * of the log. Then it logs at most half a row again for each new one.
  */
 final class LogCleaner {
   /** A chunk holds up those behind it, so it waits for no row further beyond the watermark. */
@@ -100,9 +100,7 @@ final class LogCleaner {
       } else if (time >= horizon) {
         unripe.add(page.strings, row);
         latest = Math.max(latest, time);
-      } else if (group >= 0
-          && time >= firstTimes[group]
-          && (keepsUnseen || arrivals.isSeen(row))) {
+      } else if (group >= 0 && time >= firstTimes[group] && (keepsUnseen || arrivals.isSeen(row))) {
         lasting.add(page.strings, row);
       }
     }

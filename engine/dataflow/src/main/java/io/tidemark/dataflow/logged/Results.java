@@ -268,7 +268,8 @@ final class Results {
       } else if (high == (int) high) {
         ((DecimalVector) out).set(row, high << Integer.SIZE | low, scale);
       } else {
-        BigInteger sum = BigInteger.valueOf(high).shiftLeft(Integer.SIZE).or(BigInteger.valueOf(low));
+        BigInteger sum =
+            BigInteger.valueOf(high).shiftLeft(Integer.SIZE).or(BigInteger.valueOf(low));
         ((DecimalVector) out).set(row, new BigDecimal(sum, scale));
       }
     }

@@ -131,7 +131,9 @@ final class RowList {
     return (int) Math.min(Math.max(row, head), end);
   }
 
-  /** Returns the first row in which a rising word is at least a value, looking near a likely one. */
+  /**
+   * Returns the first row in which a rising word is at least a value, looking near a likely one.
+   */
   int seek(int word, long value, int likely) {
     int below = head - 1;
     int reaches = end;

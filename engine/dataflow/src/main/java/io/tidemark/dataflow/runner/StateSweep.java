@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.runner;
 
-import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.budget.Priority;
 import io.tidemark.dataflow.exchange.Records;
@@ -12,6 +11,7 @@ import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.ValueEditor;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
@@ -139,10 +139,10 @@ public final class StateSweep {
           work.andThen(editor -> rows += tables.contains(table) ? editor.size() : 0));
     }
 
-  @Override
-  public LeaderMemory openLeaderMemory(TableId table) {
-    return state.openLeaderMemory(table);
-  }
+    @Override
+    public LeaderMemory openLeaderMemory(TableId table) {
+      return state.openLeaderMemory(table);
+    }
 
     @Override
     public void get(TableId table, BytesVector keys, BytesVector values) {

@@ -1,7 +1,5 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.memory.Budget;
-import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.ValueEditor;
@@ -10,6 +8,8 @@ import io.tidemark.storage.format.Input;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.format.Output;
 import io.tidemark.storage.format.Patch;
+import io.tidemark.storage.memory.Budget;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.table.Probes;
 import io.tidemark.storage.table.Row;
 import io.tidemark.types.BytesVector;

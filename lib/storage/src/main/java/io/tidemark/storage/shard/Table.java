@@ -1,8 +1,8 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.NativeWords;
+import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.storage.table.Key;
