@@ -225,7 +225,8 @@ final class SystemRows {
                     sink.state(),
                     sink.sentEpoch(),
                     sink.backlogBytes(),
-                    sink.error())));
+                    sink.error(),
+ sink.ageMicros() == null ? null : new Interval(0, 0, sink.ageMicros()))));
     return batch(SystemRelations.SINKS, rows);
   }
 

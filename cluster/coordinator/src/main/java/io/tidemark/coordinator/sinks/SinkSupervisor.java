@@ -63,6 +63,7 @@ public final class SinkSupervisor {
   private final Map<RelationId, SortedMap<Integer, SliceStatus>> statuses = new HashMap<>();
 
   private final SliceOpenings openings = new SliceOpenings();
+  private final EpochDates dates = new EpochDates();
   private Map<RelationId, List<NodeId>> senders = Map.of();
   private long shippedEpoch;
   private long shippedNanos;
@@ -89,6 +90,7 @@ public final class SinkSupervisor {
     }
     shippedEpoch = served.epoch();
     shippedNanos = nanos;
+    dates.note(served, served.sinks().stream().mapToLong(SinkProgress::sentEpoch).min().orElse(served.epoch()));
     int shards = placement.shards().size();
     SortedMap<NodeId, List<ToWorker.Shipment>> orders = new TreeMap<>();
     senders.values().forEach(nodes -> nodes.forEach(node -> orders.put(node, new ArrayList<>())));
@@ -339,7 +341,8 @@ public final class SinkSupervisor {
               ? "its input is " + input.get().label()
               : Defect.refusalOf(view).getMessage();
     }
-    return new SinkReport(sink.name(), word, sentEpoch(progress), backlogBytes(progress), error);
+    long sent = sentEpoch(progress);
+    return new SinkReport(sink.name(), word, sent, backlogBytes(progress), error, dates.ageMicros(sent, latest));
   }
 
   private long sentEpoch(SinkProgress progress) {

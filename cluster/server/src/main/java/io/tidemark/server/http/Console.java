@@ -21,6 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.postgresql.util.PSQLState;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -40,13 +41,15 @@ final class Console {
 
   /** A kind of call. Each has its own places, so long statements never keep the overview out. */
   enum Call {
-    OVERVIEW(5),
-    STATEMENT(300);
+    OVERVIEW(5, 100_000),
+    STATEMENT(300, 1000);
 
     private final int timeoutSeconds;
+    private final int maxRows;
 
-    Call(int timeoutSeconds) {
+    Call(int timeoutSeconds, int maxRows) {
       this.timeoutSeconds = timeoutSeconds;
+      this.maxRows = maxRows;
     }
   }
 
@@ -85,12 +88,8 @@ final class Console {
         JsonMapper.shared().createObjectNode().put("node", gateway.node().toString());
     CompletableFuture<?> givenUp =
         request.abandoned().copy().completeOnTimeout(null, call.timeoutSeconds, TimeUnit.SECONDS);
-    try (BaseConnection connection = connect(login.get()[0], login.get()[1])) {
-      WholeScript.check(request.body());
-      var _ = givenUp.thenRunAsync(() -> cancel(connection), Thread::startVirtualThread);
-      if (!request.abandoned().isDone()) {
-        Results.run(connection, request.body(), answer.putArray("results"));
-      }
+      try {
+      run(login.get(), request, call.maxRows, givenUp, answer);
     } catch (SQLException e) {
       answer.put("sqlstate", e.getSQLState()).put("error", e.getMessage());
     } finally {
@@ -99,6 +98,23 @@ final class Console {
     }
     return new HttpReply(
         HTTP_OK, "application/json", JsonMapper.shared().writeValueAsBytes(answer));
+  }
+
+  /** The driver hangs up on a result that is too large. A read then starts over with fewer rows. */
+  private void run(String[] login, HttpRequest request, int maxRows, CompletableFuture<?> givenUp, ObjectNode answer) throws SQLException {
+    boolean onlyReads = false;
+    try (BaseConnection connection = connect(login[0], login[1])) {
+      onlyReads = WholeScript.check(request.body());
+      var _ = givenUp.thenRunAsync(() -> cancel(connection), Thread::startVirtualThread);
+      if (!request.abandoned().isDone()) {
+        Results.run(connection, request.body(), onlyReads, maxRows, answer.putArray("results"));
+      }
+    } catch (SQLException e) {
+      if (!onlyReads || maxRows == 1 || !PSQLState.COMMUNICATION_ERROR.getState().equals(e.getSQLState())) {
+        throw e;
+      }
+      run(login, request, maxRows / 10, givenUp, answer);
+    }
   }
 
   /** Repeats until the run has ended, since a cancel that comes before its statement is lost. */

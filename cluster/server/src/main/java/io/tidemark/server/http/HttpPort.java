@@ -72,6 +72,7 @@ public final class HttpPort implements AutoCloseable {
       case "GET /" -> Console.file("index.html", "text/html");
       case "GET /console.js" -> Console.file("console.js", "text/javascript");
       case "GET /plot.js" -> Console.file("plot.js", "text/javascript");
+      case "GET /costs.js" -> Console.file("costs.js", "text/javascript");
       case "GET /graph.js" -> Console.file("graph.js", "text/javascript");
       case "GET /console.css" -> Console.file("console.css", "text/css");
       case "POST /overview" -> requireNonNull(console).run(Console.Call.OVERVIEW, request);

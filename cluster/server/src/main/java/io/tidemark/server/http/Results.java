@@ -22,34 +22,35 @@ import tools.jackson.databind.node.ObjectNode;
  * have, and would drop them at an error.
  */
 final class Results extends ResultHandlerBase {
-  private static final int MAX_ROWS = 1000;
   private static final int MAX_VALUES = 250_000;
 
   private final ArrayNode results;
+  private final int maxRows;
   private final List<ObjectNode> uncommitted = new ArrayList<>();
   private int values;
   private boolean hasCommitted;
 
-  private Results(ArrayNode results) {
+  private Results(ArrayNode results, int maxRows) {
     this.results = results;
+    this.maxRows = maxRows;
   }
 
   /** Runs a script, and adds its results. An error says so if part of the script has committed. */
-  static void run(BaseConnection connection, String script, ArrayNode results) throws SQLException {
-    Results handler = new Results(results);
+  static void run(BaseConnection connection, String script, boolean onlyReads, int maxRows, ArrayNode results) throws SQLException {
+    Results handler = new Results(results, maxRows);
     QueryExecutor driver = connection.getQueryExecutor();
     try {
       driver.execute(
           driver.createQuery(script, false, false).query,
           null,
           handler,
-          MAX_ROWS + 1,
+          maxRows + 1,
           0,
           QueryExecutor.QUERY_ONESHOT
               | QueryExecutor.QUERY_SUPPRESS_BEGIN
               | QueryExecutor.QUERY_NO_BINARY_TRANSFER);
     } catch (SQLException e) {
-      throw new SQLException(e.getMessage() + handler.effectOf(e), e.getSQLState(), e);
+      throw new SQLException(e.getMessage() + (onlyReads ? "" : handler.effectOf(e)), e.getSQLState(), e);
     }
   }
 
@@ -89,7 +90,7 @@ final class Results extends ResultHandlerBase {
     values += fields.length;
     ArrayNode rows = result.putArray("rows");
     for (Tuple tuple : tuples) {
-      if (rows.size() == MAX_ROWS || values > MAX_VALUES) {
+      if (rows.size() == maxRows || values > MAX_VALUES) {
         break;
       }
       values += 1 + fields.length;

@@ -5,6 +5,7 @@ import io.tidemark.types.SqlException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
 
@@ -18,6 +19,8 @@ final class WholeScript {
   private static final int MAX_STATEMENTS = 250;
 
   private static final String WHY = " Each run is a session of its own, so nothing was run.";
+
+  private static final Set<String> HARMLESS = Set.of("", "SELECT", "TABLE", "VALUES", "SHOW", "SET");
 
   private WholeScript() {}
 
@@ -33,8 +36,13 @@ final class WholeScript {
     }
   }
 
-  /** Throws if the script depends on an earlier run, or leaves something for a later one. */
-  static void check(String script) throws SQLException {
+  /**
+   * Throws if the script depends on an earlier run, or leaves something for a later one.
+   *
+   * @return whether it surely only reads
+   */
+  static boolean check(String script) throws SQLException {
+    boolean onlyReads = true;
     boolean inBlock = false;
     String last = "";
     List<NativeQuery> statements = Parser.parseJdbcSql(script, true, false, true, false, false);
@@ -47,6 +55,7 @@ final class WholeScript {
     for (NativeQuery statement : statements) {
       String word = firstWord(statement.nativeSql);
       last = word.isEmpty() ? last : word;
+      onlyReads &= HARMLESS.contains(word);
       switch (word) {
         case "BEGIN", "START" -> inBlock = true;
         case "COMMIT", "END", "ROLLBACK", "ABORT" -> {
@@ -64,5 +73,6 @@ final class WholeScript {
     if (last.equals("SET")) {
       throw new SQLException("SET needs the statements it is for in the same run." + WHY, "55000");
     }
+    return onlyReads;
   }
 }

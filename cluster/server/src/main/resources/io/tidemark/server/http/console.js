@@ -1,6 +1,7 @@
 // Polls the system tables. Whatever comes from the cluster enters the page only as textContent.
 
 import {drawGraph, seconds, STALE_SECONDS} from './graph.js';
+import {RecentCosts} from './costs.js';
 import {drawDay, PERIOD_SECONDS} from './plot.js';
 
 const REFRESH_MILLIS = 1000;
@@ -30,7 +31,7 @@ const OVERVIEW = `
     WHERE state <> 'live' OR rejected_events > 0 OR failing_rows > 0 OR skipped_rows > 0;
   COMMIT`;
 const OUTPUTS = `
-  SELECT name, state, sent_epoch, backlog_bytes, error FROM tidemark.sinks;
+  SELECT name, state, sent_epoch, round(extract(epoch FROM age), 2) AS age_seconds, backlog_bytes, error FROM tidemark.sinks;
   SELECT name, state, age, oldest_time, newest_time, error FROM tidemark.backups`;
 const LAST_DAY = `
   SELECT extract(epoch FROM now()), count(*) FROM tidemark.freshness;
@@ -40,13 +41,14 @@ const LAST_DAY = `
   SELECT extract(epoch FROM started_at) AS started, extract(epoch FROM ended_at) AS ended, kind, subject, cause
     FROM tidemark.incidents ORDER BY ended_at IS NOT NULL, started_at DESC`;
 const COSTS = `
-  SELECT name, round(100 * cpu_seconds / nullif(sum(cpu_seconds) OVER (), 0)) AS cpu_percent,
-         round(cpu_seconds::numeric, 2) AS cpu_seconds, rows_in, rows_out, memory_bytes, disk_bytes
-    FROM tidemark.view_costs costs ORDER BY costs.cpu_seconds DESC, name LIMIT 20`;
+  SELECT name, round(cpu_seconds::numeric, 3) AS cpu_seconds, rows_in, rows_out, memory_bytes, disk_bytes FROM tidemark.view_costs`;
+// Any other statement, or one behind a comment, may write.
+const ONLY_READS = /^\s*(select|table|values|show|set|$)/i;
 
 const byId = id => document.getElementById(id);
 const sleep = millis => new Promise(resolve => setTimeout(resolve, millis));
 const fails = ({state, failing_rows}) => state === 'failing' || failing_rows > 0;
+const isHeldUp = ({state, error}) => error !== null || state === 'paused';
 const FIGURES = ['epoch', 'staleness', 'rate', 'lag', 'holder'];
 const TABLES = ['nodes', 'sources', 'sinks', 'backups', 'builds', 'pins', 'incidents', 'costs'];
 
@@ -89,9 +91,25 @@ function table({columns, rows}, nullText) {
   return all;
 }
 
+/** Makes one node equal to another, and leaves alone what is the same, so a selection there lasts. */
+function update(shown, wanted) {
+  if (shown.isEqualNode(wanted)) {
+    return;
+  }
+  if (!shown.cloneNode().isEqualNode(wanted.cloneNode())) {
+    shown.replaceWith(wanted);
+    return;
+  }
+  const [have, want] = [[...shown.childNodes], [...wanted.childNodes]];
+  want.forEach((child, i) => have[i] ? update(have[i], child) : shown.append(child));
+  have.slice(want.length).forEach(child => child.remove());
+}
+
 function showTable(id, result) {
-  byId(id).replaceChildren(!result ? element('p', 'Unknown', 'error')
+  const wanted = byId(id).cloneNode();
+  wanted.append(!result ? element('p', 'Unknown', 'error')
     : result.rows.length ? table(result, '') : element('p', 'None', 'note'));
+  update(byId(id), wanted);
 }
 
 function objects({columns, rows} = {rows: []}) {
@@ -134,17 +152,16 @@ function troublesOf(nodes, sources, sinks, backups, relations, failures) {
     .map(view => view.name);
   return [
     ...nodes.filter(({state}) => state !== 'up').map(({name, state, detail}) => `Node ${name} is ${state}. ${detail ?? ''}`),
-    ...sources.filter(({error}) => error !== null).map(({name, state, error}) => `Source ${name} is ${state}: ${error}`),
-    ...sinks.filter(({error}) => error !== null).map(({name, state, error}) => `Sink ${name} is ${state}: ${error}`),
-    ...backups.filter(({error}) => error !== null).map(({name, state, error}) => `Backup ${name} is ${state}: ${error}`),
+    ...Object.entries({Source: sources, Sink: sinks, Backup: backups}).flatMap(([kind, all]) =>
+      all.filter(isHeldUp).map(({name, state, error}) => `${kind} ${name} is ${state}${error === null ? '' : `: ${error}`}`)),
+    ...stale.length ? [`These views trail by more than ${STALE_SECONDS} s: ${stale.join(', ')}`] : [],
     ...failures.filter(({suspended}) => suspended !== null).map(({name, suspended}) => `${name} is suspended: ${suspended}`),
     ...failures.filter(({state}) => state === 'behind').map(({name, kind}) =>
       kind === 'table' || kind === 'index' ? `${name} is behind` : `${name} is behind, and cannot be read until it has caught up`),
     ...failures.filter(fails)
       .map(({name, failing_rows}) => failing_rows > 0 ? `${name} fails for ${failing_rows} of its rows` : `${name} is failing; a query on it says why`),
     ...failures.filter(({skipped_rows}) => skipped_rows > 0).map(({name, skipped_rows}) => `${name} skips ${skipped_rows} of its rows`),
-    ...failures.filter(({rejected_events}) => rejected_events > 0).map(({name, rejected_events}) => `Source ${name} has rejected ${rejected_events} of its events`),
-    ...stale.length ? [`These views trail by more than ${STALE_SECONDS} s: ${stale.join(', ')}`] : [],
+    ...failures.filter(({rejected_events}) => rejected_events > 0).map(({name, rejected_events}) => `Source ${name} has rejected ${rejected_events} of its events so far`),
   ];
 }
 
@@ -159,11 +176,19 @@ function showOverview([now, relations, dependencies, holders, nodes, sources, bu
   };
   Object.entries(figures).forEach(([id, text]) => byId(id).textContent = text);
   const flaws = new Map(objects(failures).map(failure => [failure.name, flawOf(failure)]));
-  drawGraph(byId('graph'), objects(relations).map(relation => ({...relation, flaw: flaws.get(relation.name)})), objects(dependencies));
+  [...objects(sources), ...objects(sinks)].filter(isHeldUp).forEach(({name, state}) => flaws.set(name, state));
+  // A sink's own staleness is that of what it has yet to send.
+  const ages = new Map(objects(sinks).map(sink => [sink.name, sink.age_seconds]));
+  const boxes = objects(relations).map(relation =>
+    ({...relation, flaw: flaws.get(relation.name), age: relation.kind === 'sink' ? ages.get(relation.name) ?? null : relation.staleness}));
+  drawGraph(byId('graph'), boxes, objects(dependencies));
   for (const [id, result] of Object.entries({nodes, sources, sinks, backups, builds, pins})) {
     showTable(id, result);
   }
   session.troubles = troublesOf(objects(nodes), objects(sources), objects(sinks), objects(backups), objects(relations), objects(failures));
+  if ([relations, dependencies, failures].some(result => result.more)) {
+    session.troubles.unshift('There are more relations than this page can show, so it may miss trouble.');
+  }
   session.shownAt = Date.now();
 }
 
@@ -187,7 +212,7 @@ function showCosts({results, error}) {
   if (error) {
     byId('costs').replaceChildren(element('p', error, 'error'));
   } else {
-    showTable('costs', results[0]);
+    showTable('costs', session.costs.rank(results[0], Date.now()));
   }
 }
 
@@ -252,7 +277,7 @@ function showLogin(shown) {
 /** Polls until the session ends. The login form stays until the gateway has accepted the user. */
 async function logIn(user, password) {
   session?.ended.abort();
-  const mine = session = {user, password, ended: new AbortController(), samples: [], troubles: []};
+  const mine = session = {user, password, ended: new AbortController(), samples: [], troubles: [], costs: new RecentCosts()};
   while (session === mine) {
     const {loggedIn, results, node, sqlstate, error} = await pollOverview(mine);
     if (session !== mine) {
@@ -328,16 +353,18 @@ byId('query').addEventListener('submit', async event => {
   const mine = session;
   // The node cancels a statement whose request is dropped.
   const cancelled = mine.statement = new AbortController();
+  const sql = byId('sql').value;
   showRunning(true);
   byId('results').replaceChildren();
   const {results, sqlstate, error, unanswered} =
-    await run('sql', byId('sql').value, mine, AbortSignal.any([mine.ended.signal, cancelled.signal]));
+    await run('sql', sql, mine, AbortSignal.any([mine.ended.signal, cancelled.signal]));
   if (session !== mine) {
     return;
   }
   const reason = cancelled.signal.aborted ? 'Cancelled.' : error;
-  const failure = unanswered ? `${reason} A change may have taken effect, so check before you run it again.`
-    : sqlstate ? `${error} (${sqlstate})` : error;
+  const failure = unanswered && !sql.split(';').every(statement => ONLY_READS.test(statement))
+    ? `${reason} A change may have taken effect, so check before you run it again.`
+    : sqlstate ? `${error} (${sqlstate})` : reason;
   byId('results').replaceChildren(...(error ? [element('p', failure, 'error')] : describeResults(results)));
   showRunning(false);
 });

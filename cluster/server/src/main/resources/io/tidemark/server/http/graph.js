@@ -31,8 +31,9 @@ function arrange(relations, dependencies) {
   };
   const reach = (route, column) =>
     route[column] ??= place({column, height: 0, inputs: [reach(route, column - 1)]});
+  const edges = Map.groupBy(dependencies, edge => edge.relation);
   for (const relation of relations) {
-    const inputs = dependencies.filter(edge => edge.relation === relation.name && routes.has(edge.input))
+    const inputs = (edges.get(relation.name) ?? []).filter(edge => routes.has(edge.input))
       .map(edge => routes.get(edge.input));
     const column = Math.max(-1, ...inputs.map(route => route.findIndex(Boolean))) + 1;
     const route = [];
@@ -50,15 +51,15 @@ function arrange(relations, dependencies) {
   return columns;
 }
 
-function drawBox(svg, {relation: {name, kind, staleness, flaw}, left, top}) {
+function drawBox(svg, {relation: {name, kind, staleness, age, flaw}, left, top}) {
   const box = add(svg, 'g', {transform: `translate(${left},${top})`, class: flaw || staleness > STALE_SECONDS ? 'stale' : ''});
   add(box, 'title', {}, name);
   add(box, 'rect', {width: WIDTH, height: HEIGHT});
   add(box, 'text', {x: 10, y: 18}, name.length > NAME_LENGTH ? `${name.slice(0, NAME_LENGTH - 1)}…` : name);
-  add(box, 'text', {x: 10, y: 35, class: 'note'}, flaw ? `${kind}, ${flaw}` : staleness === null ? kind : `${kind}, ${seconds(staleness)}`);
+  add(box, 'text', {x: 10, y: 35, class: 'note'}, [kind, flaw, age === null ? null : seconds(age)].filter(Boolean).join(', '));
 }
 
-/** Each of the relations comes after its inputs, and has a `flaw` unless it is healthy. */
+/** Each of the relations comes after its inputs, and has a `flaw` unless it is healthy, and the `age` to show. */
 export function drawGraph(svg, relations, dependencies) {
   const columns = arrange(relations, dependencies);
   const slots = columns.flat();

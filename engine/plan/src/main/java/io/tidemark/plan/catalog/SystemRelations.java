@@ -80,7 +80,8 @@ public final class SystemRelations {
               new Column("state", SqlType.TEXT),
               new Column("sent_epoch", SqlType.BIGINT),
               new Column("backlog_bytes", SqlType.BIGINT),
-              new Column("error", SqlType.TEXT)));
+              new Column("error", SqlType.TEXT),
+              new Column("age", SqlType.INTERVAL)));
 
   public static final Relation.Virtual BACKUPS =
       new Relation.Virtual(

@@ -17,6 +17,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -217,6 +219,7 @@ class ConsoleTest {
     assertThat(page.element("results").getText()).isEmpty();
     page.element("cancel").click();
     page.awaitText("results", "Cancelled");
+    assertThat(page.element("results").getText()).doesNotContain("taken effect");
   }
 
   @Test
@@ -364,7 +367,7 @@ class ConsoleTest {
   }
 
   @Test
-  void aSourceThatRejectsItsEventsIsListedAsTrouble() throws Exception {
+  void aSourceThatRejectsItsEventsIsListedAsTroubleAndSoIsAPause() throws Exception {
     try (KafkaBroker broker = KafkaBroker.start(dir.resolve("garbled"))) {
       broker.createTopic("garbled", 1);
       try (var producer =
@@ -377,14 +380,97 @@ class ConsoleTest {
       administer(
           "CREATE SOURCE garbled (n BIGINT) WITH (connector = 'kafka', brokers = '%s', topic = 'garbled', format = 'json')"
               .formatted(broker.address()),
-          "CREATE MATERIALIZED VIEW garbled_sum AS SELECT sum(n) FROM garbled");
+          "CREATE MATERIALIZED VIEW garbled_sum AS SELECT n, sum(n) FROM garbled GROUP BY n");
       open("reader", "pässword");
 
       page.awaitText("trouble", "Source garbled has rejected 1 of its events");
       assertThat(page.texts("#graph .stale title")).contains("garbled");
+
+      administer(
+          "CREATE SINK garbled_out FROM garbled_sum WITH (connector = 'kafka', brokers = '%s', topic = 'out', format = 'json', envelope = 'debezium', key = 'n')"
+              .formatted(createdTopic(broker, "out")));
+      eventually().until(() -> boxOf("garbled_out").matches("sink, [\\d.]+ s"));
+      administer("ALTER SOURCE garbled PAUSE", "ALTER SINK garbled_out PAUSE");
+
+      page.awaitText("trouble", "Source garbled is paused");
+      page.awaitText("trouble", "Sink garbled_out is paused");
+      assertThat(boxOf("garbled")).startsWith("source, paused");
+      assertThat(page.texts("#graph .stale title")).contains("garbled_out");
+      eventually().until(() -> boxOf("garbled_out").matches("sink, paused, ([3-9]|\\d\\d+)\\.\\d+ s"));
     } finally {
       administer("DROP SOURCE IF EXISTS garbled CASCADE");
     }
+  }
+
+  private static String createdTopic(KafkaBroker broker, String topic) throws Exception {
+    broker.createTopic(topic, 1);
+    return broker.address();
+  }
+
+  private static String boxOf(String relation) {
+    int place = page.texts("#graph title").indexOf(relation);
+    return place < 0 ? "" : page.texts("#graph .note").get(place);
+  }
+
+  @Test
+  void aViewBehindAThousandOtherRelationsIsWatched() throws Exception {
+    administer(
+        "CREATE TABLE crowd (n INTEGER)",
+        IntStream.range(0, 1010)
+            .mapToObj("CREATE VIEW crowd_%d AS TABLE crowd"::formatted)
+            .collect(Collectors.joining(";")),
+        "CREATE SOURCE last (item_id BIGINT) WITH (connector = 'marketplace', stream = 'orders', rate = '10', start = '%s')"
+            .formatted(Instant.now()),
+        "CREATE MATERIALIZED VIEW last_count AS SELECT count(*) FROM last",
+        "ALTER SOURCE last PAUSE");
+    try {
+      open("reader", "pässword");
+
+      page.awaitText("trouble", "trail by more than 2 s: last_count");
+    } finally {
+      administer("DROP TABLE crowd CASCADE", "DROP SOURCE last CASCADE");
+    }
+  }
+
+  @Test
+  void aSelectionInAStatusTableOutlastsItsRenewal() throws InterruptedException {
+    open("reader", "pässword");
+    page.awaitText("pins", "pin_epoch()");
+    String pin = page.texts("#pins td").getFirst();
+    page.browser().executeScript("getSelection().selectAllChildren(document.querySelector('#pins td'))");
+
+    String epoch = page.element("epoch").getText();
+    eventually().until(() -> !page.element("epoch").getText().equals(epoch));
+
+    assertThat(page.browser().executeScript("return getSelection().toString()")).isEqualTo(pin);
+  }
+
+  @Test
+  void costsAreRankedByTheLastMinuteAndNotSinceTheStart() {
+    page.browser().get(url(0, "/"));
+
+    Object ranked =
+        page.browser()
+            .executeAsyncScript(
+                """
+                import('./costs.js').then(({RecentCosts}) => {
+                  const costs = new RecentCosts();
+                  const rank = (rows, millis) => costs.rank({columns: ['name', 'cpu_seconds'], rows}, millis);
+                  rank([['old', '0']], 0);
+                  rank([['old', '900']], 100000);
+                  arguments[0](rank([['old', '901'], ['new', '5']], 110000).rows.join(' '));
+                })
+                """);
+
+    assertThat(ranked).isEqualTo("new,0.500,5 old,0.100,901");
+  }
+
+  @Test
+  void aReadOfTooManyBytesGivesItsFirstRows() {
+    assertThat(post("SELECT repeat('x', 100000) FROM generate_series(1, 100)"))
+        .contains("\"more\":true")
+        .doesNotContain("error");
+    assertThat(post("SELECT repeat('x', 5000000)")).contains("error").doesNotContain("taken effect");
   }
 
   @Test
