@@ -31,7 +31,12 @@ public record ClusterReport(
 
   /** One sink. */
   public record SinkReport(
-      String name, String state, long sentEpoch, long backlogBytes, @Nullable String error, @Nullable Long ageMicros) {}
+      String name,
+      String state,
+      long sentEpoch,
+      long backlogBytes,
+      @Nullable String error,
+      @Nullable Long ageMicros) {}
 
   /** What one worker does for the next epoch to commit. */
   public record Progress(

@@ -226,7 +226,7 @@ final class SystemRows {
                     sink.sentEpoch(),
                     sink.backlogBytes(),
                     sink.error(),
- sink.ageMicros() == null ? null : new Interval(0, 0, sink.ageMicros()))));
+                    sink.ageMicros() == null ? null : new Interval(0, 0, sink.ageMicros()))));
     return batch(SystemRelations.SINKS, rows);
   }
 

@@ -90,7 +90,9 @@ public final class SinkSupervisor {
     }
     shippedEpoch = served.epoch();
     shippedNanos = nanos;
-    dates.note(served, served.sinks().stream().mapToLong(SinkProgress::sentEpoch).min().orElse(served.epoch()));
+    dates.note(
+        served,
+        served.sinks().stream().mapToLong(SinkProgress::sentEpoch).min().orElse(served.epoch()));
     int shards = placement.shards().size();
     SortedMap<NodeId, List<ToWorker.Shipment>> orders = new TreeMap<>();
     senders.values().forEach(nodes -> nodes.forEach(node -> orders.put(node, new ArrayList<>())));
@@ -342,7 +344,8 @@ public final class SinkSupervisor {
               : Defect.refusalOf(view).getMessage();
     }
     long sent = sentEpoch(progress);
-    return new SinkReport(sink.name(), word, sent, backlogBytes(progress), error, dates.ageMicros(sent, latest));
+    return new SinkReport(
+        sink.name(), word, sent, backlogBytes(progress), error, dates.ageMicros(sent, latest));
   }
 
   private long sentEpoch(SinkProgress progress) {

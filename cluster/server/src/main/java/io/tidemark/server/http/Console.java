@@ -88,7 +88,7 @@ final class Console {
         JsonMapper.shared().createObjectNode().put("node", gateway.node().toString());
     CompletableFuture<?> givenUp =
         request.abandoned().copy().completeOnTimeout(null, call.timeoutSeconds, TimeUnit.SECONDS);
-      try {
+    try {
       run(login.get(), request, call.maxRows, givenUp, answer);
     } catch (SQLException e) {
       answer.put("sqlstate", e.getSQLState()).put("error", e.getMessage());
@@ -101,7 +101,13 @@ final class Console {
   }
 
   /** The driver hangs up on a result that is too large. A read then starts over with fewer rows. */
-  private void run(String[] login, HttpRequest request, int maxRows, CompletableFuture<?> givenUp, ObjectNode answer) throws SQLException {
+  private void run(
+      String[] login,
+      HttpRequest request,
+      int maxRows,
+      CompletableFuture<?> givenUp,
+      ObjectNode answer)
+      throws SQLException {
     boolean onlyReads = false;
     try (BaseConnection connection = connect(login[0], login[1])) {
       onlyReads = WholeScript.check(request.body());
@@ -110,7 +116,9 @@ final class Console {
         Results.run(connection, request.body(), onlyReads, maxRows, answer.putArray("results"));
       }
     } catch (SQLException e) {
-      if (!onlyReads || maxRows == 1 || !PSQLState.COMMUNICATION_ERROR.getState().equals(e.getSQLState())) {
+      if (!onlyReads
+          || maxRows == 1
+          || !PSQLState.COMMUNICATION_ERROR.getState().equals(e.getSQLState())) {
         throw e;
       }
       run(login, request, maxRows / 10, givenUp, answer);

@@ -36,7 +36,9 @@ final class Results extends ResultHandlerBase {
   }
 
   /** Runs a script, and adds its results. An error says so if part of the script has committed. */
-  static void run(BaseConnection connection, String script, boolean onlyReads, int maxRows, ArrayNode results) throws SQLException {
+  static void run(
+      BaseConnection connection, String script, boolean onlyReads, int maxRows, ArrayNode results)
+      throws SQLException {
     Results handler = new Results(results, maxRows);
     QueryExecutor driver = connection.getQueryExecutor();
     try {
@@ -50,7 +52,8 @@ final class Results extends ResultHandlerBase {
               | QueryExecutor.QUERY_SUPPRESS_BEGIN
               | QueryExecutor.QUERY_NO_BINARY_TRANSFER);
     } catch (SQLException e) {
-      throw new SQLException(e.getMessage() + (onlyReads ? "" : handler.effectOf(e)), e.getSQLState(), e);
+      throw new SQLException(
+          e.getMessage() + (onlyReads ? "" : handler.effectOf(e)), e.getSQLState(), e);
     }
   }
 

@@ -20,7 +20,8 @@ final class WholeScript {
 
   private static final String WHY = " Each run is a session of its own, so nothing was run.";
 
-  private static final Set<String> HARMLESS = Set.of("", "SELECT", "TABLE", "VALUES", "SHOW", "SET");
+  private static final Set<String> HARMLESS =
+      Set.of("", "SELECT", "TABLE", "VALUES", "SHOW", "SET");
 
   private WholeScript() {}
 

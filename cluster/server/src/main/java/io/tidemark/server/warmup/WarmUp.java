@@ -92,7 +92,8 @@ public final class WarmUp {
       LOG.info("Warmed up in {} ms", Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     } else if (failure instanceof SQLException) {
       // On busy CPUs the scratch cluster does not answer in time.
-      LOG.info("The warm-up was cut short, so this node may be slow at first: {}", failure.getMessage());
+      LOG.info(
+          "The warm-up was cut short, so this node may be slow at first: {}", failure.getMessage());
     } else {
       LOG.warn("The warm-up ended early, so this node may be slow at first", failure);
     }

@@ -396,7 +396,8 @@ class ConsoleTest {
       page.awaitText("trouble", "Sink garbled_out is paused");
       assertThat(boxOf("garbled")).startsWith("source, paused");
       assertThat(page.texts("#graph .stale title")).contains("garbled_out");
-      eventually().until(() -> boxOf("garbled_out").matches("sink, paused, ([3-9]|\\d\\d+)\\.\\d+ s"));
+      eventually()
+          .until(() -> boxOf("garbled_out").matches("sink, paused, ([3-9]|\\d\\d+)\\.\\d+ s"));
     } finally {
       administer("DROP SOURCE IF EXISTS garbled CASCADE");
     }
@@ -437,7 +438,8 @@ class ConsoleTest {
     open("reader", "pässword");
     page.awaitText("pins", "pin_epoch()");
     String pin = page.texts("#pins td").getFirst();
-    page.browser().executeScript("getSelection().selectAllChildren(document.querySelector('#pins td'))");
+    page.browser()
+        .executeScript("getSelection().selectAllChildren(document.querySelector('#pins td'))");
 
     String epoch = page.element("epoch").getText();
     eventually().until(() -> !page.element("epoch").getText().equals(epoch));
@@ -470,7 +472,9 @@ class ConsoleTest {
     assertThat(post("SELECT repeat('x', 100000) FROM generate_series(1, 100)"))
         .contains("\"more\":true")
         .doesNotContain("error");
-    assertThat(post("SELECT repeat('x', 5000000)")).contains("error").doesNotContain("taken effect");
+    assertThat(post("SELECT repeat('x', 5000000)"))
+        .contains("error")
+        .doesNotContain("taken effect");
   }
 
   @Test
