@@ -54,6 +54,9 @@ install_test_tools() {
   # The S3 server that ContinuousBackupTest runs.
   install_from_conda s3 bin/minio minio-server=2025.01.20
 
+  # ChartTest renders the Helm chart.
+  install_from_conda helm bin/helm kubernetes-helm=4.2
+
   # The reproductions of the known bugs are partly in Python.
   install_from_conda ruff bin/ruff ruff=0.16
 }

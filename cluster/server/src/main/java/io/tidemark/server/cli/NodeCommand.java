@@ -5,6 +5,7 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.WorkerGroups;
 import io.tidemark.runtime.Linux;
 import io.tidemark.runtime.system.HugeHeap;
+import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.CommandFailure;
 import io.tidemark.server.backup.RestoreSource;
 import io.tidemark.server.backup.UnfinishedRestore;
@@ -144,7 +145,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--create-cluster",
-      description = "Starts a new cluster. Give it to each coordinator, on its first start only.")
+      description = "Creates the cluster if no coordinator knows of it. Otherwise the node joins or restarts.")
   boolean createCluster;
 
   // Under the full load it cut a new cluster's largest lag from 15-21 s to 7-10 s, and delayed its
@@ -155,7 +156,7 @@ final class NodeCommand implements Callable<Integer> {
       negatable = true,
       description =
           "Runs made-up work first, so that the node meets its load with compiled code. Default:"
-              + " with --create-cluster.")
+              + " with --create-cluster, on an empty folder.")
   @Nullable Boolean warmUp;
 
   /** Lets the commands of a later build see in the list of processes what this node speaks. */
@@ -249,14 +250,15 @@ final class NodeCommand implements Callable<Integer> {
     if (credentials == null) {
       Stream.of(listen, sql, http).filter(Objects::nonNull).forEach(NodeCommand::checkIsLoopback);
     }
+    WarmUp.cleanUp(config);
+    boolean isNew = restore.areGiven() || !SystemPlatform.isDataFolder(config.dataDir());
     if (restore.areGiven()) {
       restore.run(source -> fill(config, source));
     } else if (UnfinishedRestore.isIn(config.dataDir())) {
       throw new CommandFailure(
           config.dataDir() + " holds an unfinished restore; give --restore again");
-    } else if (createCluster) {
-      checkIsNew(config);
-      Node.format(config);
+    } else if (createCluster && isNew) {
+      checkIsEmpty(config);
     }
     if (Boolean.getBoolean("tidemark.smallWorker")) {
       Linux.batchAllThreads();
@@ -264,25 +266,27 @@ final class NodeCommand implements Callable<Integer> {
     if (Boolean.getBoolean("tidemark.hugeHeap")) {
       HugeHeap.start();
     }
-    WarmUp.cleanUp(config);
     if (standby != null) {
-      Standby.parse(standby).awaitTurn(() -> warmUpIfWanted(config));
+      Standby.parse(standby).awaitTurn(() -> warmUpIfWanted(config, false));
     }
     // A standby still has to run the cluster's own pipelines before it leads a shard.
-    boolean warmedUp = standby == null && warmUpIfWanted(config);
+    boolean warmedUp = standby == null && warmUpIfWanted(config, createCluster && isNew);
+    if (createCluster && config.roles().contains(Role.COORDINATOR)) {
+      Node.formatIfNew(config);
+    }
     return Node.start(config, Optional.ofNullable(http).map(HostAndPort::resolve), warmedUp);
   }
 
-  private boolean warmUpIfWanted(NodeConfig config) {
-    return Objects.requireNonNullElse(warmUp, createCluster) && WarmUp.run(config);
+  private boolean warmUpIfWanted(NodeConfig config, boolean byDefault) {
+    return Objects.requireNonNullElse(warmUp, byDefault) && WarmUp.run(config);
   }
 
   private void fill(NodeConfig config, RestoreSource source) throws IOException {
     UnfinishedRestore.discard(config.dataDir());
-    checkIsNew(config);
+    checkIsEmpty(config);
     UnfinishedRestore unfinished = new UnfinishedRestore(config.dataDir());
     Node.restore(config, source, share.number() - 1, share.of());
-    if (createCluster) {
+    if (createCluster && config.roles().contains(Role.COORDINATOR)) {
       Node.format(config);
     }
     unfinished.finish();
@@ -337,16 +341,11 @@ final class NodeCommand implements Callable<Integer> {
     }
   }
 
-  private void checkIsNew(NodeConfig config) {
-    if (createCluster && !config.roles().contains(Role.COORDINATOR)) {
-      throw new CommandFailure("--create-cluster is for coordinators");
-    }
-    // Refused rather than ignored: left in a start script, the option would turn the loss of a
-    // disk into a second, empty cluster.
+  private static void checkIsEmpty(NodeConfig config) {
     if (ClusterFolder.holdsFiles(config.dataDir())) {
       throw new CommandFailure(
           config.dataDir()
-              + " is not empty. To restart a node, leave out --create-cluster and --restore.");
+              + " is not empty. Use another folder, or to restart a node, leave out --restore.");
     }
   }
 

@@ -12,6 +12,7 @@ import io.tidemark.router.Cluster;
 import io.tidemark.runtime.Affinity;
 import io.tidemark.runtime.Channel;
 import io.tidemark.runtime.net.Creation;
+import io.tidemark.runtime.system.SystemDisk;
 import io.tidemark.runtime.system.SystemPlatform;
 import io.tidemark.server.backup.Restore;
 import io.tidemark.server.backup.RestoreSource;
@@ -56,10 +57,17 @@ public final class Node implements AutoCloseable {
   /** Prepares a coordinator's empty folder for a new cluster. */
   public static void format(NodeConfig config) {
     try (SystemPlatform platform = platform(config)) {
-      ReplicatedLogs.create(platform.disk(), List.copyOf(config.coordinators().keySet()));
-      long random = platform.newRandom().nextLong();
-      platform.recordCreation(
-          known -> known.foundedBy(config.name(), config.coordinators().keySet(), random));
+      Founding.format(platform, config);
+    }
+  }
+
+  /** Does that unless the folder has a log or the cluster exists. It waits for all coordinators. */
+  public static void formatIfNew(NodeConfig config) throws InterruptedException {
+    if (SystemPlatform.isDataFolder(config.dataDir()) && ReplicatedLogs.exists(new SystemDisk(config.dataDir()))) {
+      return;
+    }
+    try (SystemPlatform platform = platform(config)) {
+      Founding.formatUnlessClusterExists(platform, config);
     }
   }
 

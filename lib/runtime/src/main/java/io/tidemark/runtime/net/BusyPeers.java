@@ -56,10 +56,14 @@ final class BusyPeers {
     Long asked = askedNanos.get(reader);
     if (channel != Channel.PING && (asked == null || now - asked >= ASK_EVERY_NANOS)) {
       askedNanos.put(reader, now);
-      network.send(node, Channel.PING, new Ping(channel, false));
+      ask(node, channel);
     }
     Long answered = answeredNanos.get(reader);
     return answered != null && now - answered < ANSWER_HOLDS_NANOS;
+  }
+
+  void ask(NodeId node, Channel channel) {
+    network.send(node, Channel.PING, new Ping(channel, false));
   }
 
   private void receive(NodeId from, Ping ping) {

@@ -3,6 +3,7 @@ package io.tidemark.runtime.net;
 import io.tidemark.types.NodeId;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -47,7 +48,7 @@ public record Creation(SortedMap<String, String> facts) {
 
   /** Returns what one of a new cluster's first coordinators knows once it has drawn its number. */
   public Creation foundedBy(NodeId self, Collection<NodeId> founders, long random) {
-    var names = founders.stream().map(NodeId::name).sorted().toList();
+    List<String> names = namesOf(founders);
     return with(
         of(
             Map.of(
@@ -55,8 +56,30 @@ public record Creation(SortedMap<String, String> facts) {
                 HexFormat.of().toHexDigits(names.hashCode()),
                 BACKUP,
                 facts.getOrDefault(BACKUP, NONE),
-                "founder" + names.indexOf(self.name()),
+                numberOf(self, names),
                 Long.toHexString(random))));
+  }
+
+  /**
+   * Returns whether a coordinator with an empty folder must not draw a number: it has done so
+   * before, or this creation has enough founders to have worked without it.
+   */
+  public boolean leavesNoPlaceFor(NodeId self, Collection<NodeId> founders) {
+    List<String> names = namesOf(founders);
+    long drawn = founders.stream().filter(node -> facts.containsKey(numberOf(node, names))).count();
+    return isKnown()
+        && (!HexFormat.of().toHexDigits(names.hashCode()).equals(facts.get(FOUNDERS))
+            || !NONE.equals(facts.get(BACKUP))
+            || facts.containsKey(numberOf(self, names))
+            || drawn > names.size() / 2);
+  }
+
+  private static List<String> namesOf(Collection<NodeId> founders) {
+    return founders.stream().map(NodeId::name).sorted().toList();
+  }
+
+  private static String numberOf(NodeId founder, List<String> names) {
+    return "founder" + names.indexOf(founder.name());
   }
 
   /** Returns whether the node belongs to a creation yet. */

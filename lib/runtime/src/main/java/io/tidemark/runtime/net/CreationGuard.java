@@ -1,6 +1,7 @@
 package io.tidemark.runtime.net;
 
 import io.tidemark.runtime.Channel;
+import io.tidemark.types.NodeId;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,6 +29,7 @@ public final class CreationGuard {
 
   private final Consumer<Creation> store;
   private final Map<io.netty.channel.Channel, Creation> accepted = new HashMap<>();
+  private final Map<NodeId, Creation> heard = new HashMap<>();
   private volatile Creation creation;
 
   /** Takes what the node knows, and a way to make what it learns durable. */
@@ -38,6 +40,11 @@ public final class CreationGuard {
 
   public Creation creation() {
     return creation;
+  }
+
+  /** Returns what each node that has called knew, unless it was stopping. */
+  public synchronized Map<NodeId, Creation> heard() {
+    return Map.copyOf(heard);
   }
 
   /** Records facts durably, and drops the connections that contradict them. */
@@ -61,6 +68,9 @@ public final class CreationGuard {
    */
   synchronized Verdict admit(Hello hello, io.netty.channel.Channel socket) {
     Creation theirs = hello.creation();
+    if (!hello.stopping()) {
+      heard.put(hello.from(), theirs);
+    }
     if (creation.contradicts(theirs)) {
       throw new IllegalArgumentException(
           ("%s and %s belong to two clusters that were both created with the id %s. Stop what is"

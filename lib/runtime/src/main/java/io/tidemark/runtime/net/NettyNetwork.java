@@ -161,6 +161,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return busyPeers.isBusy(node, channel);
   }
 
+  /** Connects to a node, so that it hears of this one. */
+  public void greet(NodeId node) {
+    busyPeers.ask(node, Channel.RAFT);
+  }
+
   @Override
   public boolean isShortOfCpu() {
     return sockets.cpuShortage.exists();

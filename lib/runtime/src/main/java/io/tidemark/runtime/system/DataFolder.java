@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's data folder, locked against other processes and known to be this node's. */
 final class DataFolder implements AutoCloseable {
-  private static final String IDENTITY = "identity";
+  static final String IDENTITY = "identity";
 
   /** Closing a second channel to a lock file would release this process's lock on it. */
   private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();

@@ -18,6 +18,8 @@ import io.tidemark.types.NodeMemory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -169,6 +171,18 @@ public final class SystemPlatform implements Platform, AutoCloseable {
   /** Records how the node's cluster is being created, before the node's first start. */
   public void recordCreation(UnaryOperator<Creation> change) {
     guard.learn(change.apply(guard.creation()));
+  }
+
+  /** Returns what this node, and each that has called it, knows of the cluster's creation. */
+  public Map<NodeId, Creation> creations() {
+    Map<NodeId, Creation> all = new HashMap<>(guard.heard());
+    all.put(network.self(), guard.creation());
+    return all;
+  }
+
+  /** Returns whether a node has ever opened a folder. */
+  public static boolean isDataFolder(Path folder) {
+    return Files.exists(folder.resolve(DataFolder.IDENTITY));
   }
 
   @Override

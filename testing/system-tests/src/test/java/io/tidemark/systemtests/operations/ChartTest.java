@@ -1,0 +1,198 @@
+package io.tidemark.systemtests.operations;
+
+import static io.tidemark.testkit.Waiting.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.FreePorts;
+import io.tidemark.testkit.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.yaml.snakeyaml.Yaml;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Renders the Helm chart, and runs its pods' one command as processes. Each pod has an address on
+ * loopback for its network, and folders for its volumes.
+ */
+@Timeout(300)
+class ChartTest {
+  private static final String HELM =
+      Path.of(System.getProperty("user.home"), ".cache/tidemark/helm/bin/helm").toString();
+  private static final String CHART = Commands.home().resolve("deploy/chart").toString();
+  private static final int PODS = 4;
+
+  @TempDir Path dir;
+
+  private final int port = FreePorts.range(3);
+  private final Map<Integer, Process> running = new HashMap<>();
+  private final int[] disks = new int[PODS];
+  private final int[] moves = new int[PODS];
+  private String password = "";
+  private JsonNode container = JsonMapper.shared().missingNode();
+
+  @AfterEach
+  void killAll() throws InterruptedException {
+    for (int pod : List.copyOf(running.keySet())) {
+      kill(pod);
+    }
+  }
+
+  @Test
+  void theChartIsSoundAndRefusesWhatCannotWork() {
+    Commands.run(HELM, "lint", "--strict", CHART, "--set=image=tidemark:1").checkedOutput();
+
+    assertThatThrownBy(() -> render("replicas=2")).hasMessageContaining("replicas");
+    assertThatThrownBy(() -> render("memory=8")).hasMessageContaining("memory");
+  }
+
+  @Test
+  void oneCommandCreatesRestartsAndJoinsButNeverStartsASecondCluster() throws Exception {
+    container =
+        render("replicas=%d,cpus=1,memoryGiB=1,port=%d,nodeOptions={--shards=8}".formatted(PODS, port))
+            .at("/spec/template/spec/containers/0");
+    password =
+        Commands.run(Commands.tidemark("credentials", "--dir=" + dir.resolve("secret")))
+            .checkedOutput()
+            .lines()
+            .toList()
+            .getLast();
+    start(0, 1, 2, 3);
+    awaitAllReady();
+    awaitSql(3, "CREATE TABLE kept (n int); INSERT INTO kept VALUES (7)");
+
+    killAll();
+    start(0, 1, 2, 3);
+    assertThat(awaitSql(0, "SELECT n FROM kept")).isEqualTo("7");
+
+    // A pod loses its disk, and comes back at another address.
+    kill(0);
+    disks[0]++;
+    moves[0]++;
+    start(0);
+    awaitAllReady();
+    awaitSql(0, "INSERT INTO kept VALUES (8)");
+
+    // All coordinators get empty disks, so that only the fourth pod knows of the cluster.
+    for (int pod = 0; pod < 3; pod++) {
+      kill(pod);
+      disks[pod]++;
+    }
+    start(0, 1, 2);
+    // They hear of the cluster in time, or else the fourth worker that theirs needs refuses it.
+    eventually().until(() -> Files.readString(logOf(1)).contains("waits for an operator") || Files.readString(logOf(3)).contains("both created with the id"));
+    assertThatThrownBy(() -> query(1, "SELECT current_epoch()"))
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P03"));
+
+    for (int pod = 0; pod < 3; pod++) {
+      kill(pod);
+      disks[pod]--;
+    }
+    start(0, 1, 2);
+    assertThat(awaitSql(1, "SELECT sum(n) FROM kept")).isEqualTo("15");
+  }
+
+  /** Returns the chart's StatefulSet. */
+  private static JsonNode render(String values) {
+    String yaml =
+        Commands.run(HELM, "template", "shop", CHART, "-n", "sales", "--set=image=tidemark:1," + values)
+            .checkedOutput();
+    return StreamSupport.stream(new Yaml().loadAll(yaml).spliterator(), false)
+        .map(JsonMapper.shared()::<JsonNode>valueToTree)
+        .filter(object -> object.path("kind").asString().equals("StatefulSet"))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void start(int... pods) throws IOException {
+    Path hosts = dir.resolve("hosts");
+    Files.writeString(
+        hosts,
+        IntStream.range(0, PODS)
+            .mapToObj(pod -> "%s shop-%d.shop-nodes.sales.svc\n".formatted(addressOf(pod), pod))
+            .collect(Collectors.joining("", "127.0.0.1 localhost\n", "")));
+    for (int pod : pods) {
+      Map<String, String> variables = variablesOf(pod);
+      Map<String, String> inPod = new HashMap<>();
+      variables.forEach((name, value) -> inPod.put("$(" + name + ")", value));
+      inPod.put("0.0.0.0", addressOf(pod));
+      inPod.put("/var/lib/tidemark", dir.resolve(pod + "-disk" + disks[pod]).toString());
+      inPod.put("/etc/tidemark", dir.resolve("secret").toString());
+      List<String> arguments = new ArrayList<>();
+      container.path("args").forEach(argument -> arguments.add(argument.asString()));
+      inPod.forEach((from, to) -> arguments.replaceAll(argument -> argument.replace(from, to)));
+      ProcessBuilder node = Commands.tidemark(arguments.toArray(String[]::new));
+      node.environment()
+          .merge(
+              "TIDEMARK_JAVA_OPTS",
+              variables.get("TIDEMARK_JAVA_OPTS") + " -Djdk.net.hosts.file=" + hosts,
+              (usual, own) -> usual + " " + own);
+      running.put(pod, node.redirectErrorStream(true).redirectOutput(logOf(pod).toFile()).start());
+    }
+  }
+
+  private Map<String, String> variablesOf(int pod) {
+    Map<String, String> fields = Map.of("metadata.name", "shop-" + pod, "spec.nodeName", "host" + pod);
+    Map<String, String> variables = new HashMap<>();
+    for (JsonNode variable : container.path("env")) {
+      String field = variable.at("/valueFrom/fieldRef/fieldPath").asString("");
+      variables.put(
+          variable.path("name").asString(),
+          variable.path("value").asString(fields.getOrDefault(field, "")));
+    }
+    return variables;
+  }
+
+  private void kill(int pod) throws InterruptedException {
+    running.remove(pod).destroyForcibly().waitFor();
+  }
+
+  private void awaitAllReady() {
+    for (String probe : List.of("startupProbe", "livenessProbe", "readinessProbe")) {
+      JsonNode get = container.path(probe).path("httpGet");
+      for (int pod = 0; pod < PODS; pod++) {
+        String url =
+            "%s://%s:%d%s"
+                .formatted(get.path("scheme").asString(), addressOf(pod), get.path("port").asInt(), get.path("path").asString());
+        eventually().until(() -> Commands.run("curl", "-fsk", "--noproxy", "*", url).status() == 0);
+      }
+    }
+  }
+
+  private String addressOf(int pod) {
+    return "127.0.%d.%d".formatted(1 + moves[pod], 1 + pod);
+  }
+
+  private Path logOf(int pod) {
+    return dir.resolve(pod + ".log");
+  }
+
+  private String awaitSql(int pod, String sql) throws SQLException {
+    return Waiting.firstAnswer(() -> query(pod, sql), "08001", "57P03");
+  }
+
+  private String query(int pod, String sql) throws SQLException {
+    String url = "jdbc:postgresql://%s:%d/tidemark?sslmode=require".formatted(addressOf(pod), port);
+    try (Connection connection = DriverManager.getConnection(url, "tidemark", password)) {
+      return Sql.run(connection, sql);
+    }
+  }
+}
