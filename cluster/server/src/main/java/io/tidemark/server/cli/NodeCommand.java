@@ -145,7 +145,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--create-cluster",
-      description = "Creates the cluster if no coordinator knows of it. Otherwise the node joins or restarts.")
+      description =
+          "Creates the cluster if no coordinator knows of it. Otherwise the node joins or restarts.")
   boolean createCluster;
 
   // Under the full load it cut a new cluster's largest lag from 15-21 s to 7-10 s, and delayed its

@@ -42,9 +42,16 @@ final class Founding {
       founders.forEach(platform.network()::greet);
       Thread.sleep(BETWEEN_GREETINGS);
       Map<NodeId, Creation> known = platform.creations();
-      List<NodeId> witnesses = known.entrySet().stream().filter(each -> each.getValue().leavesNoPlaceFor(config.name(), founders)).map(Map.Entry::getKey).toList();
+      List<NodeId> witnesses =
+          known.entrySet().stream()
+              .filter(each -> each.getValue().leavesNoPlaceFor(config.name(), founders))
+              .map(Map.Entry::getKey)
+              .toList();
       if (!witnesses.isEmpty()) {
-        LOG.info("The nodes {} know the cluster, so {} joins it and creates none", witnesses, config.name());
+        LOG.info(
+            "The nodes {} know the cluster, so {} joins it and creates none",
+            witnesses,
+            config.name());
         return;
       }
       List<NodeId> silent = founders.stream().filter(node -> !known.containsKey(node)).toList();
@@ -53,7 +60,10 @@ final class Founding {
         return;
       }
       if (greetings % GREETINGS_PER_WARNING == 0) {
-        LOG.warn("{} waits for the coordinators {} to say whether the cluster exists", config.name(), silent);
+        LOG.warn(
+            "{} waits for the coordinators {} to say whether the cluster exists",
+            config.name(),
+            silent);
       }
     }
   }

@@ -21,7 +21,6 @@ import io.tidemark.server.objects.ObjectStores;
 import io.tidemark.types.NodeMemory;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -63,7 +62,8 @@ public final class Node implements AutoCloseable {
 
   /** Does that unless the folder has a log or the cluster exists. It waits for all coordinators. */
   public static void formatIfNew(NodeConfig config) throws InterruptedException {
-    if (SystemPlatform.isDataFolder(config.dataDir()) && ReplicatedLogs.exists(new SystemDisk(config.dataDir()))) {
+    if (SystemPlatform.isDataFolder(config.dataDir())
+        && ReplicatedLogs.exists(new SystemDisk(config.dataDir()))) {
       return;
     }
     try (SystemPlatform platform = platform(config)) {

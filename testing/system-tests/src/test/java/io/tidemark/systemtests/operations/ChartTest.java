@@ -66,7 +66,9 @@ class ChartTest {
   @Test
   void oneCommandCreatesRestartsAndJoinsButNeverStartsASecondCluster() throws Exception {
     container =
-        render("replicas=%d,cpus=1,memoryGiB=1,port=%d,nodeOptions={--shards=8}".formatted(PODS, port))
+        render(
+                "replicas=%d,cpus=1,memoryGiB=1,port=%d,nodeOptions={--shards=8}"
+                    .formatted(PODS, port))
             .at("/spec/template/spec/containers/0");
     password =
         Commands.run(Commands.tidemark("credentials", "--dir=" + dir.resolve("secret")))
@@ -97,7 +99,10 @@ class ChartTest {
     }
     start(0, 1, 2);
     // They hear of the cluster in time, or else the fourth worker that theirs needs refuses it.
-    eventually().until(() -> Files.readString(logOf(1)).contains("waits for an operator") || Files.readString(logOf(3)).contains("both created with the id"));
+    eventually()
+        .until(() ->
+            Files.readString(logOf(1)).contains("waits for an operator")
+                || Files.readString(logOf(3)).contains("both created with the id"));
     assertThatThrownBy(() -> query(1, "SELECT current_epoch()"))
         .isInstanceOfSatisfying(
             SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("57P03"));
@@ -113,7 +118,8 @@ class ChartTest {
   /** Returns the chart's StatefulSet. */
   private static JsonNode render(String values) {
     String yaml =
-        Commands.run(HELM, "template", "shop", CHART, "-n", "sales", "--set=image=tidemark:1," + values)
+        Commands.run(
+                HELM, "template", "shop", CHART, "-n", "sales", "--set=image=tidemark:1," + values)
             .checkedOutput();
     return StreamSupport.stream(new Yaml().loadAll(yaml).spliterator(), false)
         .map(JsonMapper.shared()::<JsonNode>valueToTree)
@@ -150,7 +156,8 @@ class ChartTest {
   }
 
   private Map<String, String> variablesOf(int pod) {
-    Map<String, String> fields = Map.of("metadata.name", "shop-" + pod, "spec.nodeName", "host" + pod);
+    Map<String, String> fields =
+        Map.of("metadata.name", "shop-" + pod, "spec.nodeName", "host" + pod);
     Map<String, String> variables = new HashMap<>();
     for (JsonNode variable : container.path("env")) {
       String field = variable.at("/valueFrom/fieldRef/fieldPath").asString("");
@@ -171,7 +178,11 @@ class ChartTest {
       for (int pod = 0; pod < PODS; pod++) {
         String url =
             "%s://%s:%d%s"
-                .formatted(get.path("scheme").asString(), addressOf(pod), get.path("port").asInt(), get.path("path").asString());
+                .formatted(
+                    get.path("scheme").asString(),
+                    addressOf(pod),
+                    get.path("port").asInt(),
+                    get.path("path").asString());
         eventually().until(() -> Commands.run("curl", "-fsk", "--noproxy", "*", url).status() == 0);
       }
     }
