@@ -288,6 +288,17 @@
         <artifactId>url-connection-client</artifactId>
         <version>2.59.7</version>
       </dependency>
+      <!-- It does not bring Hadoop, and the classes that we use need none. -->
+      <dependency>
+        <groupId>org.apache.parquet</groupId>
+        <artifactId>parquet-hadoop</artifactId>
+        <version>1.18.2</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-24</version>
+      </dependency>
       <dependency>
         <groupId>io.microraft</groupId>
         <artifactId>microraft</artifactId>

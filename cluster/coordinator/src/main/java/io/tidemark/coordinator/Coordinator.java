@@ -188,6 +188,7 @@ public final class Coordinator {
       leader.step();
       leader.sinks().ship(announcer.served(), announcer.servedCatalog());
       leader.backups().step(announcer.served(), announcer.servedCatalog());
+leader.archives.step(announcer.served());
     }
     ticker.within(pause());
   }
@@ -334,6 +335,11 @@ public final class Coordinator {
       case ToCoordinator.SliceStatus status -> {
         if (leader != null) {
           leader.sinks().accept(from, status);
+        }
+      }
+      case ToCoordinator.Archived answer -> {
+        if (leader != null) {
+          leader.archives.accept(from, answer);
         }
       }
       case ToCoordinator.BackedUp answer -> {

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator;
 
+import io.tidemark.coordinator.sources.ArchiveSupervisor;
+
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -101,6 +103,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final CutTaker cutTaker;
   private final BackfillMeter meter;
   private final Resumptions resumptions;
+final ArchiveSupervisor archives;
   final GapReviews gapReviews;
   final EpochTrace trace;
   private final SinkSupervisor sinks;
@@ -177,6 +180,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
             cut -> append(new CommitLogRecord.CutTaken(cut)));
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
+archives = new ArchiveSupervisor(platform, state, workers, watch);
     gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
     author = platform.newRandom().nextLong();
     sinks = new SinkSupervisor(platform, state, workers, author);

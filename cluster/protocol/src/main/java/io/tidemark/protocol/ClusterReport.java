@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.progress.ArchiveStanding;
+
 import io.tidemark.types.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ public record ClusterReport(
     List<Held> pins,
     List<BuildReport> builds,
     List<SinkReport> sinks,
-    List<BackupReport> backups) {
+    List<BackupReport> backups, List<ArchiveReport> archives) {
   /**
    * One continuous backup.
    *
@@ -28,6 +30,13 @@ public record ClusterReport(
       BackupManifest.@Nullable Point newest,
       long ageMillis,
       @Nullable String error) {}
+
+  /**
+   * One source's archive.
+   *
+   * @param ageMicros for how long a committed event has waited for it, at least
+   */
+  public record ArchiveReport(String source, String state, @Nullable String error, long ageMicros, List<ArchiveStanding.Extent> extents) {}
 
   /** One sink. */
   public record SinkReport(

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.catalog.ArchiveOptions;
+
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogRewrite;
@@ -76,7 +78,10 @@ public record RestorePoint(
               case ViewPurpose.Materialized _, ViewPurpose.Index _ -> view;
             };
         // Reading a topic leaves it as it is.
-        case Relation.Source source -> source;
+        case Relation.Source source -> {
+          ArchiveOptions archive = ArchiveOptions.of(source);
+          yield archive == null ? source : source.withOptions(archive.paused());
+        }
         case Relation.Table _, Relation.PlainView _, Relation.SqlFunction _, Relation.Virtual _ ->
             relation;
       };

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.progress.ArchiveStanding;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.state.FailureCause;
@@ -142,6 +144,9 @@ public sealed interface ToCoordinator {
    *     are gone
    */
   record SliceOpening(long number, List<HistoryPoint> sent) {}
+
+  /** Answers a {@link ToWorker.Archive} at once. */
+  record Archived(List<ArchiveStanding> standings) implements ToCoordinator {}
 
   /**
    * Answers a {@link ToWorker.BackUp}. It lacks the shards that the worker could not read.

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.progress.ArchiveOrder;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Relation;
@@ -150,6 +152,9 @@ public sealed interface ToWorker {
       return kind == Kind.BASES;
     }
   }
+
+  /** All of a worker's shares of the sources' archives. */
+  record Archive(List<ArchiveOrder> orders) implements ToWorker {}
 
   /** How far a backup has one shard. */
   record ShardHead(int shard, Stamp head) {}

@@ -1,5 +1,7 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.progress.ArchiveStanding;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -43,7 +45,7 @@ final class SystemRows {
           SystemRows::sinks,
           SystemRelations.BACKUPS.id(),
           SystemRows::backups,
-          SystemRelations.PROGRESS.id(),
+          SystemRelations.ARCHIVES.id(), SystemRows::archives, SystemRelations.ARCHIVE_OFFSETS.id(), SystemRows::archiveOffsets, SystemRelations.PROGRESS.id(),
           SystemRows::progress,
           SystemRelations.DECISIONS.id(),
           SystemRows::decisions,
@@ -228,6 +230,25 @@ final class SystemRows {
                     sink.error(),
                     sink.ageMicros() == null ? null : new Interval(0, 0, sink.ageMicros()))));
     return batch(SystemRelations.SINKS, rows);
+  }
+
+  private static Batch archives(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.ArchiveReport archive : report.archives()) {
+      long bytes = archive.extents().stream().mapToLong(ArchiveStanding.Extent::bytes).sum();
+      rows.add(row(archive.source(), archive.state(), bytes, archive.error(), new Interval(0, 0, archive.ageMicros())));
+    }
+    return batch(SystemRelations.ARCHIVES, rows);
+  }
+
+  private static Batch archiveOffsets(ClusterReport report) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    for (ClusterReport.ArchiveReport archive : report.archives()) {
+      for (ArchiveStanding.Extent extent : archive.extents()) {
+        rows.add(row(archive.source(), extent.partition(), extent.first(), extent.next()));
+      }
+    }
+    return batch(SystemRelations.ARCHIVE_OFFSETS, rows);
   }
 
   private static Batch backups(ClusterReport report) {

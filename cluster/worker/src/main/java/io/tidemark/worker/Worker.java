@@ -1,5 +1,7 @@
 package io.tidemark.worker;
 
+import io.tidemark.worker.sources.ArchiveOrders;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -95,6 +97,7 @@ public final class Worker {
   private final ReadServer reads;
   private final RollCalls rollCalls;
   private final BackupUploads backups;
+private final ArchiveOrders archives;
   private final Feeds feeds;
   private final ShardRequests requests;
   private final RandomGenerator random;
@@ -159,6 +162,7 @@ public final class Worker {
             settings.lanes(),
             LONGEST_SILENCE);
     backups = new BackupUploads(platform, control, this::replica);
+archives = new ArchiveOrders(platform, control, connectors.archivist());
     random = platform.newRandom();
     copyRandom = platform.newRandom();
   }
@@ -302,6 +306,7 @@ public final class Worker {
       case ToWorker.Committed notice -> retain(notice);
       case ToWorker.Ship order -> shippers.receive(from, order);
       case ToWorker.BackUp order -> backups.receive(from, order);
+case ToWorker.Archive orders -> archives.receive(from, orders);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
@@ -56,6 +58,11 @@ public interface Connectors {
   /** Begins to compare a source's log with what it has read of another. This does not block. */
   default MirrorCheck checkMirror(Relation.Source source, StreamProgress read) {
     return MirrorCheck.failed("only a Kafka topic has mirrors");
+  }
+
+  /** Returns a new keeper of archives. A worker needs one. */
+  default Archivist archivist() {
+    return _ -> List.of();
   }
 
   /** Returns where a sink sends its changes. This contacts nobody. */

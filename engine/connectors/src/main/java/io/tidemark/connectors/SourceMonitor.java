@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import java.util.BitSet;
+
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ public interface SourceMonitor extends AutoCloseable {
    * @param mayShrink whether a fault can take records from the log's end
    * @param askedMillis the wall time before the ends were asked for
    * @param chosen where the source's options have it begin, or null for the starts
+   * @param archived what the leader knows of the source's archive, or null if it has none
    */
   record Found(
       String identity,
@@ -81,8 +84,16 @@ public interface SourceMonitor extends AutoCloseable {
       boolean mayShrink,
       long askedMillis,
       Cleanup cleanup,
-      @Nullable Places chosen)
-      implements Finding {
+      @Nullable Places chosen, @Nullable Archived archived) implements Finding {
+    /** Describes a log alone. */
+    public Found(String identity, long[] starts, long[] ends, long[] writtenEnds, boolean mayShrink, long askedMillis, Cleanup cleanup, @Nullable Places chosen) {
+      this(identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, chosen, null);
+    }
+
+    public Found beside(Archived archive) {
+      return new Found(identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, chosen, archive);
+    }
+
     /** Describes a log that is not compacted, and that only grows at its end. */
     public Found(String identity, long[] starts, long[] ends, long askedMillis) {
       this(identity, starts, ends, ends, false, askedMillis, Cleanup.DELETE, null);
@@ -113,6 +124,15 @@ public interface SourceMonitor extends AutoCloseable {
    * mark}.
    */
   record Places(long[] offsets, int[] marks) {}
+
+  /**
+   * What an archive adds to a log.
+   *
+   * @param starts from where the two together have each partition up to its end
+   * @param unsure the partitions in which that is only the earliest that it can be
+   * @param failure why that will not become known by itself, or null
+   */
+  record Archived(long[] starts, BitSet unsure, @Nullable String failure) {}
 
   /**
    * How a log gets rid of records.

@@ -1,5 +1,9 @@
 package io.tidemark.connectors;
 
+import java.util.concurrent.Executor;
+import io.tidemark.runtime.ObjectStore;
+import java.util.Map;
+
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
@@ -24,5 +28,11 @@ public interface SourceType {
 
     /** Returns the loop for calls that may block, such as looking up a host name. */
     Loop blockingLoop();
+
+    /** Returns threads for work that is heavy and may block. Its callers bound their tasks. */
+    Executor pool();
+
+    /** See {@link io.tidemark.runtime.Platform#objectStore}. */
+    ObjectStore objectStore(Map<String, String> options);
   }
 }

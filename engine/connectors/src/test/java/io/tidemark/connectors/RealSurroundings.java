@@ -1,5 +1,7 @@
 package io.tidemark.connectors;
 
+import java.util.concurrent.Executor;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.runtime.Clock;
@@ -24,7 +26,8 @@ public final class RealSurroundings implements SourceType.Surroundings, AutoClos
 
   private final Map<Class<?>, Object> budgets = new ConcurrentHashMap<>();
 
-  private final AtomicLong skippedMillis = new AtomicLong();
+  private final MemoryStore store = new MemoryStore();
+private final AtomicLong skippedMillis = new AtomicLong();
   private final Clock clock =
       new Clock() {
         private final Clock real = new SystemClock();
@@ -69,6 +72,17 @@ public final class RealSurroundings implements SourceType.Surroundings, AutoClos
   @Override
   public Loop blockingLoop() {
     return loop;
+  }
+
+  @Override
+  public Executor pool() {
+    return Thread.ofPlatform().daemon()::start;
+  }
+
+  /** All options name the same store. */
+  @Override
+  public MemoryStore objectStore(Map<String, String> options) {
+    return store;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tidemark.runtime;
 
+import java.util.function.Supplier;
+
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -10,19 +12,20 @@ import java.util.concurrent.Executor;
  * as were ever busy at once, which its callers must bound. Safe from any thread.
  */
 public final class LoopPool implements Executor {
-  private final Platform platform;
-  private final String name;
+  private final Supplier<Loop> starter;
   private final Queue<Loop> idle = new ConcurrentLinkedQueue<>();
 
   public LoopPool(Platform platform, String name) {
-    this.platform = platform;
-    this.name = name;
+    this(() -> platform.newBulkLoop(name)); }
+
+  /** Makes a pool of another kind of loop. */
+  public LoopPool(Supplier<Loop> starter) {
+    this.starter = starter;
   }
 
   @Override
   public void execute(Runnable task) {
-    Loop loop = Objects.requireNonNullElseGet(idle.poll(), () -> platform.newBulkLoop(name));
-    loop.execute(() -> {
+    Loop loop = Objects.requireNonNullElseGet(idle.poll(), starter); loop.execute(() -> {
       task.run();
       idle.add(loop);
     });

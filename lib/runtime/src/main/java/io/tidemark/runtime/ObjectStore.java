@@ -22,6 +22,9 @@ public interface ObjectStore {
   /** Returns a part of an object, which is shorter if the object ends first. */
   byte[] read(String name, int offset, int length);
 
+  /** Returns the last bytes of an object, or all if it is shorter. */
+  byte[] readEnd(String name, int length);
+
   /** Returns the first names in a folder that sort after the given one, all without the folder. */
   default List<String> list(String folder, String after, int limit) {
     return listWithTimes(folder, after, limit).stream().map(Listed::name).toList();

@@ -81,6 +81,12 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   @Override
+  public byte[] readEnd(String name, int length) {
+    byte[] all = read(name);
+    return Arrays.copyOfRange(all, Math.max(0, all.length - length), all.length);
+  }
+
+  @Override
   public List<Listed> listWithTimes(String folder, String after, int limit) {
     begin(folder, () -> {});
     return objects.tailMap(folder + "/" + after, false).keySet().stream()

@@ -2,6 +2,7 @@ package io.tidemark.bench.marrowgate;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.bench.archive.Archives;
 import io.tidemark.bench.backup.Backup;
 import io.tidemark.bench.backup.Transfers;
 import io.tidemark.bench.check.Checker;
@@ -85,6 +86,9 @@ final class Run {
     gateways = testbed.gateways();
     if (!options.generator && !options.beside) {
       execute(options.sources(testbed.brokers()));
+      for (EventStream stream : EventStream.values()) {
+        execute(testbed.archives().map(store -> store.begin(stream.sqlName())).stream().toList());
+      }
       if (options.backlog == 0) {
         execute(options.views());
         scenario.viewsCreated(gateways.getFirst(), testbed.brokers());
@@ -204,6 +208,11 @@ final class Run {
       backup = testbed.backup().map(Backup::endWatch);
       queries.finish();
       told = scenario.loadEnded();
+    }
+    if (testbed.archives().isPresent()) {
+      try (Connection connection = gateways.getFirst().connect(DDL_PATIENCE)) {
+        System.out.println(Archives.describe(connection, testbed.brokers()));
+      }
     }
     checks.run("catching up", found -> drain(watcher, Offsets.dueBy(schedule, endMillis), found));
     List<Auditor.Audit> audits = auditor == null ? List.of() : auditor.audits();

@@ -62,6 +62,12 @@ public final class TestbedOptions {
   @Nullable Path backupDir;
 
   @Option(
+      names = "--archive",
+      paramLabel = "folder|s3",
+      description = "Archives the sources, in --backup-dir. s3 starts MinIO.")
+  Backup.@Nullable Store archive;
+
+  @Option(
       names = "--node-build",
       paramLabel = "DIR",
       description = "Runs the nodes of the checkout in this folder, to time another commit.")

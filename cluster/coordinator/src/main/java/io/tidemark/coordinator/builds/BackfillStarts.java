@@ -52,6 +52,8 @@ public final class BackfillStarts {
   private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
   private final Set<RelationId> lacking = new LinkedHashSet<>();
   private final Set<String> causes = new LinkedHashSet<>();
+private boolean awaitsArchive;
+private @Nullable String archiveFailure;
 
   BackfillStarts(
       Catalog catalog,
@@ -92,6 +94,11 @@ public final class BackfillStarts {
                     judged.isCurrent(view, source, progress(source).origins(), history(source))));
   }
 
+  /** Returns whether they are void, as an archive has yet to say what it has. */
+  boolean awaitsArchive() {
+    return awaitsArchive && archiveFailure == null;
+  }
+
   /** Returns those of a view's starts that do not go without saying. */
   SortedMap<RelationId, List<Long>> toRecord(Relation.View view) {
     SortedMap<RelationId, List<Long>> recorded = new TreeMap<>();
@@ -115,9 +122,7 @@ public final class BackfillStarts {
 
   /** Returns why the build must not start, if it would lack events without leave to. */
   @Nullable String refusal() {
-    if (lacking.isEmpty()) {
-      return null;
-    }
+    if (archiveFailure != null || lacking.isEmpty()) { return archiveFailure; }
     String cause = String.join("; ", causes);
     if (lacking.stream().allMatch(view -> build.predecessorOf(view).isEmpty())) {
       return cause + "; create the view WITH (history = 'available') to use what is left";
@@ -315,6 +320,12 @@ public final class BackfillStarts {
 
   private long[] withinHistory(Relation.View view, RelationId source, long[] needed) {
     History history = history(source);
+    if (history.isUnsureFrom(needed)) {
+      awaitsArchive = true;
+      if (history.archiveFailure() != null) {
+        archiveFailure = "the archive of source %s cannot be read: %s".formatted(name(source), history.archiveFailure());
+      }
+    }
     List<Integer> gone = history.partitionsLacking(needed);
     if (!gone.isEmpty() && !acceptsLoss(view)) {
       lack(

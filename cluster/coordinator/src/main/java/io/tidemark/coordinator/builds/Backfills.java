@@ -414,7 +414,7 @@ public final class Backfills {
                 watch::found,
                 this::hasMetCompaction,
                 state.history().latest()))
-        .filter(starts -> !starts.awaitsCommit());
+        .filter(starts -> !starts.awaitsCommit() && !starts.awaitsArchive());
   }
 
   /** A switch must not take a view from its readers, as it would for a new source that trails. */

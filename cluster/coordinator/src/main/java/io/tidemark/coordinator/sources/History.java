@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.sources;
 
+import io.tidemark.connectors.SourceMonitor;
+
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
@@ -55,7 +57,26 @@ public final class History {
 
   /** Returns the offset from which each partition can be read to its end, or none if unknown. */
   public long[] starts() {
+    if (log == null) {
+      return new long[0];
+    }
+    return log.archived() == null ? log.starts() : log.archived().starts();
+  }
+
+  /** Returns the same for the log without its archive. */
+  public long[] logStarts() {
     return log == null ? new long[0] : log.starts();
+  }
+
+  /** Returns whether these offsets need an archive that has yet to say what it has. */
+  public boolean isUnsureFrom(long[] needed) {
+    SourceMonitor.Archived archived = log == null ? null : log.archived();
+    return archived != null && Offsets.behind(needed, logStarts()).stream().anyMatch(archived.unsure()::get);
+  }
+
+  /** Returns why the archive will not say so, or null. */
+  public @Nullable String archiveFailure() {
+    return log == null || log.archived() == null ? null : log.archived().failure();
   }
 
   /** Returns the first offsets, at or after these, from which all can be read. */

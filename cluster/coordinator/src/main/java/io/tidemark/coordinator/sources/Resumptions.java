@@ -300,7 +300,7 @@ public final class Resumptions {
   private Stream<SourceGaps.Gap> unprovenRecords(
       Relation.Source source, SourceProgress progress, SourceMonitor.Found found) {
     return watch.keeper(source.id()).unproven(progress).stream()
-        .filter(gap -> History.of(found).starts()[gap.partition()] == gap.to());
+        .filter(gap -> History.of(found).logStarts()[gap.partition()] == gap.to());
   }
 
   /** Returns whether the source's option may take it past a gap, which a trial then shows. */

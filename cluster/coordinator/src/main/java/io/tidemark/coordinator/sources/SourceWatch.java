@@ -1,5 +1,8 @@
 package io.tidemark.coordinator.sources;
 
+import io.tidemark.plan.catalog.ArchiveOptions;
+import java.util.HashMap;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -59,7 +62,8 @@ public final class SourceWatch implements AutoCloseable {
   private final SortedMap<RelationId, TrialRead> trials = new TreeMap<>();
 
   private final SortedMap<RelationId, Comparison> comparisons = new TreeMap<>();
-  private List<NodeId> betterPlaced = List.of();
+  private final Map<RelationId, ArchiveWatch> archives = new HashMap<>();
+private List<NodeId> betterPlaced = List.of();
 
   /** Whether neither this node's worker nor any of its monitors reaches a source. */
   private boolean blind;
@@ -103,7 +107,8 @@ public final class SourceWatch implements AutoCloseable {
         endTrial(source);
       }
     }
-    for (Relation.Source source : sourcesOf(catalog)) {
+    archives.keySet().removeIf(source -> catalog.find(source).isEmpty());
+for (Relation.Source source : sourcesOf(catalog)) {
       begin(source);
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
@@ -124,6 +129,8 @@ public final class SourceWatch implements AutoCloseable {
     watched.computeIfAbsent(
         source.id(),
         _ -> {
+          ArchiveOptions archive = ArchiveOptions.of(source);
+          archives.compute(source.id(), (_, earlier) -> archive == null ? null : new ArchiveWatch(archive, earlier));
           SourceMonitor monitor = connectors.monitor(source);
           return new Watched(
               source.options(),
@@ -137,9 +144,16 @@ public final class SourceWatch implements AutoCloseable {
 
   public SourceMonitor.Finding finding(RelationId source) {
     Watched entry = watched.get(source);
-    return entry == null
-        ? new SourceMonitor.Unreachable("it is not watched yet")
-        : entry.monitor.latest();
+    SourceMonitor.Finding finding = entry == null ? new SourceMonitor.Unreachable("it is not watched yet") : entry.monitor.latest();
+    ArchiveWatch archive = archives.get(source);
+    return archive != null && finding instanceof SourceMonitor.Found found
+        ? found.beside(archive.beside(History.of(found).logStarts()))
+        : finding;
+  }
+
+  /** Returns null if the source has no archive, or is not watched yet. */
+  @Nullable ArchiveWatch archive(RelationId source) {
+    return archives.get(source);
   }
 
   /** See {@link SourceMonitor#latestOfLog}. */

@@ -1,5 +1,8 @@
 package io.tidemark.server.backup;
 
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.ArchiveOptions;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Catalog;
@@ -76,6 +79,12 @@ public final class ContinuousRestoreSource implements RestoreSource {
           prefix
               .catalog(contents.catalog())
               .rewritingBackups(backup -> backup.restored(standing, options));
+      for (Relation.Source source : catalog.sources()) {
+        ArchiveOptions archive = ArchiveOptions.of(source);
+        if (archive != null) {
+          catalog = catalog.updating(source.withOptions(archive.withSecretsOf(options))).asVersion(catalog.version());
+        }
+      }
       origin = new RestorePoint(manifest.chains().size(), contents.epoch(), catalog).restored();
       findPieces(point);
     } catch (RuntimeException e) {

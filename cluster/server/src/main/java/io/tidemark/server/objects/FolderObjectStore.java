@@ -1,10 +1,13 @@
 package io.tidemark.server.objects;
 
+import java.util.function.LongUnaryOperator;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.runtime.system.SystemDisk;
+import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -54,8 +57,20 @@ record FolderObjectStore(Path root) implements ObjectStore {
 
   @Override
   public byte[] read(String name, int offset, int length) {
+    return read(name, _ -> offset, length);
+  }
+
+  @Override
+  public byte[] readEnd(String name, int length) {
+    return read(name, size -> Math.max(0, size - length), length);
+  }
+
+  private byte[] read(String name, LongUnaryOperator offsetBySize, int length) {
     try (FileChannel in = FileChannel.open(root.resolve(name))) {
-      return Channels.newInputStream(in.position(offset)).readNBytes(length);
+      long offset = offsetBySize.applyAsLong(in.size());
+      byte[] bytes = new byte[Math.clamp(in.size() - offset, 0, length)];
+      ByteStreams.readFully(Channels.newInputStream(in.position(offset)), bytes);
+      return bytes;
     } catch (NoSuchFileException _) {
       throw ObjectStoreFailure.loss(root.resolve(name) + " is missing");
     } catch (IOException e) {

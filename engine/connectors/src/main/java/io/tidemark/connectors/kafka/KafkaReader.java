@@ -45,6 +45,7 @@ final class KafkaReader implements TopicReader {
   private final FetchBudget budget;
   private final Decoders decoders;
   private final ErrorPolicy errors;
+private final Runnable onReplay;
   private volatile long[] committedOffsets = {};
 
   /** By lane, so that a slicer's arrays stay in one core's cache. */
@@ -57,8 +58,7 @@ final class KafkaReader implements TopicReader {
       ErrorPolicy errors,
       SourceFormat.Widths widths,
       FetchBudget budget,
-      GapRule.Options gaps,
-      SourceType.Surroundings surroundings) {
+      GapRule.Options gaps, ArchiveFeed.@Nullable Archive archive, SourceType.Surroundings surroundings) {
     this.relation = relation;
     this.decoders = decoders;
     this.errors = errors;
@@ -67,7 +67,8 @@ final class KafkaReader implements TopicReader {
     Clock clock = surroundings.clock();
     topic = link.topic();
     partitions = new Partitions(budget, clock, link::wakeUp);
-    fetcher = new Fetcher(link, partitions, budget, gaps, clock);
+    fetcher = new Fetcher(link, partitions, budget, gaps, archive, clock);
+onReplay = archive == null ? () -> {} : archive.onUse();
     this.link = link;
     budget.countReaders(1);
     link.start(fetcher::step);
@@ -146,7 +147,8 @@ final class KafkaReader implements TopicReader {
     if (!partitions.review()) {
       return 0;
     }
-    Slicer slicer =
+    if (sink.isReplay()) { onReplay.run(); }
+Slicer slicer =
         slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders, errors));
     try {
       slicer.positions.begin(sink.into(relation));

@@ -1,5 +1,14 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.function.UnaryOperator;
+import io.tidemark.connectors.records.SchemaCopier;
+import io.tidemark.connectors.archive.ArchivedTopic;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.connectors.archive.ArchivedSchemas;
+import io.tidemark.connectors.registry.SchemaShelf;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
@@ -52,8 +61,7 @@ public record KafkaSource(
     SourceFormat format,
     long startAt,
     GapRule.Options gaps,
-    Mirrors mirrors)
-    implements SourceType {
+    Mirrors mirrors, @Nullable ArchiveOptions archive) implements SourceType {
   private static final int MAX_PORT = 65_535;
 
   public static KafkaSource of(Relation.Source source, SourceOptions options) {
@@ -73,7 +81,7 @@ public record KafkaSource(
             options
                 .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
                 .equals(SourceGaps.SKIP)),
-        Mirrors.of(source.options()));
+        Mirrors.of(source.options()), ArchiveOptions.of(source));
   }
 
   /** Reads the option {@code brokers}. */
@@ -124,7 +132,7 @@ public record KafkaSource(
             format.errors,
             format.widths(wanted, unfilled),
             FetchBudget.of(surroundings),
-            gaps,
+            gaps, archiveFor(surroundings),
             surroundings);
     // A process's first decoder loads hundreds of classes. A lane would do that at low priority,
     // within the epoch of the first event. Any failure is left for the lanes to meet.
@@ -132,7 +140,35 @@ public record KafkaSource(
     return reader;
   }
 
-  /** Opens a reader that decodes nothing. A record that is too large goes to the poll's sink. */
+  /** Only a reader of the past looks for schemas there, since no commit may wait for the archive. */
+  private ArchiveFeed.@Nullable Archive archiveFor(Surroundings surroundings) {
+    if (archive == null) {
+      return null;
+    }
+    SchemaShelf schemas = new ArchivedSchemas(archive, surroundings);
+    return new ArchiveFeed.Archive(archive, surroundings, () -> format.fallBackOn(schemas));
+  }
+
+  /**
+   * Returns what fills its archive.
+   *
+   * @param noting hears of each reader that is opened, and returns it
+   */
+  public ArchivedTopic forArchive(Surroundings surroundings, UnaryOperator<TopicReader> noting) {
+    return new ArchivedTopic() {
+      @Override
+      public TopicReader open(RawRecords receiver) {
+        return noting.apply(rawReader(surroundings, receiver));
+      }
+
+      @Override
+      public @Nullable SchemaCopier schemas() {
+        return format.schemaCopier(new ArchivedSchemas(requireNonNull(archive), surroundings));
+      }
+    };
+  }
+
+  /** See {@link ArchivedTopic#open}. */
   TopicReader rawReader(Surroundings surroundings, RawRecords receiver) {
     return new KafkaReader(
         relation,
@@ -141,14 +177,14 @@ public record KafkaSource(
         new ErrorPolicy(false, Set.of()),
         SourceFormat.Widths.NONE,
         FetchBudget.of(surroundings),
-        gaps,
+        gaps, null,
         surroundings);
   }
 
   /** Begins to compare the topic with what the source has read of another. */
   public MirrorCheck checkAsMirror(StreamProgress read, Surroundings surroundings) {
     KafkaSource bare =
-        new KafkaSource(relation, seeds, topic, login, format, startAt, gaps, Mirrors.NONE);
+        new KafkaSource(relation, seeds, topic, login, format, startAt, gaps, Mirrors.NONE, null);
     return new TailComparison(
         read,
         mirrors,

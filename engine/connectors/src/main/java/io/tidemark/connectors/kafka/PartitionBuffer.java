@@ -71,6 +71,9 @@ public final class PartitionBuffer {
   /** The end of the last fetch whose gaps only the topic's settings have excused, or 0. */
   long trustedBefore;
 
+  /** Where its log was found to begin, if it has stood before that and the source has an archive. */
+  long logStart;
+
   final Continuity continuity = new Continuity();
   final Drought drought = new Drought();
   final TailPrint print = new TailPrint();
@@ -263,6 +266,35 @@ public final class PartitionBuffer {
     transactions.begin(fetched, logEnd);
     unsettled = new Unsettled(fetched, asked, first);
     settle();
+  }
+
+  /** Returns whether its next records have to come from the archive. */
+  boolean isInArchive() {
+    return fetchOffset < logStart;
+  }
+
+  /** Turns to the archive, given the log's bounds. */
+  void turnToArchive(long start, long end) {
+    logStart = start;
+    stableEnd = Math.max(stableEnd, Math.max(start, end));
+    trouble = null;
+    drought.end();
+  }
+
+  /** Takes all records up to an offset, whose bytes the budget has granted. */
+  void appendArchived(List<DefaultRecordBatch> archived, long bytes, long next) {
+    heldBytes += bytes;
+    long left = bytes;
+    for (int i = 0; i < archived.size(); i++) {
+      // Each has an array of its own.
+      long freedBytes = i == archived.size() - 1 ? left : archived.get(i).sizeInBytes();
+      left -= freedBytes;
+      batches.add(new Held(archived.get(i), freedBytes));
+    }
+    fetchOffset = next;
+    continuity.moveTo(TopicReader.NO_MARK);
+    hasFetched = true;
+    parked = false;
   }
 
   /** Lets the last fetch be read, once it is known how all its transactions end. */

@@ -92,6 +92,11 @@ final class Partitions {
     fetcherWaits = true;
   }
 
+  /** Has the fetcher woken when a partition has made room. */
+  synchronized void wakeFetcherOnRoom() {
+    fetcherWaits = true;
+  }
+
   /** The caller holds the lock while it uses them. */
   Collection<PartitionBuffer> all() {
     return byIndex.values();

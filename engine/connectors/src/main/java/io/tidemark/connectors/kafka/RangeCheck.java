@@ -26,12 +26,17 @@ final class RangeCheck {
   private final TopicLink link;
   private final Partitions partitions;
   private final Predicate<Asked> isCurrent;
+private final boolean hasArchive;
 
   // The refused fetches by partition.
   private final Map<Integer, Asked> awaitingEnd = new HashMap<>();
   private final Map<Integer, Asked> awaitingStart = new HashMap<>();
 
-  RangeCheck(TopicLink link, Partitions partitions, Predicate<Asked> isCurrent) {
+  /** The end of the log of each partition that awaits its start. */
+  private final Map<Integer, Long> ends = new HashMap<>();
+
+  RangeCheck(TopicLink link, Partitions partitions, Predicate<Asked> isCurrent, boolean hasArchive) {
+    this.hasArchive = hasArchive;
     this.link = link;
     this.partitions = partitions;
     this.isCurrent = isCurrent;
@@ -77,7 +82,11 @@ final class RangeCheck {
       return;
     }
     long offset = refused.offset();
-    if (isEnd ? offset > bound.offset() : offset < bound.offset()) {
+    if (hasArchive && !isEnd && offset < bound.offset()) {
+      synchronized (partitions) {
+        refused.partition().turnToArchive(bound.offset(), ends.getOrDefault(index, 0L));
+      }
+    } else if (isEnd ? offset > bound.offset() : offset < bound.offset()) {
       partitions.fail(
           new UnreadableLog(
                   isEnd ? SourceFailure.Kind.TRUNCATED : SourceFailure.Kind.OTHER,
@@ -88,6 +97,7 @@ final class RangeCheck {
               .inPartition(index));
     } else if (isEnd) {
       awaitingStart.put(index, refused);
+ends.put(index, bound.offset());
     } else {
       partitions.trouble(
           refused.partition(),

@@ -1,5 +1,8 @@
 package io.tidemark.connectors.records;
 
+import io.tidemark.connectors.registry.NamedSchemas;
+import io.tidemark.connectors.registry.SchemaShelf;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
@@ -375,6 +378,20 @@ public final class SourceFormat {
     ChangeEvents changes =
         debezium ? new ChangeEvents(read, values, registry != null, stopsAtTruncate) : null;
     return new UpsertDecoder(read, primaryKey, style, values, changes);
+  }
+
+  /** Returns null if the records name no schemas. */
+  public @Nullable SchemaCopier schemaCopier(SchemaShelf shelf) {
+    return registry == null
+        ? null
+        : new SchemaCopier(new NamedSchemas(registry, language().name(), shelf), framedPrimaryKey || framedKeyColumn);
+  }
+
+  /** See {@link SchemaRegistry#fallBackOn}. */
+  public void fallBackOn(SchemaShelf shelf) {
+    if (registry != null) {
+      registry.fallBackOn(shelf);
+    }
   }
 
   /** Returns a monitor that also watches whatever else the format needs. */

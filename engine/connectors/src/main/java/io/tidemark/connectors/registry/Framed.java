@@ -24,6 +24,10 @@ public final class Framed {
           : new SchemaId(Integer.parseInt(text), null, false);
     }
 
+    String toName() {
+      return (ofKey ? "key-" : "value-") + this;
+    }
+
     @Override
     public String toString() {
       return guid == null ? Integer.toString(number) : guid.toString();

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.registry;
 
+import org.jspecify.annotations.Nullable;
+
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
@@ -39,6 +41,7 @@ public final class SchemaRegistry {
   private final boolean rejectsUnknown;
   private final WebService service;
   private final List<String> login;
+private volatile @Nullable SchemaShelf shelf;
 
   /** With {@code rejectsAmbiguous}, an id that may mean several schemas is not guessed at. */
   public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous) {
@@ -68,7 +71,21 @@ public final class SchemaRegistry {
 
   /** Blocks. It follows the references only of a schema of the given format. */
   SchemaSearch.Texts schema(Framed.SchemaId id, String format) {
-    return new SchemaSearch(this, topic, id).run(format, checksContexts);
+    try {
+      return new SchemaSearch(this, topic, id).run(format, checksContexts);
+    } catch (SchemaSearch.NotFound | CompletionException | IllegalStateException e) {
+      SchemaShelf copies = shelf;
+      SchemaShelf.Copy copy = copies == null ? null : copies.find(id.toName());
+      if (copy == null) {
+        throw e;
+      }
+      return new SchemaSearch.Texts(copy.format(), copy.texts(), copy.subject());
+    }
+  }
+
+  /** From now on, looks on a shelf for the schemas that the registry does not give. */
+  public void fallBackOn(SchemaShelf copies) {
+    shelf = copies;
   }
 
   /** Fails if the registry cannot be asked. */

@@ -1,5 +1,12 @@
 package io.tidemark.connectors.standard;
 
+import io.tidemark.connectors.archive.ArchiveWork;
+import io.tidemark.connectors.Archivist;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.LoopPool;
+import java.util.concurrent.Executor;
+
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.SchemaSurvey;
@@ -50,7 +57,8 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
             platform.clock(),
             platform.newLoop("source-starter"),
             platform.newLoop("source-lookup"),
-            platform.memory().fetches(),
+            // At a lower priority than the lanes', an overload would let retention overtake the archives.
+            new LoopPool(() -> platform.newLaneLoop("archive")), platform::objectStore, platform.memory().fetches(),
             new ConcurrentHashMap<>()));
   }
 
@@ -61,7 +69,8 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   /** Throws a {@link SqlException} if a source or a sink is defined wrongly. It contacts nobody. */
   public static void validate(Relation relation) {
     if (relation instanceof Relation.Source source) {
-      validate(source.options(), () -> typeOf(source));
+      ArchiveOptions.check(source);
+validate(source.options(), () -> typeOf(source));
     } else {
       Sink sink = Sink.of(relation);
       validate(sink.options(), () -> new KafkaSink(sink, _ -> {}));
@@ -77,6 +86,11 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
           .map(reason -> new SqlException(e.state(), e.getMessage() + "; " + reason))
           .orElse(e);
     }
+  }
+
+  @Override
+  public Archivist archivist() {
+    return new ArchiveWork(surroundings, source -> ((KafkaSource) typeOf(source)).forArchive(surroundings, this::noted));
   }
 
   @Override
@@ -145,7 +159,8 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
 
   private static SourceType typeOf(Relation.Source source) {
     Map<String, String> ofConnector = new HashMap<>(source.options());
-    if (Watermark.of(source) != null) {
+    ofConnector.keySet().removeIf(ArchiveOptions::isOption);
+if (Watermark.of(source) != null) {
       Watermark.OPTIONS.forEach(ofConnector::remove);
     }
     SourceOptions options = new SourceOptions(ofConnector);
@@ -176,10 +191,14 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   private record NodeSurroundings(
       Clock clock,
       Loop starterLoop,
-      Loop blockingLoop,
-      MemoryPool memory,
+      Loop blockingLoop, Executor pool, Function<Map<String, String>, ObjectStore> stores, MemoryPool memory,
       Map<Class<?>, Object> budgets)
       implements SourceType.Surroundings {
+    @Override
+    public ObjectStore objectStore(Map<String, String> options) {
+      return stores.apply(options);
+    }
+
     @Override
     public <T> T budget(Class<T> kind, Function<MemoryPool, T> maker) {
       return kind.cast(budgets.computeIfAbsent(kind, _ -> maker.apply(memory)));

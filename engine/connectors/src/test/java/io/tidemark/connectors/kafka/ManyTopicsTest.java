@@ -139,7 +139,7 @@ class ManyTopicsTest implements SourceReader.Sink {
         any.format(),
         any.startAt(),
         any.gaps(),
-        any.mirrors());
+        any.mirrors(), null);
   }
 
   @Override

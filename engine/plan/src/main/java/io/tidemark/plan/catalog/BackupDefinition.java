@@ -1,5 +1,8 @@
 package io.tidemark.plan.catalog;
 
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.net.URI;
@@ -26,7 +29,7 @@ public record BackupDefinition(
   public static final String ACCESS_KEY_ID = "access_key_id";
   public static final String SECRET_ACCESS_KEY = "secret_access_key";
   public static final String SESSION_TOKEN = "session_token";
-  private static final String KEEP = "keep";
+  static final String KEEP = "keep";
 
   private static final List<String> SECRETS = List.of(SECRET_ACCESS_KEY, SESSION_TOKEN);
   private static final List<String> OF_FOLDERS = List.of(URL, KEEP);
@@ -44,29 +47,33 @@ public record BackupDefinition(
    * Throws a {@link SqlException} if an option is wrong. It quotes no value that may be a secret.
    */
   public void check() {
-    require(URL_FORM.matcher(url()).matches(), URL, "s3://bucket/prefix or file:///folder");
+    check("backup", "");
+  }
+
+  /** Does the same for something else that has these options, with a prefix before their names. */
+  void check(String noun, String prefix) {
+    UnaryOperator<String> nameOf = option -> prefix.isEmpty() || !option.equals(URL) ? prefix + option : noun;
+    require(nameOf, URL_FORM.matcher(url()).matches(), URL, "s3://bucket/prefix or file:///folder");
     boolean isS3 = url().startsWith("s3:");
     List<String> known = isS3 ? OF_S3 : OF_FOLDERS;
     for (String option : options.keySet()) {
       if (!known.contains(option)) {
         throw new SqlException(
             SqlState.INVALID_PARAMETER_VALUE,
-            "unknown option \"%s\"; this backup takes %s"
-                .formatted(option, String.join(", ", known)));
+            "unknown option \"%s\"; this %s takes %s".formatted(nameOf.apply(option), noun, known.stream().map(nameOf).collect(Collectors.joining(", "))));
       }
     }
-    require(keep().isPositive(), KEEP, "a positive interval");
+    require(nameOf, keep(nameOf.apply(KEEP)).isPositive(), KEEP, "a positive interval");
     if (isS3) {
       for (String key : List.of(ACCESS_KEY_ID, SECRET_ACCESS_KEY)) {
-        require(!options.getOrDefault(key, "").isBlank(), key, "a key for the bucket");
+        require(nameOf, !options.getOrDefault(key, "").isBlank(), key, "a key for the bucket");
       }
       for (String key : List.of(ACCESS_KEY_ID, SESSION_TOKEN)) {
-        require(options.getOrDefault(key, "").strip().matches("\\P{Cntrl}*"), key, "one line");
+        require(nameOf, options.getOrDefault(key, "").strip().matches("\\P{Cntrl}*"), key, "one line");
       }
-      require(region().matches("[\\w-]+"), REGION, "a name such as eu-west-1");
+      require(nameOf, region().matches("[\\w-]+"), REGION, "a name such as eu-west-1");
       String endpoint = options.get(ENDPOINT);
-      require(
-          endpoint == null || isServer(endpoint), ENDPOINT, "an http or https URL without a login");
+      require(nameOf, endpoint == null || isServer(endpoint), ENDPOINT, "an http or https URL without a login");
     }
   }
 
@@ -79,9 +86,9 @@ public record BackupDefinition(
     }
   }
 
-  private void require(boolean holds, String option, String expected) {
-    if (!holds) {
-      throw OptionValues.invalid(options, option, expected);
+  private void require(UnaryOperator<String> nameOf, boolean holds, String option, String expected) { if (!holds) {
+      String shown = nameOf.apply(option);
+      throw OptionValues.invalid(options.containsKey(option) ? Map.of(shown, "") : Map.of(), shown, expected);
     }
   }
 
@@ -114,8 +121,10 @@ public record BackupDefinition(
 
   /** Returns how far back it can be restored. */
   public Duration keep() {
-    return Duration.ofMillis(
-        OptionValues.intervalMicros(KEEP, options.getOrDefault(KEEP, "1 day")) / 1000);
+    return keep(KEEP);
+  }
+
+  private Duration keep(String shownOption) { return Duration.ofMillis( OptionValues.intervalMicros(shownOption, options.getOrDefault(KEEP, "1 day")) / 1000);
   }
 
   public BackupDefinition withOptions(Map<String, String> others) {

@@ -1,5 +1,7 @@
 package io.tidemark.plan.catalog;
 
+import java.util.function.Predicate;
+
 import io.tidemark.plan.rights.User;
 import java.util.Map;
 import java.util.Optional;
@@ -62,8 +64,15 @@ public final class SecretOptions {
 
   /** Says which of a restored object's options must be set before it can work, if any. */
   public static Optional<String> missingFrom(Map<String, String> options) {
-    return options.keySet().stream()
-        .filter(name -> LEFT_OUT.equals(options.get(name)))
+    // A source does not wait for its archive.
+    return missingAmong(options, name -> !name.startsWith("archive"));
+  }
+
+  static boolean isLeftOut(String value) {
+    return value.equals(LEFT_OUT);
+  }
+
+  static Optional<String> missingAmong(Map<String, String> options, Predicate<String> names) { return options.keySet().stream() .filter(name -> names.test(name) && LEFT_OUT.equals(options.get(name)))
         .sorted()
         .reduce((some, next) -> some + " and " + next)
         .map("the backup has left out its %s; give that again with ALTER ... SET"::formatted);

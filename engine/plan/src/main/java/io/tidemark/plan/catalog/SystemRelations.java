@@ -97,6 +97,27 @@ public final class SystemRelations {
               new Column("oldest_time", SqlType.TIMESTAMPTZ),
               new Column("age", SqlType.INTERVAL)));
 
+  public static final Relation.Virtual ARCHIVES =
+      new Relation.Virtual(
+          new RelationId(80),
+          RelationHeader.inTidemark("archives"),
+          List.of(
+              new Column("source", SqlType.TEXT),
+              new Column("state", SqlType.TEXT),
+              new Column("bytes", SqlType.BIGINT),
+              new Column("error", SqlType.TEXT),
+              new Column("age", SqlType.INTERVAL)));
+
+  public static final Relation.Virtual ARCHIVE_OFFSETS =
+      new Relation.Virtual(
+          new RelationId(81),
+          RelationHeader.inTidemark("archive_offsets"),
+          List.of(
+              new Column("source", SqlType.TEXT),
+              new Column("partition_id", SqlType.INTEGER),
+              new Column("first_offset", SqlType.BIGINT),
+              new Column("next_offset", SqlType.BIGINT)));
+
   public static final Relation.Virtual PROGRESS =
       new Relation.Virtual(
           new RelationId(20),
@@ -286,8 +307,7 @@ public final class SystemRelations {
           NODES,
           SOURCES,
           SINKS,
-          BACKUPS,
-          PROGRESS,
+          BACKUPS, ARCHIVES, ARCHIVE_OFFSETS, PROGRESS,
           DECISIONS,
           STORAGE,
           PINS,

@@ -37,6 +37,7 @@ definition
         | kind='sink' | kind='index' 'concurrently'?) ('if' exists='exists')?
         qualifiedName (',' qualifiedName)* (cascade='cascade' | 'restrict')?    # drop
   | 'alter' 'source' qualifiedName (pause='pause' | 'resume' withOptions?)    # alterSource
+  | 'alter' 'source' qualifiedName 'resume' 'archive'                         # resumeArchive
   | 'alter' 'source' qualifiedName 'set' '(' option (',' option)* ')'         # reconnectSource
   | 'alter' 'materialized' 'view' qualifiedName 'resume'                      # resumeView
   | 'alter' 'materialized' 'view' ('if' exists='exists')? qualifiedName
@@ -355,7 +356,7 @@ bareLabel
   | 'pg_catalog' | 'position' | 'prepare' | 'program' | 'quote' | 'read' | 'repeatable' | 'replace'
   | 'reset' | 'restrict' | 'resume' | 'role' | 'rollback' | 'row' | 'rows' | 'serializable' | 'session'
   | 'after' | 'every' | 'pin' | 'subscribe' | 'close' | 'recursive' | 'release' | 'savepoint' | 'unlisten'
-  | 'ordinality' | 'within' | 'watermark' | 'sink' | 'emit'
+  | 'ordinality' | 'within' | 'watermark' | 'sink' | 'emit' | 'archive'
   | 'set' | 'show' | 'source' | 'start' | 'stdin' | 'stdout' | 'substring' | 'time' | 'timestamp'
   | 'transaction' | 'trim' | 'uncommitted' | 'unknown' | 'update' | 'values' | 'varchar' | 'view'
   | 'work' | 'write' | 'zone' | 'add' | 'rename'

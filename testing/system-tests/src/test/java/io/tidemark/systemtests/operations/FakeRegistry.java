@@ -37,6 +37,7 @@ public final class FakeRegistry implements AutoCloseable {
   private final List<String> schemas = new CopyOnWriteArrayList<>();
   private final Map<String, CopyOnWriteArrayList<String>> versions = new ConcurrentHashMap<>();
   volatile boolean down;
+private volatile int forgotten;
 
   /** Starts a registry with no TLS and no password. */
   public FakeRegistry() throws IOException {
@@ -64,6 +65,12 @@ public final class FakeRegistry implements AutoCloseable {
       schemas.add(schemaText);
     }
     return schemas.indexOf(schemaText);
+  }
+
+  /** Has it deny all schemas so far. Their ids are not given again. */
+  void forgetAll() {
+    forgotten = schemas.size();
+    versions.clear();
   }
 
   /** Makes a schema the latest version of a subject, unless it is one of its versions. */
@@ -117,7 +124,7 @@ public final class FakeRegistry implements AutoCloseable {
             case "latest" -> entryOf(ofSubject.getLast());
             default -> entryOf(ofSubject.get(Integer.parseInt(last) - 1));
           });
-    } else if (last.matches("\\d+") && Integer.parseInt(last) < schemas.size()) {
+    } else if (last.matches("\\d+") && Integer.parseInt(last) >= forgotten && Integer.parseInt(last) < schemas.size()) {
       answer(exchange, 200, entryOf(schemas.get(Integer.parseInt(last))));
     } else {
       answer(exchange, 404, Map.of("error_code", 40403));

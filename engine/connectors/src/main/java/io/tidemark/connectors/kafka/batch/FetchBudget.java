@@ -79,6 +79,11 @@ public final class FetchBudget {
       return true;
     }
 
+    /** Takes bytes that are allocated already, under a grant that was only about as large. */
+    public synchronized void take(long count) {
+      pool.reserve(count);
+    }
+
     public synchronized void giveBack(long count) {
       pool.release(count);
     }

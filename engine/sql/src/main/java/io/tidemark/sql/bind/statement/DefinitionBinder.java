@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.ArchiveOptions;
+
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -43,6 +45,7 @@ import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
 import io.tidemark.sql.grammar.SqlParser.RenameContext;
 import io.tidemark.sql.grammar.SqlParser.ResetTimeContext;
 import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
+import io.tidemark.sql.grammar.SqlParser.ResumeArchiveContext;
 import io.tidemark.sql.grammar.SqlParser.WidenColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.Column;
@@ -69,7 +72,7 @@ final class DefinitionBinder {
           "brokers|security_protocol|(sasl|ssl)_.*|registry.*|unknown_schema|on_truncate|decimal_handling_mode"
               + "|on_error|on_default_value|on_null_array|binary_handling_mode|timestamp_unit"
               + "|aliases|former_binary_handling_modes|former_timestamp_units|idle_after"
-              + "|key_order|missing_offsets|json_strings|former_json_strings|on_flattened");
+              + "|key_order|missing_offsets|json_strings|former_json_strings|on_flattened|archive(_.*)?");
 
   private DefinitionBinder() {}
 
@@ -143,7 +146,8 @@ final class DefinitionBinder {
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
       case AlterSourceContext alter -> pauseOrResume(alter);
-      case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
+      case ResumeArchiveContext resume -> resumeArchive(resume, binding.catalog());
+case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
       case ResumeViewContext resume ->
           Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
       case AlterViewContext alter -> ViewBinder.alter(alter);
@@ -164,7 +168,8 @@ final class DefinitionBinder {
     TableElements elements = new TableElements(create.tableElements(), binding);
     elements.fitToSource();
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
-    if ("kafka".equals(options.get("connector"))) {
+    ArchiveOptions.checkGiven(options);
+if ("kafka".equals(options.get("connector"))) {
       // A stored source that lacks this option reads keys and envelopes as version 1 did.
       options.putIfAbsent(DecodingVersion.OPTION, DecodingVersion.NEWEST.number());
     }
@@ -197,18 +202,31 @@ final class DefinitionBinder {
         "the only option of RESUME is history = 'available', reject = 'PARTITION:OFFSET' or mirror = 'same_offsets'");
   }
 
-  private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {
-    QualifiedName name = userName(alter.qualifiedName());
+  private static Statement resumeArchive(ResumeArchiveContext resume, Catalog catalog) {
+    Relation.Source source = existingSource(userName(resume.qualifiedName()), catalog);
+    ArchiveOptions archive = ArchiveOptions.of(source);
+    if (archive == null) {
+      throw Errors.of(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source \"%s\" has no archive", source.name());
+    }
+    return new Statement.ReconnectSource(source.withOptions(archive.resumed(catalog)), source);
+  }
+
+  private static Relation.Source existingSource(QualifiedName name, Catalog catalog) {
     Relation found =
         catalog
             .find(name)
             .orElseThrow(
                 () -> Errors.of(SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist", name));
     ObjectKind.SOURCE.require(found);
-    Relation.Source source = (Relation.Source) found;
+    return (Relation.Source) found;
+  }
+
+  private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {
+    Relation.Source source = existingSource(userName(alter.qualifiedName()), catalog);
     Map<String, String> options = new LinkedHashMap<>(source.options());
     Map<String, String> given = Options.of(alter.option());
-    given.forEach((option, value) -> {
+    ArchiveOptions.checkGiven(given);
+given.forEach((option, value) -> {
       if (!CONNECTION_OPTION.matcher(option).matches()) {
         throw SqlException.unsupported("changing the option " + option + " of a source");
       }
@@ -237,7 +255,7 @@ final class DefinitionBinder {
         options.put(reading.formerOption(), reading.retired(source.options()));
       }
     }
-    return new Statement.ReconnectSource(source.with(options, source.paused()), source);
+    return new Statement.ReconnectSource(source.withOptions(ArchiveOptions.afterChange(source.options(), given, options)), source);
   }
 
   private static Relation table(CreateTableContext create, Binding binding) {

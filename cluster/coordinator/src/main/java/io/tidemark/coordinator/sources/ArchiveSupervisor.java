@@ -1,0 +1,126 @@
+package io.tidemark.coordinator.sources;
+
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.ArchiveOrder;
+import java.util.stream.IntStream;
+import java.util.Map;
+import io.tidemark.plan.progress.ArchiveStanding;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.protocol.ToWorker;
+import io.tidemark.types.NodeId;
+import java.util.ArrayList;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.protocol.Lineage;
+import java.util.Set;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.runtime.Platform;
+import java.util.stream.Collectors;
+import java.util.TreeMap;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.CommittedEpoch;
+import java.util.List;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Ints;
+import io.tidemark.runtime.Channel;
+
+/**
+ * Deals the partitions of the sources' archives to the workers, and tells them what has committed.
+ * That is all which epochs and archives have to do with each other, so no commit waits for one.
+ */
+public final class ArchiveSupervisor {
+  private static final long REPEAT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Platform platform;
+  private final ClusterState state;
+  private final WorkerHeartbeats workers;
+  private final SourceWatch watch;
+  private Set<NodeId> ordered = Set.of();
+  private long orderedNanos;
+
+  public ArchiveSupervisor(Platform platform, ClusterState state, WorkerHeartbeats workers, SourceWatch watch) {
+    this.platform = platform;
+    this.state = state;
+    this.workers = workers;
+    this.watch = watch;
+    orderedNanos = platform.clock().nanos() - REPEAT_NANOS;
+  }
+
+  /** Does what is due, given the newest epoch that queries can see. */
+  public void step(CommittedEpoch served) {
+    long nowNanos = platform.clock().nanos();
+    long cluster = state.placement().lineage().lastingId();
+    if (nowNanos - orderedNanos < REPEAT_NANOS || cluster == Lineage.NO_ID) {
+      return;
+    }
+    orderedNanos = nowNanos;
+    Map<NodeId, List<ArchiveOrder>> orders = new TreeMap<>();
+    for (Relation.Source source : archived()) {
+      SourceProgress progress = served.sources().get(source.id());
+      ArchiveWatch archive = watch.archive(source.id());
+      if (progress != null && archive != null && archive.options().options().equals(source.options())) {
+        Map<NodeId, List<Integer>> shares = deal(source.id(), progress.offsets().length);
+        archive.ordered(shares.keySet(), progress.offsets(), nowNanos);
+        long[] logStarts =
+            History.of(watch.logFinding(source.id()) instanceof SourceMonitor.Found found ? found : null)
+                .ofLog(progress.identity())
+                .logStarts();
+        shares.forEach((worker, partitions) ->
+            orders.computeIfAbsent(worker, _ -> new ArrayList<>())
+                .add(new ArchiveOrder(
+                    source, cluster, archive.isClaimed(), Ints.toArray(partitions), progress.identity(),
+                    progress.origins(), progress.offsets(), progress.connector(), logStarts, !isReplayed(source))));
+      }
+    }
+    Set<NodeId> relieved = ordered;
+    ordered = Set.copyOf(orders.keySet());
+    relieved.forEach(worker -> orders.putIfAbsent(worker, List.of()));
+    orders.forEach((worker, own) -> platform.network().send(worker, Channel.WORKER, new ToWorker.Archive(own)));
+  }
+
+  public void accept(NodeId worker, ToCoordinator.Archived answer) {
+    for (ArchiveStanding standing : answer.standings()) {
+      ArchiveWatch archive = watch.archive(standing.source());
+      if (archive != null) {
+        archive.accept(worker, standing);
+      }
+    }
+  }
+
+  public List<ClusterReport.ArchiveReport> report() {
+    watch.follow(state.history().newestCatalog());
+    return archived().stream()
+        .map(source -> {
+          SourceProgress progress = state.history().latest().sources().get(source.id());
+          return requireNonNull(watch.archive(source.id()))
+              .report(source, progress == null ? 0 : progress.offsets().length, platform.clock().nanos());
+        })
+        .toList();
+  }
+
+  /** A source whose transaction may yet fail must not claim a place. */
+  private List<Relation.Source> archived() {
+    return state.history().newestCatalog().sources().stream()
+        .filter(source -> !source.building() && ArchiveOptions.of(source) != null)
+        .toList();
+  }
+
+  private boolean isReplayed(Relation.Source source) {
+    return state.history().newestCatalog().views().anyMatch(view -> view.building() && view.backfills().contains(source.id()));
+  }
+
+  /** Two workers may have one partition for a moment, which only wastes a file. */
+  private Map<NodeId, List<Integer>> deal(RelationId source, int partitions) {
+    List<NodeId> up = state.placement().memberNodes().stream().filter(workers::isUp).toList();
+    return up.isEmpty()
+        ? Map.of()
+        : IntStream.range(0, partitions)
+            .boxed()
+            .collect(Collectors.groupingBy(p -> up.get(Math.floorMod((long) source.value() * partitions + p, up.size()))));
+  }
+}

@@ -1,0 +1,130 @@
+package io.tidemark.coordinator.sources;
+
+import java.util.stream.Stream;
+import io.tidemark.plan.catalog.Relation;
+import java.util.Map;
+import io.tidemark.types.text.Identifiers;
+import io.tidemark.plan.progress.ArchiveStanding;
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.time.Duration;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.types.NodeId;
+import java.util.BitSet;
+import io.tidemark.connectors.SourceMonitor;
+import java.util.HashMap;
+import io.tidemark.plan.source.Mirrors;
+import java.util.Set;
+import io.tidemark.protocol.ClusterReport;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.List;
+
+
+/** What the workers have told this leader of one source's archive. */
+final class ArchiveWatch {
+  /** A committed event that has waited for longer is overdue. */
+  private static final long OVERDUE_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final ArchiveOptions options;
+  private final Map<Integer, ArchiveStanding.Extent> extents = new TreeMap<>();
+  private final Map<NodeId, ArchiveStanding> standings = new TreeMap<>();
+
+  /** For each partition, an offset that was committed by some time and is not yet archived. */
+  private final Map<Integer, Debt> debts = new HashMap<>();
+
+  private boolean isClaimed;
+
+  private record Debt(long offset, long sinceNanos) {}
+
+  /** Takes over what is known of the same place under the source's earlier options. */
+  ArchiveWatch(ArchiveOptions options, @Nullable ArchiveWatch earlier) {
+    this.options = options;
+    if (earlier != null && earlier.options.url().equals(options.url()) && Mirrors.of(earlier.options.options()).equals(Mirrors.of(options.options()))) {
+      extents.putAll(earlier.extents);
+      debts.putAll(earlier.debts);
+      // RESUME ARCHIVE may begin an archive anew that is lost.
+      isClaimed = earlier.isClaimed && earlier.options.claim().equals(options.claim());
+    }
+  }
+
+  ArchiveOptions options() {
+    return options;
+  }
+
+  boolean isClaimed() {
+    return isClaimed;
+  }
+
+  void accept(NodeId worker, ArchiveStanding standing) {
+    if (standing.optionsHash() == options.options().hashCode()) {
+      standings.put(worker, standing);
+      standing.extents().forEach(extent -> extents.put(extent.partition(), extent));
+      isClaimed |= standing.isClaimed();
+    }
+  }
+
+  /** Notes who has a share now, and what there is to archive. */
+  void ordered(Set<NodeId> workers, long[] committed, long nowNanos) {
+    standings.keySet().retainAll(workers);
+    debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
+    for (int p = 0; p < committed.length; p++) {
+      if (nextOf(p) < committed[p]) {
+        debts.putIfAbsent(p, new Debt(committed[p], nowNanos));
+      }
+    }
+  }
+
+  /** Nothing counts as gone until the store has been looked at after the log's start was. */
+  SourceMonitor.Archived beside(long[] logStarts) {
+    long[] starts = logStarts.clone();
+    BitSet unsure = new BitSet();
+    for (int p = 0; p < starts.length; p++) {
+      ArchiveStanding.Extent extent = extents.get(p);
+      if (extent == null) {
+        starts[p] = 0;
+        unsure.set(p);
+      } else if (extent.next() >= logStarts[p] || extent.seenLogStart() <= extent.next()) {
+        starts[p] = Math.min(extent.first(), logStarts[p]);
+        unsure.set(p, extent.next() < logStarts[p]);
+      }
+    }
+    return new SourceMonitor.Archived(
+        starts, unsure,
+        trouble().filter(each -> each.kind() != ArchiveStanding.Trouble.Kind.OUTAGE).map(ArchiveStanding.Trouble::message).orElse(null));
+  }
+
+  /** Takes the source's number of partitions, or 0 if that is not known yet. */
+  ClusterReport.ArchiveReport report(Relation.Source source, int partitions, long nowNanos) {
+    long ageNanos = debts.values().stream().mapToLong(debt -> nowNanos - debt.sinceNanos).max().orElse(0);
+    Optional<String> refusal = standings.values().stream().flatMap(each -> Stream.ofNullable(each.refusal())).findFirst();
+    Optional<ArchiveStanding.Trouble> trouble = trouble();
+    Optional<String> hole = extents.values().stream().flatMap(each -> Stream.ofNullable(each.hole())).findFirst()
+        .map(text -> "%s, so no backfill can begin before that; to accept this, run ALTER SOURCE %s RESUME ARCHIVE"
+            .formatted(text, Identifiers.quoted(source.name())));
+    Optional<String> delay = Optional.of("committed events have waited for %d s".formatted(ageNanos / 1_000_000_000))
+        .filter(_ -> ageNanos > OVERDUE_NANOS && !options.isPaused());
+    Optional<String> error = refusal.or(() -> trouble.map(ArchiveStanding.Trouble::message)).or(() -> hole).or(() -> delay);
+    String state;
+    if (options.isPaused()) {
+      state = "paused";
+    } else if (refusal.isPresent() || trouble.filter(each -> each.kind() == ArchiveStanding.Trouble.Kind.DAMAGE).isPresent()) {
+      state = "stopped";
+    } else if (trouble.isPresent()) {
+      state = "unreachable";
+    } else {
+      boolean isKnown = partitions > 0 && standings.values().stream().mapToInt(each -> each.extents().size()).sum() >= partitions;
+      state = error.isPresent() || !isKnown ? "behind" : "running";
+    }
+    return new ClusterReport.ArchiveReport(source.name(), state, error.orElse(null), ageNanos / 1000, List.copyOf(extents.values()));
+  }
+
+  private Optional<ArchiveStanding.Trouble> trouble() {
+    return standings.values().stream().flatMap(each -> Stream.ofNullable(each.trouble())).max(Comparator.comparing(ArchiveStanding.Trouble::kind));
+  }
+
+  private long nextOf(int partition) {
+    ArchiveStanding.Extent extent = extents.get(partition);
+    return extent == null ? 0 : extent.next();
+  }
+}

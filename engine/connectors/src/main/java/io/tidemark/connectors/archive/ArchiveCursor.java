@@ -1,0 +1,96 @@
+package io.tidemark.connectors.archive;
+
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.connectors.SourceType;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import static java.util.Objects.requireNonNull;
+
+
+/** Reads one partition of an archive forwards. One thread uses it at a time, and its calls block. */
+public final class ArchiveCursor {
+  /** The least memory that a read should be allowed. */
+  public static final int LEAST_BYTES = FileDraft.GROUP_BYTES * 9 / 8;
+
+  /** So many small files end a read, so that their records are not kept waiting. */
+  private static final int MOST_FILES = 16;
+
+  private final ArchiveStore store;
+  private final List<FileChain> chains;
+  private @Nullable Place place;
+
+  /** All records from the offset that was asked for up to {@code next}. */
+  public record Piece(List<DefaultRecordBatch> batches, long heapBytes, long next) {}
+
+  private record Place(FileChain chain, ArchiveFile file) {
+    boolean has(long offset) {
+      return offset >= file.summary.first() && offset < Math.min(file.summary.next(), chain.endOffset());
+    }
+  }
+
+  public ArchiveCursor(ArchiveOptions options, SourceType.Surroundings node, String identity, int partition) {
+    store = ArchiveStore.of(options, node);
+    chains = FileChain.allOf(store, identity, partition);
+  }
+
+  /**
+   * Reads from an offset on, until it has about so many bytes or has passed another offset.
+   *
+   * @throws ObjectStoreFailure a loss, which names the file, if the archive lacks the first record
+   */
+  public Piece read(long offset, long enoughOffset, long enoughBytes) {
+    BatchBuilder batches = new BatchBuilder();
+    long next = offset;
+    for (int files = 0; files == 0 || (files < MOST_FILES && next < enoughOffset && batches.heapBytes() + LEAST_BYTES <= enoughBytes); files++) {
+      Place at = placeOf(next);
+      place = at;
+      if (next < at.file.summary.wholeFrom()) {
+        throw ObjectStoreFailure.loss(
+            "compaction had removed records before %s/%s was written".formatted(store.options().url(), at.file.summary.name()));
+      }
+      next = at.file.read(next, at.chain.endOffset(), enoughBytes - batches.heapBytes(), batches);
+    }
+    return new Piece(batches.finish(), batches.heapBytes(), next);
+  }
+
+  private Place placeOf(long offset) {
+    Place last = place;
+    if (last != null && last.has(offset)) {
+      return last;
+    }
+    ArchiveFile following = last == null || last.file.summary.next() != offset ? null : last.chain.find(offset);
+    if (last != null && following != null && new Place(last.chain, following).has(offset)) {
+      return new Place(last.chain, following);
+    }
+    ObjectStoreFailure failure = null;
+    // The topic that the source reads now has the last word.
+    for (FileChain chain : chains.reversed()) {
+      if (offset < chain.endOffset()) {
+        ArchiveFile file = chain.lastUpTo(offset);
+        if (file != null && new Place(chain, file).has(offset)) {
+          return new Place(chain, file);
+        }
+        failure = whyLacking(chain, file, offset);
+        // A mirror's files begin where the earlier ones end.
+        if (file != null && (offset >= file.summary.first() || !file.summary.name().equals(chain.nameOf(0)))) {
+          break;
+        }
+      }
+    }
+    throw requireNonNull(failure);
+  }
+
+  private ObjectStoreFailure whyLacking(FileChain chain, @Nullable ArchiveFile before, long offset) {
+    if (before != null && offset < before.summary.first()) {
+      return ObjectStoreFailure.loss(
+          "%s/%s begins only at offset %d".formatted(store.options().url(), before.summary.name(), before.summary.first()));
+    }
+    Link expired = chain.expired();
+    long floor = expired == null ? 0 : expired.next();
+    return offset < floor
+        ? ObjectStoreFailure.loss("the archive's records before offset %d have passed archive_keep".formatted(floor))
+        : store.missing(chain.nameOf(before == null ? floor : before.summary.next()));
+  }
+}

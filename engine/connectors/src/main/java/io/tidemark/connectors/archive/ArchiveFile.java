@@ -1,0 +1,138 @@
+package io.tidemark.connectors.archive;
+
+import org.apache.kafka.common.record.internal.RecordBatch;
+import io.tidemark.connectors.parquet.ParquetFooter;
+import tools.jackson.databind.json.JsonMapper;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
+import java.util.List;
+
+import org.apache.parquet.column.ColumnReader;
+
+/** A file of an archive whose footer has been read. No byte of it is used before its checksum holds. */
+final class ArchiveFile {
+  private static final int FIRST_READ_BYTES = 64 << 10;
+  private static final int LARGEST_END_BYTES = 4 << 20;
+
+  final FileSummary summary;
+  private final ArchiveStore store;
+  private final ParquetFooter footer;
+  private final int size;
+
+  /** All of it, if the read of its footer has brought that. */
+  private final byte @Nullable [] whole;
+
+  private ArchiveFile(ArchiveStore store, byte[] end, int sealedBytes) throws IOException {
+    this.store = store;
+    footer = new ParquetFooter(end);
+    String note = footer.note(RecordTable.SUMMARY);
+    if (note == null) {
+      throw new IOException("a later release has written it");
+    }
+    summary = JsonMapper.shared().readValue(note, FileSummary.class);
+    size = summary.startOf(summary.groups().size()) + sealedBytes;
+    whole = end.length == size ? end : null;
+  }
+
+  /** Returns null if there is no such file. */
+  static @Nullable ArchiveFile find(ArchiveStore store, String name) {
+    byte[] end = ArchiveStore.orNull(() -> store.objects().readEnd(name, FIRST_READ_BYTES));
+    if (end == null) {
+      return null;
+    }
+    try {
+      end = atLeast(store, name, end, ParquetFooter.lengthIn(end));
+      int sealedBytes = RecordTable.sealedBytes(end);
+      end = atLeast(store, name, end, sealedBytes);
+      RecordTable.unseal(end);
+      ArchiveFile file = new ArchiveFile(store, end, sealedBytes);
+      if (!file.summary.name().equals(name)) {
+        throw new IOException("it was written as " + file.summary.name());
+      }
+      return file;
+    } catch (IOException e) {
+      throw store.damaged(name, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static byte[] atLeast(ArchiveStore store, String name, byte[] end, int length) {
+    return length <= end.length ? end : store.objects().readEnd(name, Math.min(length, LARGEST_END_BYTES));
+  }
+
+  Link link() {
+    return Link.after(summary, size);
+  }
+
+  /**
+   * Adds the records from one offset up to another, in whole groups until about so many bytes, and
+   * returns the offset that it has come to.
+   */
+  long read(long from, long to, long enoughBytes, BatchBuilder into) {
+    List<FileSummary.Group> groups = summary.groups();
+    int first = (int) groups.stream().takeWhile(group -> group.next() <= from).count();
+    int end = first;
+    for (long bytes = 0; end < groups.size() && (end == first || bytes + groups.get(end).recordBytes() <= enoughBytes); end++) {
+      bytes += groups.get(end).recordBytes();
+    }
+    if (end > first) {
+      int start = whole == null ? summary.startOf(first) : 0;
+      byte[] bytes = whole == null ? store.objects().read(summary.name(), start, summary.startOf(end) - start) : whole;
+      for (int g = first; g < end; g++) {
+        int stop = groups.get(g).endByte() - start;
+        if (stop > bytes.length || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop) != groups.get(g).checksum()) {
+          throw store.damaged(summary.name(), "the checksum of its row group %d is wrong".formatted(g));
+        }
+        unpack(g, bytes, start, from, to, into);
+      }
+    }
+    return Math.min(to, end == groups.size() ? summary.next() : groups.get(end - 1).next());
+  }
+
+  private void unpack(int index, byte[] bytes, int start, long from, long to, BatchBuilder into) {
+    FileSummary.Group group = summary.groups().get(index);
+    IntFunction<ColumnReader> open = column -> footer.open(index, column, bytes, start);
+    ColumnReader offsets = open.apply(RecordTable.OFFSET);
+    ColumnReader times = open.apply(RecordTable.TIMESTAMP);
+    ColumnReader values = open.apply(RecordTable.VALUE);
+    ColumnReader keys = group.hasKeys() ? open.apply(RecordTable.KEY) : null;
+    ColumnReader headerKeys = group.hasHeaders() ? open.apply(RecordTable.HEADER_KEY) : null;
+    ColumnReader headerValues = group.hasHeaders() ? open.apply(RecordTable.HEADER_VALUE) : null;
+    List<@Nullable ByteBuffer> headers = new ArrayList<>();
+    for (int row = 0; row < group.rows(); row++) {
+      long offset = offsets.getLong();
+      offsets.consume();
+      long timeMillis = times.getCurrentDefinitionLevel() == 0 ? RecordBatch.NO_TIMESTAMP : times.getLong();
+      times.consume();
+      ByteBuffer key = keys == null ? null : take(keys, 1);
+      ByteBuffer value = take(values, 1);
+      if (headerKeys != null && headerValues != null) {
+        takeHeaders(headerKeys, headerValues, headers);
+      }
+      if (offset >= from && offset < to) {
+        into.add(offset, timeMillis, key, value, headers);
+      }
+    }
+  }
+
+  /** Replaces the list with one record's names and values, in turns. */
+  private static void takeHeaders(ColumnReader names, ColumnReader values, List<@Nullable ByteBuffer> headers) {
+    headers.clear();
+    do {
+      ByteBuffer name = take(names, 1);
+      ByteBuffer value = take(values, 2);
+      if (name != null) {
+        headers.add(name);
+        headers.add(value);
+      }
+    } while (names.getCurrentRepetitionLevel() > 0);
+  }
+
+  private static @Nullable ByteBuffer take(ColumnReader column, int levelOfValues) {
+    ByteBuffer value = column.getCurrentDefinitionLevel() < levelOfValues ? null : column.getBinary().toByteBuffer();
+    column.consume();
+    return value;
+  }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.connectors.archive;
+
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.registry.SchemaShelf;
+import org.jspecify.annotations.Nullable;
+
+
+/** An archive's copies of the registry's schemas. */
+public final class ArchivedSchemas implements SchemaShelf {
+  private final ArchiveStore store;
+
+  public ArchivedSchemas(ArchiveOptions options, SourceType.Surroundings node) {
+    store = ArchiveStore.of(options, node);
+  }
+
+  @Override
+  public @Nullable Copy find(String name) {
+    return store.findNote(noteOf(name), Copy.class);
+  }
+
+  @Override
+  public void keep(String name, Copy copy) {
+    var _ = store.createNote(noteOf(name), copy);
+  }
+
+  private static String noteOf(String name) {
+    return "_schemas/" + name + ".json";
+  }
+}

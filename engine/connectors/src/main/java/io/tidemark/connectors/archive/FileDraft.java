@@ -1,0 +1,154 @@
+package io.tidemark.connectors.archive;
+
+import org.apache.kafka.common.record.internal.RecordBatch;
+import io.tidemark.connectors.parquet.ParquetOutput;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.connectors.records.RawRecord;
+import java.util.List;
+
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.io.api.Binary;
+
+/** A file of one partition's records, while it is being filled. */
+final class FileDraft {
+  /** A replay unpacks a group at a time. */
+  static final int GROUP_BYTES = 2 << 20;
+
+  /** About what a record takes in a batch, besides its key, value and headers. */
+  private static final int BYTES_PER_RECORD = 12;
+
+  /** More would not fit the first read of the footer. */
+  private static final int MOST_GROUPS = 48;
+
+  private final ParquetOutput out = new ParquetOutput(RecordTable.SCHEMA);
+  private final List<FileSummary.Group> groups = new ArrayList<>();
+  private final int partition;
+  private final long nowMillis;
+  private ColumnWriter[] columns = out.columns();
+  private long newestMillis = Long.MIN_VALUE;
+
+  // Of the open group.
+  private long nextOffset;
+  private int rows;
+  private int recordBytes;
+  private boolean hasKeys;
+  private boolean hasHeaders;
+
+  /** The repetition level of the record's next header. */
+  private int headerLevel;
+
+  FileDraft(int partition, long nowMillis) {
+    this.partition = partition;
+    this.nowMillis = nowMillis;
+  }
+
+  void add(RawRecord record) {
+    if (record.timeMillis == RecordBatch.NO_TIMESTAMP) {
+      columns[RecordTable.TIMESTAMP].writeNull(0, 0);
+    } else {
+      columns[RecordTable.TIMESTAMP].write(record.timeMillis, 0, 1);
+    }
+    newestMillis = Math.max(newestMillis, record.timeMillis < 0 ? nowMillis : record.timeMillis);
+    write(RecordTable.KEY, record.bytes, record.keyStart, record.keyLength);
+    write(RecordTable.VALUE, record.bytes, record.valueStart, record.valueLength);
+    hasKeys |= record.keyLength >= 0;
+    recordBytes += record.headerBytes();
+    headerLevel = 0;
+    // Brokers refuse damaged headers.
+    var _ = record.forEachHeader(this::addHeader);
+    endRow(record.offset, false);
+  }
+
+  /** Adds a record that every source rejects, and that no node has the memory for. */
+  void addTooLarge(long offset) {
+    for (int column : new int[] {RecordTable.TIMESTAMP, RecordTable.KEY, RecordTable.VALUE}) {
+      columns[column].writeNull(0, 0);
+    }
+    headerLevel = 0;
+    endRow(offset, true);
+  }
+
+  boolean isFull(int mostBytes) {
+    return groups.size() >= MOST_GROUPS || out.written().limit() >= mostBytes;
+  }
+
+  /** Ends it, and returns its groups. */
+  List<FileSummary.Group> end() {
+    if (rows > 0) {
+      endGroup();
+    }
+    return groups;
+  }
+
+  /** One record from the future must not keep all later files for ever. */
+  long newestMillis() {
+    return Math.min(newestMillis, nowMillis);
+  }
+
+  byte[] toFile(FileSummary summary) {
+    byte[] file =
+        out.finish(
+            Map.of(
+                RecordTable.SUMMARY, JsonMapper.shared().writeValueAsString(summary),
+                RecordTable.SEAL, RecordTable.BLANK_SEAL));
+    RecordTable.seal(file, summary.startOf(groups.size()));
+    return file;
+  }
+
+  private void write(int column, byte[] bytes, int start, int length) {
+    if (length < 0) {
+      columns[column].writeNull(0, 0);
+    } else {
+      columns[column].write(Binary.fromReusedByteArray(bytes, start, length), 0, 1);
+      recordBytes += length;
+    }
+  }
+
+  private void addHeader(ByteBuffer name, @Nullable ByteBuffer value) {
+    columns[RecordTable.HEADER_KEY].write(Binary.fromReusedByteBuffer(name), headerLevel, 1);
+    if (value == null) {
+      columns[RecordTable.HEADER_VALUE].writeNull(headerLevel, 1);
+    } else {
+      columns[RecordTable.HEADER_VALUE].write(Binary.fromReusedByteBuffer(value), headerLevel, 2);
+    }
+    headerLevel = 1;
+    hasHeaders = true;
+  }
+
+  private void endRow(long offset, boolean isTooLarge) {
+    if (headerLevel == 0) {
+      columns[RecordTable.HEADER_KEY].writeNull(0, 0);
+      columns[RecordTable.HEADER_VALUE].writeNull(0, 0);
+    }
+    columns[RecordTable.PARTITION].write(partition, 0, 0);
+    columns[RecordTable.OFFSET].write(offset, 0, 0);
+    columns[RecordTable.TOO_LARGE].write(isTooLarge, 0, 0);
+    out.endRow();
+    nextOffset = offset + 1;
+    rows++;
+    recordBytes += BYTES_PER_RECORD;
+    if (recordBytes >= GROUP_BYTES) {
+      endGroup();
+    }
+  }
+
+  private void endGroup() {
+    out.endGroup();
+    ByteBuffer written = out.written();
+    int start = groups.isEmpty() ? 0 : groups.getLast().endByte();
+    groups.add(
+        new FileSummary.Group(
+            written.limit(),
+            ArchiveStore.checksum(written.array(), start, written.limit()),
+            nextOffset, rows, recordBytes, hasKeys, hasHeaders));
+    columns = out.columns();
+    rows = 0;
+    recordBytes = 0;
+    hasKeys = false;
+    hasHeaders = false;
+  }
+}

@@ -1,0 +1,161 @@
+package io.tidemark.connectors.archive;
+
+import io.tidemark.plan.progress.ArchiveOrder;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.tidemark.plan.progress.ArchiveStanding;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+
+
+/** What a worker knows of one partition's files. One thread uses it at a time, and its calls block. */
+final class PartitionArchive {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionArchive.class);
+
+  /** So many files expire at a time, so that writing gets its turn. */
+  private static final int MOST_EXPIRING = 200;
+
+  private final int partition;
+  private final List<Known> chains;
+
+  private static final class Known {
+    final FileChain chain;
+    boolean isSearched;
+    @Nullable Link expired;
+    @Nullable Link last;
+
+    /** The {@link FileSummary#newestMillis} of the file after those that have expired, once known. */
+    long oldestMillis = Long.MIN_VALUE;
+
+    Known(FileChain chain) {
+      this.chain = chain;
+    }
+  }
+
+  PartitionArchive(ArchiveStore store, String identity, int partition) {
+    this.partition = partition;
+    chains = FileChain.allOf(store, identity, partition).stream().map(Known::new).toList();
+  }
+
+  /** Finds the files that others have written, and perhaps also which they have let expire. */
+  void look(boolean atExpiry) {
+    for (Known known : chains) {
+      if (atExpiry || !known.isSearched) {
+        known.expired = known.chain.expired();
+        ArchiveFile newest = known.isSearched ? null : known.chain.lastUpTo(Long.MAX_VALUE);
+        known.last = newest == null ? known.last : newest.link();
+        if (known.expired != null && nextOf(known.last) < known.expired.next()) {
+          known.last = known.expired;
+        }
+        known.isSearched = true;
+      }
+      for (ArchiveFile file = known.chain.find(nextOf(known.last)); file != null; file = known.chain.find(nextOf(known.last))) {
+        known.last = file.link();
+      }
+    }
+  }
+
+  boolean isSearched() {
+    return chains.getLast().isSearched;
+  }
+
+  /** Returns the last stretch without a hole. Before any file, it is empty, and lies at the start. */
+  ArchiveStanding.Extent extent(Ownership.Right right, long seenLogStart) {
+    long first = right.startOf(partition);
+    long next = first;
+    long bytes = 0;
+    FileSummary.Hole hole = null;
+    for (Known known : chains) {
+      Link last = known.last;
+      if (last != null) {
+        long end = Math.min(last.next(), known.chain.endOffset());
+        long from = Math.min(end, Math.max(last.wholeFrom(), nextOf(known.expired)));
+        first = from > next ? from : Math.min(first, from);
+        next = end;
+        bytes += last.bytes() - (known.expired == null ? 0 : known.expired.bytes());
+        hole = last.hole() == null ? hole : last.hole();
+      } else {
+        first = Math.min(first, known.chain.endOffset());
+        next = Math.min(next, known.chain.endOffset());
+      }
+    }
+    return new ArchiveStanding.Extent(
+        partition, first, next, bytes, seenLogStart,
+        hole == null || hole.owner() != right.owner() ? null : describe(hole));
+  }
+
+  /** Adds a file with committed records, and returns whether any are left. */
+  boolean append(ArchiveOrder order, Ownership.Right right, RecordCopier copier, int mostBytes) {
+    ArchiveStanding.Extent before = extent(right, 0);
+    long committed = order.offsets()[partition];
+    if (committed <= before.next()) {
+      return false;
+    }
+    long first = Math.clamp(order.logStart(partition), before.next(), committed);
+    RecordCopier.Copy copy = copier.copy(order, partition, first, mostBytes);
+    Known known = chains.getLast();
+    Link last = known.last;
+    long lostBefore = copy.isThinned() ? copy.next() : first;
+    FileSummary.Hole hole = last == null ? null : last.hole();
+    // What compaction had removed before the archive began is no hole in it.
+    if (first > before.next() || (copy.isThinned() && before.next() > before.first())) {
+      hole = new FileSummary.Hole(before.next(), lostBefore, right.owner());
+      LOG.warn("The archive of {} has a hole: {}", order.source(), describe(hole));
+    }
+    FileSummary summary =
+        new FileSummary(
+            known.chain.nameOf(nextOf(last)), first, copy.next(),
+            last == null || lostBefore > before.next() ? lostBefore : last.wholeFrom(),
+            hole, copy.draft().newestMillis(), last == null ? 0 : last.bytes(), copy.draft().end());
+    byte[] file = copy.draft().toFile(summary);
+    if (known.chain.store().objects().create(summary.name(), file)) {
+      known.last = Link.after(summary, file.length);
+    } else {
+      look(true);
+    }
+    return nextOf(known.last) < committed;
+  }
+
+  /** Deletes the oldest files, as far as all their records are from before a time. */
+  void expire(long beforeMillis) {
+    for (Known known : chains) {
+      Link gone = known.expired;
+      for (int files = 0; nextOf(gone) < nextOf(known.last) && known.oldestMillis < beforeMillis; files++) {
+        if (files == MOST_EXPIRING) {
+          break;
+        }
+        ArchiveFile oldest = known.chain.find(nextOf(gone));
+        if (oldest == null) {
+          // Another writer may have deleted it.
+          look(true);
+          if (nextOf(known.expired) <= nextOf(gone)) {
+            throw known.chain.store().missing(known.chain.nameOf(nextOf(gone)));
+          }
+          return;
+        }
+        known.oldestMillis = oldest.summary.newestMillis();
+        gone = known.oldestMillis < beforeMillis ? oldest.link() : gone;
+      }
+      if (gone != null && nextOf(gone) > nextOf(known.expired)) {
+        // If the call fails, all is looked at again.
+        long oldestMillis = known.oldestMillis;
+        known.oldestMillis = Long.MIN_VALUE;
+        known.chain.expire(gone);
+        known.expired = gone;
+        known.oldestMillis = oldestMillis;
+      }
+      if (nextOf(gone) < nextOf(known.last)) {
+        return;
+      }
+    }
+  }
+
+  private String describe(FileSummary.Hole hole) {
+    return "Kafka had removed records from offset %d up to %d of partition %d before they were archived"
+        .formatted(hole.from(), hole.to(), partition);
+  }
+
+  private static long nextOf(@Nullable Link link) {
+    return link == null ? 0 : link.next();
+  }
+}

@@ -1,0 +1,132 @@
+package io.tidemark.connectors.kafka;
+
+import java.time.Duration;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import java.util.Map;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import java.util.Comparator;
+import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.archive.ArchiveCursor;
+import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
+import io.tidemark.runtime.Clock;
+import java.util.List;
+
+
+/**
+ * Fills the buffers of the partitions that stand before their logs' starts, from the source's
+ * archive. Each goes back to its broker as soon as that has its next record. It belongs to the link's
+ * thread, and other threads do the reading.
+ */
+final class ArchiveFeed {
+  private static final int MOST_READS = 8;
+  private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
+
+  /**
+   * A source's archive, as one reader uses it.
+   *
+   * @param onUse hears that the reader has records from the past. It is called often.
+   */
+  record Archive(ArchiveOptions options, SourceType.Surroundings node, Runnable onUse) {}
+
+  private record Read(PartitionBuffer partition, long offset, long grantedBytes, CompletableFuture<ArchiveCursor.Piece> piece) {}
+
+  private final Archive archive;
+  private final Partitions partitions;
+  private final FetchBudget budget;
+  private final Runnable wakeLink;
+  private final Clock clock;
+  private final Map<PartitionBuffer, ArchiveCursor> cursors = new HashMap<>();
+  private final Map<PartitionBuffer, Read> reads = new HashMap<>();
+  private long retryNanos;
+  private long served;
+
+  ArchiveFeed(Archive archive, Partitions partitions, FetchBudget budget, Runnable wakeLink) {
+    this.archive = archive;
+    this.partitions = partitions;
+    this.budget = budget;
+    this.wakeLink = wakeLink;
+    clock = archive.node.clock();
+    retryNanos = clock.nanos();
+  }
+
+  /** Takes what has been read, starts further reads, and returns whether lanes have anything new. */
+  boolean step() {
+    synchronized (partitions) {
+      List<Read> done = reads.values().stream().filter(read -> read.piece.isDone()).toList();
+      done.forEach(this::take);
+      cursors.keySet().removeIf(partition -> !partitions.has(partition) || !partition.isInArchive());
+      List<PartitionBuffer> past = partitions.all().stream().filter(PartitionBuffer::isInArchive)
+          .sorted(Comparator.comparingLong(partition -> partition.servedAt)).toList();
+      if (!past.isEmpty() && partitions.mayFetch() && clock.nanos() - retryNanos >= 0) {
+        archive.onUse.run();
+        startReads(past);
+      }
+      return !done.isEmpty();
+    }
+  }
+
+  private void startReads(List<PartitionBuffer> past) {
+    long room = budget.quota();
+    // A partition has one piece that is being decoded, and one that is being read.
+    long bytes = Math.max(ArchiveCursor.LEAST_BYTES, room / 2 / Math.min(MOST_READS, past.size()));
+    partitions.wakeFetcherOnRoom();
+    for (PartitionBuffer partition : past) {
+      if (reads.containsKey(partition) || !partition.wantsMore(bytes, false)) {
+        continue;
+      }
+      long reading = reads.values().stream().mapToLong(Read::grantedBytes).sum();
+      if (reads.size() >= MOST_READS || !partitions.makeRoom(Math.max(0, room - bytes) - reading)) {
+        return;
+      } else if (!budget.fetched.tryTake(bytes)) {
+        budget.noteRefusal();
+        return;
+      }
+      ArchiveCursor cursor =
+          cursors.computeIfAbsent(partition, _ -> new ArchiveCursor(archive.options, archive.node, partition.identity, partition.index));
+      long offset = partition.fetchOffset();
+      long enough = Math.min(partition.logStart, partition.limit);
+      CompletableFuture<ArchiveCursor.Piece> piece =
+          CompletableFuture.supplyAsync(
+              () -> {
+                try {
+                  return cursor.read(offset, enough, bytes);
+                } finally {
+                  // Here, since a reader that is closed takes no more steps.
+                  budget.fetched.giveBack(bytes);
+                }
+              },
+              archive.node.pool());
+      reads.put(partition, new Read(partition, offset, bytes, piece));
+      var _ = piece.whenComplete((_, _) -> wakeLink.run());
+    }
+  }
+
+  private void take(Read read) {
+    PartitionBuffer partition = read.partition;
+    reads.remove(partition);
+    if (!partitions.has(partition) || partition.fetchOffset() != read.offset) {
+      return;
+    }
+    try {
+      ArchiveCursor.Piece piece = ObjectStoreFailure.resultOf(read.piece);
+      budget.fetched.take(piece.heapBytes());
+      partition.appendArchived(piece.batches(), piece.heapBytes(), piece.next());
+      partition.trouble = null;
+      partition.servedAt = ++served;
+      partitions.offer(partition);
+    } catch (ObjectStoreFailure e) {
+      if (e.isPassing()) {
+        partitions.trouble(partition, "it waits for its archive: " + e.getMessage());
+        retryNanos = clock.nanos() + RETRY_NANOS;
+      } else {
+        partitions.fail(
+            new UnreadableLog(
+                    "offset %d is not in the log, and the archive cannot give it: %s".formatted(read.offset, e.getMessage()))
+                .inPartition(partition.index));
+      }
+    }
+  }
+}

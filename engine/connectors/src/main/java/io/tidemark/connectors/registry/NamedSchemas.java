@@ -1,0 +1,47 @@
+package io.tidemark.connectors.registry;
+
+import java.util.HashSet;
+import java.util.Set;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+
+/** Notes which schemas some records name, and copies those to a shelf. One thread uses it at a time. */
+public final class NamedSchemas {
+  private final SchemaRegistry registry;
+  private final String format;
+  private final SchemaShelf shelf;
+  private final Set<Framed.SchemaId> noted = new HashSet<>();
+  private final Set<Framed.SchemaId> shelved = new HashSet<>();
+
+  public NamedSchemas(SchemaRegistry registry, String format, SchemaShelf shelf) {
+    this.registry = registry;
+    this.format = format;
+    this.shelf = shelf;
+  }
+
+  public void note(@Nullable Framed part) {
+    if (part != null && part.id != null && !shelved.contains(part.id)) {
+      noted.add(part.id);
+    }
+  }
+
+  /** Blocks. It passes over the schemas that the registry says it lacks. */
+  public void copyNoted() {
+    for (Framed.SchemaId id : noted) {
+      try {
+        if (shelf.find(id.toName()) == null) {
+          SchemaSearch.Texts texts = registry.schema(id, format);
+          shelf.keep(id.toName(), new SchemaShelf.Copy(texts.format(), texts.inOrder(), texts.subject()));
+        }
+        shelved.add(id);
+      } catch (SchemaSearch.NotFound _) {
+        // The source has rejected those records, or a replay will wait for the schema and say so.
+      } catch (CompletionException | IllegalStateException e) {
+        throw new ObjectStoreFailure(registry.trouble(e), true);
+      }
+    }
+    noted.clear();
+  }
+}

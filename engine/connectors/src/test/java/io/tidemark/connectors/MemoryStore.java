@@ -1,0 +1,69 @@
+package io.tidemark.connectors;
+
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.tidemark.runtime.ObjectStore;
+import java.util.NavigableMap;
+import java.util.Arrays;
+import java.util.List;
+
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** An object store in memory, for real threads. */
+public final class MemoryStore implements ObjectStore {
+  public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
+  public final AtomicInteger calls = new AtomicInteger();
+  public volatile boolean isAway;
+
+  @Override
+  public boolean create(String name, byte[] contents) {
+    begin();
+    return objects.putIfAbsent(name, contents) == null;
+  }
+
+  @Override
+  public byte[] read(String name) {
+    begin();
+    byte[] contents = objects.get(name);
+    if (contents == null) {
+      throw ObjectStoreFailure.loss(name + " is missing");
+    }
+    return contents.clone();
+  }
+
+  @Override
+  public byte[] read(String name, int offset, int length) {
+    byte[] all = read(name);
+    return Arrays.copyOfRange(all, Math.min(offset, all.length), Math.min(offset + length, all.length));
+  }
+
+  @Override
+  public byte[] readEnd(String name, int length) {
+    byte[] all = read(name);
+    return Arrays.copyOfRange(all, Math.max(0, all.length - length), all.length);
+  }
+
+  @Override
+  public List<Listed> listWithTimes(String folder, String after, int limit) {
+    begin();
+    return objects.tailMap(folder + "/" + after, false).keySet().stream()
+        .takeWhile(name -> name.startsWith(folder + "/"))
+        .map(name -> new Listed(name.substring(folder.length() + 1), 0))
+        .filter(each -> !each.name().contains("/"))
+        .limit(limit)
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) {
+    begin();
+    objects.remove(name);
+  }
+
+  private void begin() {
+    calls.incrementAndGet();
+    if (isAway) {
+      throw new ObjectStoreFailure("the store does not answer", true);
+    }
+  }
+}

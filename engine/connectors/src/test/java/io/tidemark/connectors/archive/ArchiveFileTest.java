@@ -1,0 +1,120 @@
+package io.tidemark.connectors.archive;
+
+import org.jspecify.annotations.Nullable;
+import io.tidemark.connectors.records.RawRecord;
+import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import java.util.Map;
+import java.nio.ByteBuffer;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import java.util.Random;
+import java.util.Arrays;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.connectors.MemoryStore;
+
+class ArchiveFileTest {
+  private final MemoryStore objects = new MemoryStore();
+  private final ArchiveStore store = new ArchiveStore(new ArchiveOptions(Map.of("archive", "file:///a")), () -> objects);
+  private final FileChain chain = FileChain.allOf(store, "id", 3).getFirst();
+
+  private record Event(long offset, long timeMillis, @Nullable String key, @Nullable String value) {}
+
+  @Test
+  void recordsOfAnySizeAndTimeComeBackFromAnyOffset() throws Exception {
+    Random random = new Random(1);
+    List<Event> events = new ArrayList<>();
+    long offset = 0;
+    for (int i = 0; i < 60_000; i++) {
+      offset += i == 30_000 ? 1L << 33 : 1 + random.nextInt(2);
+      events.add(
+          new Event(
+              offset,
+              i % 997 == 0 ? -1 - random.nextInt(3) : random.nextLong(1L << 50),
+              i % 3 == 0 ? null : "k".repeat(i % 7),
+              i % 101 == 0 ? null : ("" + i).repeat(i == 20_000 ? 1_000_000 : i % 40)));
+    }
+    write(0, events);
+    ArchiveFile file = requireNonNull(chain.find(0));
+    assertThat(file.summary.groups()).hasSizeGreaterThan(3);
+
+    for (int first : List.of(0, 20_000, 45_678)) {
+      List<Event> read = new ArrayList<>();
+      for (long at = events.get(first).offset; at <= offset; ) {
+        BatchBuilder batches = new BatchBuilder();
+        at = file.read(at, Long.MAX_VALUE, 1, batches);
+        read.addAll(eventsIn(batches));
+      }
+      assertThat(read).isEqualTo(events.subList(first, events.size()));
+    }
+  }
+
+  @Test
+  void everyChangedByteAndEveryCutIsNoticed() {
+    write(0, List.of(new Event(0, 1, "key", "value"), new Event(1, 2, null, "more")));
+    String name = chain.nameOf(0);
+    byte[] intact = objects.read(name);
+
+    for (int at = 0; at < intact.length; at++) {
+      byte[] flipped = intact.clone();
+      flipped[at] ^= (byte) (1 << (at % 8));
+      for (byte[] wrong : List.of(flipped, Arrays.copyOf(intact, at))) {
+        objects.objects.put(name, wrong);
+        assertThatThrownBy(() -> requireNonNull(chain.find(0)).read(0, 2, 1, new BatchBuilder()))
+            .as("byte " + at)
+            .hasMessageContaining(name + " is damaged");
+      }
+    }
+  }
+
+  @Test
+  void aFileIsFoundAmongManyInFewCalls() {
+    for (long file = 0; file < 100_000; file++) {
+      objects.objects.put(chain.nameOf(1000 * file), new byte[0]);
+    }
+    objects.objects.put(chain.folder() + "/notes.txt", new byte[0]);
+
+    for (long offset : new long[] {0, 999, 1000, 999_999, 1_000_000, 54_321_000, 99_999_000, Long.MAX_VALUE}) {
+      objects.calls.set(0);
+      // The error of the empty file says which was found.
+      assertThatThrownBy(() -> chain.lastUpTo(offset)).hasMessageContaining(chain.nameOf(Math.min(99_999, offset / 1000) * 1000));
+      assertThat(objects.calls).hasValueLessThan(40);
+    }
+  }
+
+  private void write(long name, List<Event> events) {
+    FileDraft draft = new FileDraft(3, 0);
+    for (Event event : events) {
+      RawRecord record = new RawRecord();
+      record.bytes = (requireNonNullElse(event.key, "") + requireNonNullElse(event.value, "")).getBytes(UTF_8);
+      record.offset = event.offset;
+      record.timeMillis = event.timeMillis;
+      record.keyLength = event.key == null ? -1 : event.key.length();
+      record.valueStart = Math.max(0, record.keyLength);
+      record.valueLength = event.value == null ? -1 : event.value.length();
+      draft.add(record);
+    }
+    FileSummary summary = new FileSummary(chain.nameOf(name), name, events.getLast().offset + 1, name, null, 0, 0, draft.end());
+    assertThat(objects.create(summary.name(), draft.toFile(summary))).isTrue();
+  }
+
+  /** Kafka's own reader unpacks them. */
+  private static List<Event> eventsIn(BatchBuilder batches) {
+    List<Event> events = new ArrayList<>();
+    for (DefaultRecordBatch batch : batches.finish()) {
+      batch.ensureValid();
+      batch.forEach(record -> events.add(new Event(record.offset(), record.timestamp(), text(record.key()), text(record.value()))));
+    }
+    return events;
+  }
+
+  private static @Nullable String text(@Nullable ByteBuffer bytes) {
+    return bytes == null ? null : UTF_8.decode(bytes).toString();
+  }
+}

@@ -1,0 +1,30 @@
+package io.tidemark.plan.progress;
+
+import io.tidemark.plan.catalog.Relation;
+
+
+/**
+ * A worker's share of one source's archive. The leader repeats it every second.
+ *
+ * @param cluster tells this cluster from all others, also from its restored copies
+ * @param isClaimed whether a worker has found the archive begun, so that an empty store has lost it
+ * @param offsets the committed ones, which the archive follows
+ * @param logStarts where the topic's partitions begin, or none while it does not answer
+ * @param mayCollect false while a backfill may need what has expired
+ */
+public record ArchiveOrder(
+    Relation.Source source,
+    long cluster,
+    boolean isClaimed,
+    int[] partitions,
+    String identity,
+    long[] origins,
+    long[] offsets,
+    ConnectorState connector,
+    long[] logStarts,
+    boolean mayCollect) {
+  /** Returns 0 if that is not known. */
+  public long logStart(int partition) {
+    return partition < logStarts.length ? logStarts[partition] : 0;
+  }
+}
