@@ -7,7 +7,7 @@ import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.failover.GrayCommand;
 import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.largestate.LargeStateCommand;
-import io.tidemark.bench.marrowgate.ArchiveCommand;
+import io.tidemark.bench.archive.ArchiveCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.overload.OverloadCommand;
@@ -40,7 +40,7 @@ import picocli.CommandLine.Command;
       LargeStateCommand.class,
       QueriesCommand.class,
       BackofficeCommand.class,
-ArchiveCommand.class,
+      ArchiveCommand.class,
       DashboardsCommand.class,
       NexmarkCommand.class,
       FlinkCommand.class,

@@ -101,7 +101,8 @@ final class ClusterReporter {
         pins(state.history()),
         leader.meter().report(announcer.servedCatalog()),
         leader.sinks().report(),
-        leader.backups().report(), leader.archives.report());
+        leader.backups().report(),
+        leader.archives.report());
   }
 
   private List<ClusterReport.Progress> progress(Placement placement, Set<NodeId> stragglers) {

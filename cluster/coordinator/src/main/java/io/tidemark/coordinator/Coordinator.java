@@ -188,7 +188,7 @@ public final class Coordinator {
       leader.step();
       leader.sinks().ship(announcer.served(), announcer.servedCatalog());
       leader.backups().step(announcer.served(), announcer.servedCatalog());
-leader.archives.step(announcer.served());
+      leader.archives.step(announcer.served());
     }
     ticker.within(pause());
   }

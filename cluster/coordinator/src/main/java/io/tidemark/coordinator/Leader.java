@@ -1,7 +1,5 @@
 package io.tidemark.coordinator;
 
-import io.tidemark.coordinator.sources.ArchiveSupervisor;
-
 import io.tidemark.connectors.Connectors;
 import io.tidemark.consensus.ReplicatedLog;
 import io.tidemark.coordinator.backup.BackupSupervisor;
@@ -25,6 +23,7 @@ import io.tidemark.coordinator.reads.GatewayLeases;
 import io.tidemark.coordinator.reads.PinTimers;
 import io.tidemark.coordinator.sinks.SinkChecks;
 import io.tidemark.coordinator.sinks.SinkSupervisor;
+import io.tidemark.coordinator.sources.ArchiveSupervisor;
 import io.tidemark.coordinator.sources.PartitionAssigner;
 import io.tidemark.coordinator.sources.Resumptions;
 import io.tidemark.coordinator.sources.SourceWatch;
@@ -103,7 +102,7 @@ final class Leader implements EpochDriver.Commits, AutoCloseable {
   private final CutTaker cutTaker;
   private final BackfillMeter meter;
   private final Resumptions resumptions;
-final ArchiveSupervisor archives;
+  final ArchiveSupervisor archives;
   final GapReviews gapReviews;
   final EpochTrace trace;
   private final SinkSupervisor sinks;
@@ -180,7 +179,7 @@ final ArchiveSupervisor archives;
             cut -> append(new CommitLogRecord.CutTaken(cut)));
     meter = new BackfillMeter(state, watch);
     resumptions = new Resumptions(clock, state, watch, this::append);
-archives = new ArchiveSupervisor(platform, state, workers, watch);
+    archives = new ArchiveSupervisor(platform, state, workers, watch);
     gapReviews = new GapReviews(platform, state, watch, connectors, comparers, this::append);
     author = platform.newRandom().nextLong();
     sinks = new SinkSupervisor(platform, state, workers, author);

@@ -1,7 +1,6 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.progress.ArchiveStanding;
-
 import io.tidemark.types.NodeId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,8 @@ public record ClusterReport(
     List<Held> pins,
     List<BuildReport> builds,
     List<SinkReport> sinks,
-    List<BackupReport> backups, List<ArchiveReport> archives) {
+    List<BackupReport> backups,
+    List<ArchiveReport> archives) {
   /**
    * One continuous backup.
    *
@@ -36,7 +36,12 @@ public record ClusterReport(
    *
    * @param ageMicros for how long a committed event has waited for it, at least
    */
-  public record ArchiveReport(String source, String state, @Nullable String error, long ageMicros, List<ArchiveStanding.Extent> extents) {}
+  public record ArchiveReport(
+      String source,
+      String state,
+      @Nullable String error,
+      long ageMicros,
+      List<ArchiveStanding.Extent> extents) {}
 
   /** One sink. */
   public record SinkReport(

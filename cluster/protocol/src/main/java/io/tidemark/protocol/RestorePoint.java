@@ -1,7 +1,6 @@
 package io.tidemark.protocol;
 
 import io.tidemark.plan.catalog.ArchiveOptions;
-
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogRewrite;

@@ -1,8 +1,7 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.progress.ArchiveStanding;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.state.FailureCause;
 import io.tidemark.plan.state.ViewCost;

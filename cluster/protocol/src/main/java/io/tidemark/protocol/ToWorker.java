@@ -1,12 +1,11 @@
 package io.tidemark.protocol;
 
-import io.tidemark.plan.progress.ArchiveOrder;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.catalog.BackupDefinition;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Sink;
 import io.tidemark.plan.catalog.SinkProgress;
+import io.tidemark.plan.progress.ArchiveOrder;
 import io.tidemark.runtime.Packed;
 import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;

@@ -1,7 +1,5 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.progress.ArchiveStanding;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -9,6 +7,7 @@ import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.ClusterReport;
@@ -45,7 +44,11 @@ final class SystemRows {
           SystemRows::sinks,
           SystemRelations.BACKUPS.id(),
           SystemRows::backups,
-          SystemRelations.ARCHIVES.id(), SystemRows::archives, SystemRelations.ARCHIVE_OFFSETS.id(), SystemRows::archiveOffsets, SystemRelations.PROGRESS.id(),
+          SystemRelations.ARCHIVES.id(),
+          SystemRows::archives,
+          SystemRelations.ARCHIVE_OFFSETS.id(),
+          SystemRows::archiveOffsets,
+          SystemRelations.PROGRESS.id(),
           SystemRows::progress,
           SystemRelations.DECISIONS.id(),
           SystemRows::decisions,
@@ -236,7 +239,13 @@ final class SystemRows {
     List<@Nullable Object[]> rows = new ArrayList<>();
     for (ClusterReport.ArchiveReport archive : report.archives()) {
       long bytes = archive.extents().stream().mapToLong(ArchiveStanding.Extent::bytes).sum();
-      rows.add(row(archive.source(), archive.state(), bytes, archive.error(), new Interval(0, 0, archive.ageMicros())));
+      rows.add(
+          row(
+              archive.source(),
+              archive.state(),
+              bytes,
+              archive.error(),
+              new Interval(0, 0, archive.ageMicros())));
     }
     return batch(SystemRelations.ARCHIVES, rows);
   }

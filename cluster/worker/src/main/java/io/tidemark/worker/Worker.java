@@ -1,7 +1,5 @@
 package io.tidemark.worker;
 
-import io.tidemark.worker.sources.ArchiveOrders;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -47,6 +45,7 @@ import io.tidemark.worker.replicas.ReplicaManager;
 import io.tidemark.worker.replicas.ReplicaMessage;
 import io.tidemark.worker.replicas.Transfers;
 import io.tidemark.worker.sinks.Shippers;
+import io.tidemark.worker.sources.ArchiveOrders;
 import io.tidemark.worker.sources.SharedSources;
 import io.tidemark.worker.status.CoordinatorLink;
 import io.tidemark.worker.status.RollCalls;
@@ -97,7 +96,7 @@ public final class Worker {
   private final ReadServer reads;
   private final RollCalls rollCalls;
   private final BackupUploads backups;
-private final ArchiveOrders archives;
+  private final ArchiveOrders archives;
   private final Feeds feeds;
   private final ShardRequests requests;
   private final RandomGenerator random;
@@ -162,7 +161,7 @@ private final ArchiveOrders archives;
             settings.lanes(),
             LONGEST_SILENCE);
     backups = new BackupUploads(platform, control, this::replica);
-archives = new ArchiveOrders(platform, control, connectors.archivist());
+    archives = new ArchiveOrders(platform, control, connectors.archivist());
     random = platform.newRandom();
     copyRandom = platform.newRandom();
   }
@@ -306,7 +305,7 @@ archives = new ArchiveOrders(platform, control, connectors.archivist());
       case ToWorker.Committed notice -> retain(notice);
       case ToWorker.Ship order -> shippers.receive(from, order);
       case ToWorker.BackUp order -> backups.receive(from, order);
-case ToWorker.Archive orders -> archives.receive(from, orders);
+      case ToWorker.Archive orders -> archives.receive(from, orders);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.connectors;
 
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Relation;
@@ -12,6 +10,7 @@ import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 
 /** Opens sources and sinks by their options. */

@@ -1,8 +1,7 @@
 package io.tidemark.connectors;
 
-import java.util.BitSet;
-
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,14 +83,25 @@ public interface SourceMonitor extends AutoCloseable {
       boolean mayShrink,
       long askedMillis,
       Cleanup cleanup,
-      @Nullable Places chosen, @Nullable Archived archived) implements Finding {
+      @Nullable Places chosen,
+      @Nullable Archived archived)
+      implements Finding {
     /** Describes a log alone. */
-    public Found(String identity, long[] starts, long[] ends, long[] writtenEnds, boolean mayShrink, long askedMillis, Cleanup cleanup, @Nullable Places chosen) {
+    public Found(
+        String identity,
+        long[] starts,
+        long[] ends,
+        long[] writtenEnds,
+        boolean mayShrink,
+        long askedMillis,
+        Cleanup cleanup,
+        @Nullable Places chosen) {
       this(identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, chosen, null);
     }
 
     public Found beside(Archived archive) {
-      return new Found(identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, chosen, archive);
+      return new Found(
+          identity, starts, ends, writtenEnds, mayShrink, askedMillis, cleanup, chosen, archive);
     }
 
     /** Describes a log that is not compacted, and that only grows at its end. */

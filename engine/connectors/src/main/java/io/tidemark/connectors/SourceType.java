@@ -1,13 +1,12 @@
 package io.tidemark.connectors;
 
-import java.util.concurrent.Executor;
-import io.tidemark.runtime.ObjectStore;
-import java.util.Map;
-
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.ObjectStore;
 import io.tidemark.types.MemoryPool;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** A source whose options have been checked. Each connector has one implementation. */

@@ -1,13 +1,12 @@
 package io.tidemark.connectors;
 
-import io.tidemark.runtime.ObjectStoreFailure;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.tidemark.runtime.ObjectStore;
-import java.util.NavigableMap;
+import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.Arrays;
 import java.util.List;
-
+import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** An object store in memory, for real threads. */
 public final class MemoryStore implements ObjectStore {
@@ -34,7 +33,8 @@ public final class MemoryStore implements ObjectStore {
   @Override
   public byte[] read(String name, int offset, int length) {
     byte[] all = read(name);
-    return Arrays.copyOfRange(all, Math.min(offset, all.length), Math.min(offset + length, all.length));
+    return Arrays.copyOfRange(
+        all, Math.min(offset, all.length), Math.min(offset + length, all.length));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.tidemark.connectors;
 
-import java.util.concurrent.Executor;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.runtime.Clock;
@@ -16,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -27,7 +26,7 @@ public final class RealSurroundings implements SourceType.Surroundings, AutoClos
   private final Map<Class<?>, Object> budgets = new ConcurrentHashMap<>();
 
   private final MemoryStore store = new MemoryStore();
-private final AtomicLong skippedMillis = new AtomicLong();
+  private final AtomicLong skippedMillis = new AtomicLong();
   private final Clock clock =
       new Clock() {
         private final Clock real = new SystemClock();

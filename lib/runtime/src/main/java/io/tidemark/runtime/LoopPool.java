@@ -1,11 +1,10 @@
 package io.tidemark.runtime;
 
-import java.util.function.Supplier;
-
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * Runs each task on a bulk loop that has no other, so that tasks may block. It keeps as many loops
@@ -16,7 +15,8 @@ public final class LoopPool implements Executor {
   private final Queue<Loop> idle = new ConcurrentLinkedQueue<>();
 
   public LoopPool(Platform platform, String name) {
-    this(() -> platform.newBulkLoop(name)); }
+    this(() -> platform.newBulkLoop(name));
+  }
 
   /** Makes a pool of another kind of loop. */
   public LoopPool(Supplier<Loop> starter) {
@@ -25,7 +25,8 @@ public final class LoopPool implements Executor {
 
   @Override
   public void execute(Runnable task) {
-    Loop loop = Objects.requireNonNullElseGet(idle.poll(), starter); loop.execute(() -> {
+    Loop loop = Objects.requireNonNullElseGet(idle.poll(), starter);
+    loop.execute(() -> {
       task.run();
       idle.add(loop);
     });

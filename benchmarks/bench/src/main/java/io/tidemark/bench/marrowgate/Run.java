@@ -2,7 +2,7 @@ package io.tidemark.bench.marrowgate;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.bench.archive.Archives;
+import io.tidemark.bench.backup.Archives;
 import io.tidemark.bench.backup.Backup;
 import io.tidemark.bench.backup.Transfers;
 import io.tidemark.bench.check.Checker;

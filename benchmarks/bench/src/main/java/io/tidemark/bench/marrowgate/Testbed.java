@@ -3,7 +3,7 @@ package io.tidemark.bench.marrowgate;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.tidemark.bench.archive.Archives;
+import io.tidemark.bench.backup.Archives;
 import io.tidemark.bench.backup.Backup;
 import io.tidemark.bench.load.Folders;
 import io.tidemark.bench.watch.Copies;
@@ -51,7 +51,7 @@ public final class Testbed implements AutoCloseable {
   private @Nullable KafkaBroker broker;
   private @Nullable LocalCluster cluster;
   private @Nullable Backup backup;
-private @Nullable Archives archives;
+  private @Nullable Archives archives;
   private @Nullable CopyWatcher copyWatcher;
   private @Nullable Copies unjudgedCopies;
   private @Nullable Harness harness;
@@ -162,15 +162,16 @@ private @Nullable Archives archives;
   }
 
   /** Starts the stores for a backup and for archives, if the options ask for them. */
-  void startBackupStore() throws IOException, InterruptedException {
+  public void startBackupStore() throws IOException, InterruptedException {
     if (options.backup != null) {
-      backup = new Backup(options.backup, options.backupDir == null ? dir : options.backupDir); }
+      backup = new Backup(options.backup, options.backupDir == null ? dir : options.backupDir);
+    }
     if (options.archive != null) {
       archives = new Archives(options.archive, options.backupDir == null ? dir : options.backupDir);
     }
   }
 
-  Optional<Archives> archives() {
+  public Optional<Archives> archives() {
     return Optional.ofNullable(archives);
   }
 
@@ -326,7 +327,7 @@ private @Nullable Archives archives;
       }
       Folders.delete(kafkaDir, _ -> true);
       backup().ifPresent(Backup::close);
-archives().ifPresent(Archives::close);
+      archives().ifPresent(Archives::close);
       harness().ifPresent(Harness::close);
     }
     if (!keptCopies) {

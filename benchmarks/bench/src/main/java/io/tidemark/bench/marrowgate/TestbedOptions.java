@@ -1,5 +1,7 @@
 package io.tidemark.bench.marrowgate;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.bench.backup.Backup;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -118,6 +120,12 @@ public final class TestbedOptions {
   /** Returns these options, changed so that no broker is started. */
   public TestbedOptions withoutKafka() {
     needsKafka = false;
+    return this;
+  }
+
+  /** Returns these options, changed so that there is a store for archives. */
+  public TestbedOptions withArchives() {
+    archive = requireNonNullElse(archive, Backup.Store.FOLDER);
     return this;
   }
 }

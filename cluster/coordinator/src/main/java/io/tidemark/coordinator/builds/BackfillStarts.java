@@ -52,8 +52,8 @@ public final class BackfillStarts {
   private final SortedMap<RelationId, SourceGaps> gaps = new TreeMap<>();
   private final Set<RelationId> lacking = new LinkedHashSet<>();
   private final Set<String> causes = new LinkedHashSet<>();
-private boolean awaitsArchive;
-private @Nullable String archiveFailure;
+  private boolean awaitsArchive;
+  private @Nullable String archiveFailure;
 
   BackfillStarts(
       Catalog catalog,
@@ -122,7 +122,9 @@ private @Nullable String archiveFailure;
 
   /** Returns why the build must not start, if it would lack events without leave to. */
   @Nullable String refusal() {
-    if (archiveFailure != null || lacking.isEmpty()) { return archiveFailure; }
+    if (archiveFailure != null || lacking.isEmpty()) {
+      return archiveFailure;
+    }
     String cause = String.join("; ", causes);
     if (lacking.stream().allMatch(view -> build.predecessorOf(view).isEmpty())) {
       return cause + "; create the view WITH (history = 'available') to use what is left";
@@ -323,7 +325,9 @@ private @Nullable String archiveFailure;
     if (history.isUnsureFrom(needed)) {
       awaitsArchive = true;
       if (history.archiveFailure() != null) {
-        archiveFailure = "the archive of source %s cannot be read: %s".formatted(name(source), history.archiveFailure());
+        archiveFailure =
+            "the archive of source %s cannot be read: %s"
+                .formatted(name(source), history.archiveFailure());
       }
     }
     List<Integer> gone = history.partitionsLacking(needed);

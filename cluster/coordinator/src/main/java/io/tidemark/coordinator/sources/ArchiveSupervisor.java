@@ -1,33 +1,33 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.progress.ArchiveOrder;
-import java.util.stream.IntStream;
-import java.util.Map;
-import io.tidemark.plan.progress.ArchiveStanding;
-import io.tidemark.types.RelationId;
-import java.time.Duration;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.protocol.ToWorker;
-import io.tidemark.types.NodeId;
-import java.util.ArrayList;
-import io.tidemark.connectors.SourceMonitor;
-import io.tidemark.protocol.ToCoordinator;
-import io.tidemark.coordinator.state.ClusterState;
-import io.tidemark.protocol.Lineage;
-import java.util.Set;
-import io.tidemark.protocol.ClusterReport;
-import io.tidemark.runtime.Platform;
-import java.util.stream.Collectors;
-import java.util.TreeMap;
-import io.tidemark.coordinator.placement.WorkerHeartbeats;
-import io.tidemark.protocol.SourceProgress;
-import io.tidemark.protocol.CommittedEpoch;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.coordinator.placement.WorkerHeartbeats;
+import io.tidemark.coordinator.state.ClusterState;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.ArchiveOrder;
+import io.tidemark.plan.progress.ArchiveStanding;
+import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.CommittedEpoch;
+import io.tidemark.protocol.Lineage;
+import io.tidemark.protocol.SourceProgress;
+import io.tidemark.protocol.ToCoordinator;
+import io.tidemark.protocol.ToWorker;
 import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Platform;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.RelationId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Deals the partitions of the sources' archives to the workers, and tells them what has committed.
@@ -43,7 +43,8 @@ public final class ArchiveSupervisor {
   private Set<NodeId> ordered = Set.of();
   private long orderedNanos;
 
-  public ArchiveSupervisor(Platform platform, ClusterState state, WorkerHeartbeats workers, SourceWatch watch) {
+  public ArchiveSupervisor(
+      Platform platform, ClusterState state, WorkerHeartbeats workers, SourceWatch watch) {
     this.platform = platform;
     this.state = state;
     this.workers = workers;
@@ -63,24 +64,40 @@ public final class ArchiveSupervisor {
     for (Relation.Source source : archived()) {
       SourceProgress progress = served.sources().get(source.id());
       ArchiveWatch archive = watch.archive(source.id());
-      if (progress != null && archive != null && archive.options().options().equals(source.options())) {
+      if (progress != null
+          && archive != null
+          && archive.options().options().equals(source.options())) {
         Map<NodeId, List<Integer>> shares = deal(source.id(), progress.offsets().length);
         archive.ordered(shares.keySet(), progress.offsets(), nowNanos);
         long[] logStarts =
-            History.of(watch.logFinding(source.id()) instanceof SourceMonitor.Found found ? found : null)
+            History.of(
+                    watch.logFinding(source.id()) instanceof SourceMonitor.Found found
+                        ? found
+                        : null)
                 .ofLog(progress.identity())
                 .logStarts();
         shares.forEach((worker, partitions) ->
-            orders.computeIfAbsent(worker, _ -> new ArrayList<>())
-                .add(new ArchiveOrder(
-                    source, cluster, archive.isClaimed(), Ints.toArray(partitions), progress.identity(),
-                    progress.origins(), progress.offsets(), progress.connector(), logStarts, !isReplayed(source))));
+            orders
+                .computeIfAbsent(worker, _ -> new ArrayList<>())
+                .add(
+                    new ArchiveOrder(
+                        source,
+                        cluster,
+                        archive.isClaimed(),
+                        Ints.toArray(partitions),
+                        progress.identity(),
+                        progress.origins(),
+                        progress.offsets(),
+                        progress.connector(),
+                        logStarts,
+                        !isReplayed(source))));
       }
     }
     Set<NodeId> relieved = ordered;
     ordered = Set.copyOf(orders.keySet());
     relieved.forEach(worker -> orders.putIfAbsent(worker, List.of()));
-    orders.forEach((worker, own) -> platform.network().send(worker, Channel.WORKER, new ToWorker.Archive(own)));
+    orders.forEach((worker, own) ->
+        platform.network().send(worker, Channel.WORKER, new ToWorker.Archive(own)));
   }
 
   public void accept(NodeId worker, ToCoordinator.Archived answer) {
@@ -98,7 +115,10 @@ public final class ArchiveSupervisor {
         .map(source -> {
           SourceProgress progress = state.history().latest().sources().get(source.id());
           return requireNonNull(watch.archive(source.id()))
-              .report(source, progress == null ? 0 : progress.offsets().length, platform.clock().nanos());
+              .report(
+                  source,
+                  progress == null ? 0 : progress.offsets().length,
+                  platform.clock().nanos());
         })
         .toList();
   }
@@ -111,7 +131,11 @@ public final class ArchiveSupervisor {
   }
 
   private boolean isReplayed(Relation.Source source) {
-    return state.history().newestCatalog().views().anyMatch(view -> view.building() && view.backfills().contains(source.id()));
+    return state
+        .history()
+        .newestCatalog()
+        .views()
+        .anyMatch(view -> view.building() && view.backfills().contains(source.id()));
   }
 
   /** Two workers may have one partition for a moment, which only wastes a file. */
@@ -121,6 +145,8 @@ public final class ArchiveSupervisor {
         ? Map.of()
         : IntStream.range(0, partitions)
             .boxed()
-            .collect(Collectors.groupingBy(p -> up.get(Math.floorMod((long) source.value() * partitions + p, up.size()))));
+            .collect(
+                Collectors.groupingBy(
+                    p -> up.get(Math.floorMod((long) source.value() * partitions + p, up.size()))));
   }
 }

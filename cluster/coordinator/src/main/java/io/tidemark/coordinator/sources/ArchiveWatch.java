@@ -1,25 +1,24 @@
 package io.tidemark.coordinator.sources;
 
-import java.util.stream.Stream;
-import io.tidemark.plan.catalog.Relation;
-import java.util.Map;
-import io.tidemark.types.text.Identifiers;
-import io.tidemark.plan.progress.ArchiveStanding;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import java.time.Duration;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.types.NodeId;
-import java.util.BitSet;
 import io.tidemark.connectors.SourceMonitor;
-import java.util.HashMap;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.plan.source.Mirrors;
-import java.util.Set;
 import io.tidemark.protocol.ClusterReport;
-import java.util.Optional;
-import java.util.TreeMap;
+import io.tidemark.types.NodeId;
+import io.tidemark.types.text.Identifiers;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the workers have told this leader of one source's archive. */
 final class ArchiveWatch {
@@ -40,7 +39,9 @@ final class ArchiveWatch {
   /** Takes over what is known of the same place under the source's earlier options. */
   ArchiveWatch(ArchiveOptions options, @Nullable ArchiveWatch earlier) {
     this.options = options;
-    if (earlier != null && earlier.options.url().equals(options.url()) && Mirrors.of(earlier.options.options()).equals(Mirrors.of(options.options()))) {
+    if (earlier != null
+        && earlier.options.url().equals(options.url())
+        && Mirrors.of(earlier.options.options()).equals(Mirrors.of(options.options()))) {
       extents.putAll(earlier.extents);
       debts.putAll(earlier.debts);
       // RESUME ARCHIVE may begin an archive anew that is lost.
@@ -90,37 +91,59 @@ final class ArchiveWatch {
       }
     }
     return new SourceMonitor.Archived(
-        starts, unsure,
-        trouble().filter(each -> each.kind() != ArchiveStanding.Trouble.Kind.OUTAGE).map(ArchiveStanding.Trouble::message).orElse(null));
+        starts,
+        unsure,
+        trouble()
+            .filter(each -> each.kind() != ArchiveStanding.Trouble.Kind.OUTAGE)
+            .map(ArchiveStanding.Trouble::message)
+            .orElse(null));
   }
 
   /** Takes the source's number of partitions, or 0 if that is not known yet. */
   ClusterReport.ArchiveReport report(Relation.Source source, int partitions, long nowNanos) {
-    long ageNanos = debts.values().stream().mapToLong(debt -> nowNanos - debt.sinceNanos).max().orElse(0);
-    Optional<String> refusal = standings.values().stream().flatMap(each -> Stream.ofNullable(each.refusal())).findFirst();
+    long ageNanos =
+        debts.values().stream().mapToLong(debt -> nowNanos - debt.sinceNanos).max().orElse(0);
+    Optional<String> refusal =
+        standings.values().stream().flatMap(each -> Stream.ofNullable(each.refusal())).findFirst();
     Optional<ArchiveStanding.Trouble> trouble = trouble();
-    Optional<String> hole = extents.values().stream().flatMap(each -> Stream.ofNullable(each.hole())).findFirst()
-        .map(text -> "%s, so no backfill can begin before that; to accept this, run ALTER SOURCE %s RESUME ARCHIVE"
-            .formatted(text, Identifiers.quoted(source.name())));
-    Optional<String> delay = Optional.of("committed events have waited for %d s".formatted(ageNanos / 1_000_000_000))
-        .filter(_ -> ageNanos > OVERDUE_NANOS && !options.isPaused());
-    Optional<String> error = refusal.or(() -> trouble.map(ArchiveStanding.Trouble::message)).or(() -> hole).or(() -> delay);
+    Optional<String> hole =
+        extents.values().stream()
+            .flatMap(each -> Stream.ofNullable(each.hole()))
+            .findFirst()
+            .map(text ->
+                "%s, so no backfill can begin before that; to accept this, run ALTER SOURCE %s RESUME ARCHIVE"
+                    .formatted(text, Identifiers.quoted(source.name())));
+    Optional<String> delay =
+        Optional.of("committed events have waited for %d s".formatted(ageNanos / 1_000_000_000))
+            .filter(_ -> ageNanos > OVERDUE_NANOS && !options.isPaused());
+    Optional<String> error =
+        refusal
+            .or(() -> trouble.map(ArchiveStanding.Trouble::message))
+            .or(() -> hole)
+            .or(() -> delay);
     String state;
     if (options.isPaused()) {
       state = "paused";
-    } else if (refusal.isPresent() || trouble.filter(each -> each.kind() == ArchiveStanding.Trouble.Kind.DAMAGE).isPresent()) {
+    } else if (refusal.isPresent()
+        || trouble.filter(each -> each.kind() == ArchiveStanding.Trouble.Kind.DAMAGE).isPresent()) {
       state = "stopped";
     } else if (trouble.isPresent()) {
       state = "unreachable";
     } else {
-      boolean isKnown = partitions > 0 && standings.values().stream().mapToInt(each -> each.extents().size()).sum() >= partitions;
+      boolean isKnown =
+          partitions > 0
+              && standings.values().stream().mapToInt(each -> each.extents().size()).sum()
+                  >= partitions;
       state = error.isPresent() || !isKnown ? "behind" : "running";
     }
-    return new ClusterReport.ArchiveReport(source.name(), state, error.orElse(null), ageNanos / 1000, List.copyOf(extents.values()));
+    return new ClusterReport.ArchiveReport(
+        source.name(), state, error.orElse(null), ageNanos / 1000, List.copyOf(extents.values()));
   }
 
   private Optional<ArchiveStanding.Trouble> trouble() {
-    return standings.values().stream().flatMap(each -> Stream.ofNullable(each.trouble())).max(Comparator.comparing(ArchiveStanding.Trouble::kind));
+    return standings.values().stream()
+        .flatMap(each -> Stream.ofNullable(each.trouble()))
+        .max(Comparator.comparing(ArchiveStanding.Trouble::kind));
   }
 
   private long nextOf(int partition) {

@@ -1,7 +1,6 @@
 package io.tidemark.coordinator.sources;
 
 import io.tidemark.connectors.SourceMonitor;
-
 import io.tidemark.connectors.SourceMonitor.Found;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
@@ -71,7 +70,8 @@ public final class History {
   /** Returns whether these offsets need an archive that has yet to say what it has. */
   public boolean isUnsureFrom(long[] needed) {
     SourceMonitor.Archived archived = log == null ? null : log.archived();
-    return archived != null && Offsets.behind(needed, logStarts()).stream().anyMatch(archived.unsure()::get);
+    return archived != null
+        && Offsets.behind(needed, logStarts()).stream().anyMatch(archived.unsure()::get);
   }
 
   /** Returns why the archive will not say so, or null. */

@@ -1,8 +1,5 @@
 package io.tidemark.coordinator.sources;
 
-import io.tidemark.plan.catalog.ArchiveOptions;
-import java.util.HashMap;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.Connectors;
@@ -10,6 +7,7 @@ import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.ProgressKeeper;
 import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.standard.ProgressParts;
+import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.EpochPlan;
@@ -20,6 +18,7 @@ import io.tidemark.types.NodeId;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +62,7 @@ public final class SourceWatch implements AutoCloseable {
 
   private final SortedMap<RelationId, Comparison> comparisons = new TreeMap<>();
   private final Map<RelationId, ArchiveWatch> archives = new HashMap<>();
-private List<NodeId> betterPlaced = List.of();
+  private List<NodeId> betterPlaced = List.of();
 
   /** Whether neither this node's worker nor any of its monitors reaches a source. */
   private boolean blind;
@@ -108,7 +107,7 @@ private List<NodeId> betterPlaced = List.of();
       }
     }
     archives.keySet().removeIf(source -> catalog.find(source).isEmpty());
-for (Relation.Source source : sourcesOf(catalog)) {
+    for (Relation.Source source : sourcesOf(catalog)) {
       begin(source);
       if (finding(source.id()) instanceof SourceMonitor.Found found) {
         requireNonNull(watched.get(source.id())).ends.add(found);
@@ -130,7 +129,9 @@ for (Relation.Source source : sourcesOf(catalog)) {
         source.id(),
         _ -> {
           ArchiveOptions archive = ArchiveOptions.of(source);
-          archives.compute(source.id(), (_, earlier) -> archive == null ? null : new ArchiveWatch(archive, earlier));
+          archives.compute(
+              source.id(),
+              (_, earlier) -> archive == null ? null : new ArchiveWatch(archive, earlier));
           SourceMonitor monitor = connectors.monitor(source);
           return new Watched(
               source.options(),
@@ -144,7 +145,10 @@ for (Relation.Source source : sourcesOf(catalog)) {
 
   public SourceMonitor.Finding finding(RelationId source) {
     Watched entry = watched.get(source);
-    SourceMonitor.Finding finding = entry == null ? new SourceMonitor.Unreachable("it is not watched yet") : entry.monitor.latest();
+    SourceMonitor.Finding finding =
+        entry == null
+            ? new SourceMonitor.Unreachable("it is not watched yet")
+            : entry.monitor.latest();
     ArchiveWatch archive = archives.get(source);
     return archive != null && finding instanceof SourceMonitor.Found found
         ? found.beside(archive.beside(History.of(found).logStarts()))

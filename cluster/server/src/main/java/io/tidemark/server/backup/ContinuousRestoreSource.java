@@ -1,11 +1,10 @@
 package io.tidemark.server.backup;
 
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.ArchiveOptions;
-
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.protocol.BackupExtent;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.BackupManifest.Point;
@@ -82,7 +81,10 @@ public final class ContinuousRestoreSource implements RestoreSource {
       for (Relation.Source source : catalog.sources()) {
         ArchiveOptions archive = ArchiveOptions.of(source);
         if (archive != null) {
-          catalog = catalog.updating(source.withOptions(archive.withSecretsOf(options))).asVersion(catalog.version());
+          catalog =
+              catalog
+                  .updating(source.withOptions(archive.withSecretsOf(options)))
+                  .asVersion(catalog.version());
         }
       }
       origin = new RestorePoint(manifest.chains().size(), contents.epoch(), catalog).restored();

@@ -111,8 +111,14 @@ final class ClusterMetrics {
               BACKUPS,
               "age",
               "name"),
-          new Sum("archive_state", "1 for each archive's state.", ARCHIVES, null, "source", "state"),
-          new Sum("archive_age_seconds", "For how long a committed event has waited for its archive.", ARCHIVES, "age", "source"),
+          new Sum(
+              "archive_state", "1 for each archive's state.", ARCHIVES, null, "source", "state"),
+          new Sum(
+              "archive_age_seconds",
+              "For how long a committed event has waited for its archive.",
+              ARCHIVES,
+              "age",
+              "source"),
           new Sum("archive_bytes", "The size of a source's archive.", ARCHIVES, "bytes", "source"),
           new Sum("node_state", "1 for each node's state.", NODES, null, "name", "state"),
           new Sum("shards_led", "Shards that a node leads.", NODES, "shards_led", "name"),

@@ -1,13 +1,11 @@
 package io.tidemark.server.objects;
 
-import java.util.function.LongUnaryOperator;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.ByteStreams;
 import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.runtime.system.SystemDisk;
-import com.google.common.io.ByteStreams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
@@ -19,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**

@@ -46,7 +46,7 @@ final class S3ObjectStore implements ObjectStore {
   private static final Duration LONGEST_CALL = Duration.ofMinutes(1);
   private static final int MISSING = 404;
   private static final int EXISTS = 412;
-private static final int PAST_THE_END = 416;
+  private static final int PAST_THE_END = 416;
   private static final int TOO_MANY_REQUESTS = 429;
   private static final int NOT_IMPLEMENTED = 501;
   private static final Set<Integer> BUSY = Set.of(408, 409, TOO_MANY_REQUESTS);
@@ -165,16 +165,20 @@ private static final int PAST_THE_END = 416;
   }
 
   private byte[] get(String name, @Nullable String range) {
-    return call("read", name, s3 -> {
-      try {
-        return s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range)).asByteArrayUnsafe();
-      } catch (S3Exception e) {
-        if (e.statusCode() != PAST_THE_END) {
-          throw e;
-        }
-        return new byte[0];
-      }
-    });
+    return call(
+        "read",
+        name,
+        s3 -> {
+          try {
+            return s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range))
+                .asByteArrayUnsafe();
+          } catch (S3Exception e) {
+            if (e.statusCode() != PAST_THE_END) {
+              throw e;
+            }
+            return new byte[0];
+          }
+        });
   }
 
   /** Directory buckets and some servers do not sort their listings, and so are listed whole. */

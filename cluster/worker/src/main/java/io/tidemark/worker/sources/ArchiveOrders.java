@@ -1,15 +1,14 @@
 package io.tidemark.worker.sources;
 
-import java.time.Duration;
-import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.connectors.Archivist;
-import io.tidemark.runtime.Loop;
+import io.tidemark.protocol.ToCoordinator;
 import io.tidemark.protocol.ToWorker;
+import io.tidemark.runtime.Channel;
+import io.tidemark.runtime.Loop;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.NodeId;
+import java.time.Duration;
 import java.util.List;
-
-import io.tidemark.runtime.Channel;
 
 /** Takes the leader's orders for archives, and answers them. It belongs to the control loop. */
 public final class ArchiveOrders {
@@ -28,12 +27,19 @@ public final class ArchiveOrders {
   }
 
   public void receive(NodeId leader, ToWorker.Archive message) {
-    platform.network().send(leader, Channel.COORDINATOR, new ToCoordinator.Archived(archivist.follow(message.orders())));
+    platform
+        .network()
+        .send(
+            leader,
+            Channel.COORDINATOR,
+            new ToCoordinator.Archived(archivist.follow(message.orders())));
     long number = ++received;
-    control.schedule(LONGEST_SILENCE, () -> {
-      if (received == number) {
-        var _ = archivist.follow(List.of());
-      }
-    });
+    control.schedule(
+        LONGEST_SILENCE,
+        () -> {
+          if (received == number) {
+            var _ = archivist.follow(List.of());
+          }
+        });
   }
 }

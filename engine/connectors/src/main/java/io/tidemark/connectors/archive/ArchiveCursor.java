@@ -1,15 +1,17 @@
 package io.tidemark.connectors.archive;
 
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.connectors.SourceType;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.List;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.jspecify.annotations.Nullable;
 
-/** Reads one partition of an archive forwards. One thread uses it at a time, and its calls block. */
+/**
+ * Reads one partition of an archive forwards. One thread uses it at a time, and its calls block.
+ */
 public final class ArchiveCursor {
   /** The least memory that a read should be allowed. */
   public static final int LEAST_BYTES = FileDraft.GROUP_BYTES * 9 / 8;
@@ -26,11 +28,13 @@ public final class ArchiveCursor {
 
   private record Place(FileChain chain, ArchiveFile file) {
     boolean has(long offset) {
-      return offset >= file.summary.first() && offset < Math.min(file.summary.next(), chain.endOffset());
+      return offset >= file.summary.first()
+          && offset < Math.min(file.summary.next(), chain.endOffset());
     }
   }
 
-  public ArchiveCursor(ArchiveOptions options, SourceType.Surroundings node, String identity, int partition) {
+  public ArchiveCursor(
+      ArchiveOptions options, SourceType.Surroundings node, String identity, int partition) {
     store = ArchiveStore.of(options, node);
     chains = FileChain.allOf(store, identity, partition);
   }
@@ -43,12 +47,18 @@ public final class ArchiveCursor {
   public Piece read(long offset, long enoughOffset, long enoughBytes) {
     BatchBuilder batches = new BatchBuilder();
     long next = offset;
-    for (int files = 0; files == 0 || (files < MOST_FILES && next < enoughOffset && batches.heapBytes() + LEAST_BYTES <= enoughBytes); files++) {
+    for (int files = 0;
+        files == 0
+            || (files < MOST_FILES
+                && next < enoughOffset
+                && batches.heapBytes() + LEAST_BYTES <= enoughBytes);
+        files++) {
       Place at = placeOf(next);
       place = at;
       if (next < at.file.summary.wholeFrom()) {
         throw ObjectStoreFailure.loss(
-            "compaction had removed records before %s/%s was written".formatted(store.options().url(), at.file.summary.name()));
+            "compaction had removed records before %s/%s was written"
+                .formatted(store.options().url(), at.file.summary.name()));
       }
       next = at.file.read(next, at.chain.endOffset(), enoughBytes - batches.heapBytes(), batches);
     }
@@ -60,7 +70,8 @@ public final class ArchiveCursor {
     if (last != null && last.has(offset)) {
       return last;
     }
-    ArchiveFile following = last == null || last.file.summary.next() != offset ? null : last.chain.find(offset);
+    ArchiveFile following =
+        last == null || last.file.summary.next() != offset ? null : last.chain.find(offset);
     if (last != null && following != null && new Place(last.chain, following).has(offset)) {
       return new Place(last.chain, following);
     }
@@ -74,7 +85,8 @@ public final class ArchiveCursor {
         }
         failure = whyLacking(chain, file, offset);
         // A mirror's files begin where the earlier ones end.
-        if (file != null && (offset >= file.summary.first() || !file.summary.name().equals(chain.nameOf(0)))) {
+        if (file != null
+            && (offset >= file.summary.first() || !file.summary.name().equals(chain.nameOf(0)))) {
           break;
         }
       }
@@ -82,15 +94,18 @@ public final class ArchiveCursor {
     throw requireNonNull(failure);
   }
 
-  private ObjectStoreFailure whyLacking(FileChain chain, @Nullable ArchiveFile before, long offset) {
+  private ObjectStoreFailure whyLacking(
+      FileChain chain, @Nullable ArchiveFile before, long offset) {
     if (before != null && offset < before.summary.first()) {
       return ObjectStoreFailure.loss(
-          "%s/%s begins only at offset %d".formatted(store.options().url(), before.summary.name(), before.summary.first()));
+          "%s/%s begins only at offset %d"
+              .formatted(store.options().url(), before.summary.name(), before.summary.first()));
     }
-    Link expired = chain.expired();
+    ChainEnd expired = chain.expired();
     long floor = expired == null ? 0 : expired.next();
     return offset < floor
-        ? ObjectStoreFailure.loss("the archive's records before offset %d have passed archive_keep".formatted(floor))
+        ? ObjectStoreFailure.loss(
+            "the archive's records before offset %d have passed archive_keep".formatted(floor))
         : store.missing(chain.nameOf(before == null ? floor : before.summary.next()));
   }
 }

@@ -1,18 +1,19 @@
 package io.tidemark.connectors.archive;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
 import io.tidemark.connectors.parquet.ParquetFooter;
-import tools.jackson.databind.json.JsonMapper;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
 import java.util.List;
-
+import java.util.function.IntFunction;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.parquet.column.ColumnReader;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
-/** A file of an archive whose footer has been read. No byte of it is used before its checksum holds. */
+/**
+ * A file of an archive whose footer has been read. No byte of it is used before its checksum holds.
+ */
 final class ArchiveFile {
   private static final int FIRST_READ_BYTES = 64 << 10;
   private static final int LARGEST_END_BYTES = 4 << 20;
@@ -59,11 +60,13 @@ final class ArchiveFile {
   }
 
   private static byte[] atLeast(ArchiveStore store, String name, byte[] end, int length) {
-    return length <= end.length ? end : store.objects().readEnd(name, Math.min(length, LARGEST_END_BYTES));
+    return length <= end.length
+        ? end
+        : store.objects().readEnd(name, Math.min(length, LARGEST_END_BYTES));
   }
 
-  Link link() {
-    return Link.after(summary, size);
+  ChainEnd end() {
+    return ChainEnd.after(summary, size);
   }
 
   /**
@@ -74,16 +77,25 @@ final class ArchiveFile {
     List<FileSummary.Group> groups = summary.groups();
     int first = (int) groups.stream().takeWhile(group -> group.next() <= from).count();
     int end = first;
-    for (long bytes = 0; end < groups.size() && (end == first || bytes + groups.get(end).recordBytes() <= enoughBytes); end++) {
+    for (long bytes = 0;
+        end < groups.size()
+            && (end == first || bytes + groups.get(end).recordBytes() <= enoughBytes);
+        end++) {
       bytes += groups.get(end).recordBytes();
     }
     if (end > first) {
       int start = whole == null ? summary.startOf(first) : 0;
-      byte[] bytes = whole == null ? store.objects().read(summary.name(), start, summary.startOf(end) - start) : whole;
+      byte[] bytes =
+          whole == null
+              ? store.objects().read(summary.name(), start, summary.startOf(end) - start)
+              : whole;
       for (int g = first; g < end; g++) {
         int stop = groups.get(g).endByte() - start;
-        if (stop > bytes.length || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop) != groups.get(g).checksum()) {
-          throw store.damaged(summary.name(), "the checksum of its row group %d is wrong".formatted(g));
+        if (stop > bytes.length
+            || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop)
+                != groups.get(g).checksum()) {
+          throw store.damaged(
+              summary.name(), "the checksum of its row group %d is wrong".formatted(g));
         }
         unpack(g, bytes, start, from, to, into);
       }
@@ -104,7 +116,8 @@ final class ArchiveFile {
     for (int row = 0; row < group.rows(); row++) {
       long offset = offsets.getLong();
       offsets.consume();
-      long timeMillis = times.getCurrentDefinitionLevel() == 0 ? RecordBatch.NO_TIMESTAMP : times.getLong();
+      long timeMillis =
+          times.getCurrentDefinitionLevel() == 0 ? RecordBatch.NO_TIMESTAMP : times.getLong();
       times.consume();
       ByteBuffer key = keys == null ? null : take(keys, 1);
       ByteBuffer value = take(values, 1);
@@ -118,7 +131,8 @@ final class ArchiveFile {
   }
 
   /** Replaces the list with one record's names and values, in turns. */
-  private static void takeHeaders(ColumnReader names, ColumnReader values, List<@Nullable ByteBuffer> headers) {
+  private static void takeHeaders(
+      ColumnReader names, ColumnReader values, List<@Nullable ByteBuffer> headers) {
     headers.clear();
     do {
       ByteBuffer name = take(names, 1);
@@ -131,7 +145,10 @@ final class ArchiveFile {
   }
 
   private static @Nullable ByteBuffer take(ColumnReader column, int levelOfValues) {
-    ByteBuffer value = column.getCurrentDefinitionLevel() < levelOfValues ? null : column.getBinary().toByteBuffer();
+    ByteBuffer value =
+        column.getCurrentDefinitionLevel() < levelOfValues
+            ? null
+            : column.getBinary().toByteBuffer();
     column.consume();
     return value;
   }

@@ -1,15 +1,15 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.runtime.ObjectStoreFailure;
-import java.util.zip.CRC32C;
-import io.tidemark.runtime.ObjectStore;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.function.Supplier;
-import io.tidemark.connectors.SourceType;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** An archive's object store, with checksums on the small objects that are not Parquet. */
 record ArchiveStore(ArchiveOptions options, Supplier<ObjectStore> opener) {
@@ -18,9 +18,11 @@ record ArchiveStore(ArchiveOptions options, Supplier<ObjectStore> opener) {
   }
 
   ObjectStore objects() {
-    options.missingSecrets().ifPresent(reason -> {
-      throw new ObjectStoreFailure(reason, false);
-    });
+    options
+        .missingSecrets()
+        .ifPresent(reason -> {
+          throw new ObjectStoreFailure(reason, false);
+        });
     return opener.get();
   }
 

@@ -1,20 +1,20 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.types.MemoryPool;
-import io.tidemark.connectors.Archivist;
-import io.tidemark.plan.progress.ArchiveOrder;
-import java.util.function.Function;
-import java.util.SequencedMap;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import io.tidemark.connectors.SourceType;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.progress.ArchiveStanding;
-import java.util.LinkedHashMap;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import io.tidemark.connectors.Archivist;
+import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.progress.ArchiveOrder;
+import io.tidemark.plan.progress.ArchiveStanding;
+import io.tidemark.types.MemoryPool;
+import io.tidemark.types.RelationId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Function;
 
 /** Shares a few threads, and their memory, among a worker's archives. Safe from any thread. */
 public final class ArchiveWork implements Archivist {
@@ -36,13 +36,22 @@ public final class ArchiveWork implements Archivist {
   private record Room(MemoryPool pool, int mostJobs, int fileBytes) {
     static Room in(MemoryPool fetches) {
       long bytes = fetches.limitBytes() / 4;
-      int jobs = Math.clamp(
-          Math.min(bytes / (COPIES_OF_A_FILE * MOST_FILE_BYTES), Runtime.getRuntime().availableProcessors()), 2, 8);
-      return new Room(fetches, jobs, Math.clamp(bytes / (COPIES_OF_A_FILE * jobs), LEAST_FILE_BYTES, MOST_FILE_BYTES));
+      int jobs =
+          Math.clamp(
+              Math.min(
+                  bytes / (COPIES_OF_A_FILE * MOST_FILE_BYTES),
+                  Runtime.getRuntime().availableProcessors()),
+              2,
+              8);
+      return new Room(
+          fetches,
+          jobs,
+          Math.clamp(bytes / (COPIES_OF_A_FILE * jobs), LEAST_FILE_BYTES, MOST_FILE_BYTES));
     }
   }
 
-  public ArchiveWork(SourceType.Surroundings node, Function<Relation.Source, ArchivedTopic> topics) {
+  public ArchiveWork(
+      SourceType.Surroundings node, Function<Relation.Source, ArchivedTopic> topics) {
     this.node = node;
     this.topics = topics;
   }
@@ -86,13 +95,14 @@ public final class ArchiveWork implements Archivist {
     long bytes = (long) COPIES_OF_A_FILE * room.fileBytes;
     jobs++;
     room.pool.reserve(bytes);
-    node.pool().execute(() -> {
-      job.run();
-      room.pool.release(bytes);
-      synchronized (this) {
-        jobs--;
-        dispatch();
-      }
-    });
+    node.pool()
+        .execute(() -> {
+          job.run();
+          room.pool.release(bytes);
+          synchronized (this) {
+            jobs--;
+            dispatch();
+          }
+        });
   }
 }

@@ -1,10 +1,9 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.registry.SchemaShelf;
+import io.tidemark.plan.catalog.ArchiveOptions;
 import org.jspecify.annotations.Nullable;
-
 
 /** An archive's copies of the registry's schemas. */
 public final class ArchivedSchemas implements SchemaShelf {

@@ -1,10 +1,9 @@
 package io.tidemark.connectors.archive;
 
-import org.jspecify.annotations.Nullable;
+import io.tidemark.connectors.records.RawRecords;
 import io.tidemark.connectors.records.SchemaCopier;
 import io.tidemark.connectors.topic.TopicReader;
-import io.tidemark.connectors.records.RawRecords;
-
+import org.jspecify.annotations.Nullable;
 
 /** What an archive needs of its source's connector. */
 public interface ArchivedTopic {

@@ -1,16 +1,15 @@
 package io.tidemark.connectors.archive;
 
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.TimestampType;
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.record.internal.CompressionType;
 import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-
 
 /**
  * Packs records as Kafka does, without compression. So the code that reads a topic reads an archive
@@ -32,14 +31,22 @@ final class BatchBuilder {
   private long firstMillis;
 
   /** Takes the headers' names and values in turns. */
-  void add(long offset, long timeMillis, @Nullable ByteBuffer key, @Nullable ByteBuffer value, List<@Nullable ByteBuffer> headers) {
+  void add(
+      long offset,
+      long timeMillis,
+      @Nullable ByteBuffer key,
+      @Nullable ByteBuffer value,
+      List<@Nullable ByteBuffer> headers) {
     int body = sizeOf(key) + sizeOf(value) + ByteUtils.sizeOfVarint(headers.size() / 2);
     for (int i = 0; i < headers.size(); i++) {
       body += sizeOf(headers.get(i));
     }
     if (open.remaining() < body + MOST_HEAD_BYTES || offset - firstOffset > Integer.MAX_VALUE) {
       close();
-      open = ByteBuffer.allocate(Math.max(BATCH_BYTES, DefaultRecordBatch.RECORD_BATCH_OVERHEAD + body + MOST_HEAD_BYTES));
+      open =
+          ByteBuffer.allocate(
+              Math.max(
+                  BATCH_BYTES, DefaultRecordBatch.RECORD_BATCH_OVERHEAD + body + MOST_HEAD_BYTES));
       open.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
       heapBytes += open.capacity();
       firstOffset = offset;
@@ -48,7 +55,8 @@ final class BatchBuilder {
     }
     long timeDelta = timeMillis - firstMillis;
     int offsetDelta = (int) (offset - firstOffset);
-    ByteUtils.writeVarint(1 + ByteUtils.sizeOfVarlong(timeDelta) + ByteUtils.sizeOfVarint(offsetDelta) + body, open);
+    ByteUtils.writeVarint(
+        1 + ByteUtils.sizeOfVarlong(timeDelta) + ByteUtils.sizeOfVarint(offsetDelta) + body, open);
     open.put((byte) 0); // The attributes.
     ByteUtils.writeVarlong(timeDelta, open);
     ByteUtils.writeVarint(offsetDelta, open);
@@ -88,11 +96,23 @@ final class BatchBuilder {
     }
     int size = open.position();
     DefaultRecordBatch.writeHeader(
-        open.flip(), firstOffset, (int) (lastOffset - firstOffset), size, RecordBatch.CURRENT_MAGIC_VALUE,
-        CompressionType.NONE, TimestampType.CREATE_TIME, firstMillis, firstMillis,
-        RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, RecordBatch.NO_SEQUENCE,
-        /* isTransactional= */ false, /* isControlBatch= */ false, /* isDeleteHorizonSet= */ false,
-        RecordBatch.NO_PARTITION_LEADER_EPOCH, count);
+        open.flip(),
+        firstOffset,
+        (int) (lastOffset - firstOffset),
+        size,
+        RecordBatch.CURRENT_MAGIC_VALUE,
+        CompressionType.NONE,
+        TimestampType.CREATE_TIME,
+        firstMillis,
+        firstMillis,
+        RecordBatch.NO_PRODUCER_ID,
+        RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        /* isTransactional= */ false,
+        /* isControlBatch= */ false,
+        /* isDeleteHorizonSet= */ false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        count);
     batches.add((DefaultRecordBatch) MemoryRecords.readableRecords(open.position(0)).firstBatch());
     count = 0;
   }

@@ -1,19 +1,18 @@
 package io.tidemark.connectors.archive;
 
+import com.google.common.base.Strings;
 import io.tidemark.plan.source.Mirrors;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.ArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-
-import com.google.common.base.Strings;
 
 /**
- * The files of one partition of one topic. Each is named by the offset at which the one before ends,
- * and the first by 0. A name can be created only once, so however many write, each record stands in
- * one file, and no file needs a list. Calls block.
+ * The files of one partition of one topic. Each is named by the offset at which the one before
+ * ends, and the first by 0. A name can be created only once, so however many write, each record
+ * stands in one file, and no file needs a list. Calls block.
  *
  * @param endOffset from where the source has read a mirror, whose records may be others
  */
@@ -21,7 +20,7 @@ record FileChain(ArchiveStore store, String folder, long endOffset) {
   private static final int PAGE = 1000;
   private static final String FILE = ".parquet";
 
-  /** Ends the name of a note with the {@link Link} of the last file that has expired. */
+  /** Ends the name of a note with the {@end ChainEnd} of the last file that has expired. */
   private static final String NOTE = ".json";
 
   /** Returns a partition's chains, one for each topic that the source has read, oldest first. */
@@ -55,7 +54,8 @@ record FileChain(ArchiveStore store, String folder, long endOffset) {
     long best = -1;
     long bound = Math.min(offset, Long.MAX_VALUE - 1);
     for (long after = -1; ; after = best + Math.min((bound - best) / 2, Math.max(PAGE, best))) {
-      List<String> page = store.objects().list(folder, after < 0 ? "" : digitsOf(after) + FILE, PAGE);
+      List<String> page =
+          store.objects().list(folder, after < 0 ? "" : digitsOf(after) + FILE, PAGE);
       long[] names = offsetsIn(page, FILE);
       long last = LongStream.of(names).filter(name -> name <= offset).max().orElse(-1);
       if (last < 0 && after == best) {
@@ -70,27 +70,36 @@ record FileChain(ArchiveStore store, String folder, long endOffset) {
     }
   }
 
-  /** Returns the link of the last file that has expired, or null if none has. */
-  @Nullable Link expired() {
+  /** Returns the end of the last file that has expired, or null if none has. */
+  @Nullable ChainEnd expired() {
     while (true) {
       long[] notes = notes();
-      Link link = notes.length == 0 ? null : store.findNote(noteOf(notes[notes.length - 1]), Link.class);
+      ChainEnd end =
+          notes.length == 0 ? null : store.findNote(noteOf(notes[notes.length - 1]), ChainEnd.class);
       // Its writer may have replaced it since the listing.
-      if (link != null || Arrays.equals(notes, notes())) {
-        return link;
+      if (end != null || Arrays.equals(notes, notes())) {
+        return end;
       }
     }
   }
 
-  /** Deletes the files up to a link. The note comes first, so that none of them counts as missing. */
-  void expire(Link last) {
+  /**
+   * Deletes the files up to an end. The note comes first, so that none of them counts as missing.
+   */
+  void expire(ChainEnd last) {
     var _ = store.createNote(noteOf(last.next()), last);
     long[] gone;
     do {
-      gone = LongStream.of(offsetsIn(store.objects().list(folder, "", PAGE), FILE)).filter(name -> name < last.next()).toArray();
+      gone =
+          LongStream.of(offsetsIn(store.objects().list(folder, "", PAGE), FILE))
+              .filter(name -> name < last.next())
+              .toArray();
       LongStream.of(gone).mapToObj(this::nameOf).forEach(store.objects()::delete);
     } while (gone.length == PAGE);
-    LongStream.of(notes()).filter(note -> note < last.next()).mapToObj(this::noteOf).forEach(store.objects()::delete);
+    LongStream.of(notes())
+        .filter(note -> note < last.next())
+        .mapToObj(this::noteOf)
+        .forEach(store.objects()::delete);
   }
 
   private long[] notes() {
@@ -108,6 +117,9 @@ record FileChain(ArchiveStore store, String folder, long endOffset) {
   /** Objects with other names are nothing to the archive. */
   private static long[] offsetsIn(List<String> names, String ending) {
     Pattern form = Pattern.compile("00\\d{18}" + Pattern.quote(ending));
-    return names.stream().filter(form.asMatchPredicate()).mapToLong(name -> Long.parseLong(name, 0, 20, 10)).toArray();
+    return names.stream()
+        .filter(form.asMatchPredicate())
+        .mapToLong(name -> Long.parseLong(name, 0, 20, 10))
+        .toArray();
   }
 }

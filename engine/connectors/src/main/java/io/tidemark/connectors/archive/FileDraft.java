@@ -1,17 +1,16 @@
 package io.tidemark.connectors.archive;
 
-import org.apache.kafka.common.record.internal.RecordBatch;
 import io.tidemark.connectors.parquet.ParquetOutput;
-import java.util.Map;
-import tools.jackson.databind.json.JsonMapper;
+import io.tidemark.connectors.records.RawRecord;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.connectors.records.RawRecord;
 import java.util.List;
-
+import java.util.Map;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.parquet.column.ColumnWriter;
 import org.apache.parquet.io.api.Binary;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A file of one partition's records, while it is being filled. */
 final class FileDraft {
@@ -93,8 +92,10 @@ final class FileDraft {
     byte[] file =
         out.finish(
             Map.of(
-                RecordTable.SUMMARY, JsonMapper.shared().writeValueAsString(summary),
-                RecordTable.SEAL, RecordTable.BLANK_SEAL));
+                RecordTable.SUMMARY,
+                JsonMapper.shared().writeValueAsString(summary),
+                RecordTable.SEAL,
+                RecordTable.BLANK_SEAL));
     RecordTable.seal(file, summary.startOf(groups.size()));
     return file;
   }
@@ -144,7 +145,11 @@ final class FileDraft {
         new FileSummary.Group(
             written.limit(),
             ArchiveStore.checksum(written.array(), start, written.limit()),
-            nextOffset, rows, recordBytes, hasKeys, hasHeaders));
+            nextOffset,
+            rows,
+            recordBytes,
+            hasKeys,
+            hasHeaders));
     columns = out.columns();
     rows = 0;
     recordBytes = 0;

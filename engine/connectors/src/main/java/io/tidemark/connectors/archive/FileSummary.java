@@ -1,8 +1,7 @@
 package io.tidemark.connectors.archive;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
-
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a file of an archive says of itself and of the files before it. It is stored as JSON.
@@ -16,7 +15,14 @@ import java.util.List;
  * @param bytesBefore the size of all earlier files of the partition, also of those that are deleted
  */
 record FileSummary(
-    String name, long first, long next, long wholeFrom, @Nullable Hole hole, long newestMillis, long bytesBefore, List<Group> groups) {
+    String name,
+    long first,
+    long next,
+    long wholeFrom,
+    @Nullable Hole hole,
+    long newestMillis,
+    long bytesBefore,
+    List<Group> groups) {
   /**
    * Offsets of which records are missing.
    *
@@ -32,7 +38,14 @@ record FileSummary(
    * @param next the offset after its last record
    * @param recordBytes about how much memory its records take
    */
-  record Group(int endByte, int checksum, long next, int rows, int recordBytes, boolean hasKeys, boolean hasHeaders) {}
+  record Group(
+      int endByte,
+      int checksum,
+      long next,
+      int rows,
+      int recordBytes,
+      boolean hasKeys,
+      boolean hasHeaders) {}
 
   int startOf(int group) {
     return group == 0 ? 0 : groups.get(group - 1).endByte;

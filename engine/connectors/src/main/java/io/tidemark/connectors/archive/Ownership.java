@@ -1,14 +1,13 @@
 package io.tidemark.connectors.archive;
 
-import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.plan.progress.ArchiveOrder;
-import java.util.stream.IntStream;
 import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.progress.ArchiveOrder;
+import io.tidemark.runtime.ObjectStoreFailure;
 import io.tidemark.types.text.Identifiers;
 import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
-
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a source may write to an archive. Each owner has a numbered note, which can be
@@ -21,7 +20,7 @@ final class Ownership {
   /**
    * A source of some cluster.
    *
-   * @param claim see {@link ArchiveOptions#claim}
+   * @param claim see {@end ArchiveOptions#claim}
    * @param starts where the archive was to begin, had this owner been the first
    */
   record Owner(String identity, long cluster, int source, String claim, List<Long> starts) {
@@ -35,7 +34,7 @@ final class Ownership {
    *
    * @param owner the source's number if it may write, or else 0
    * @param refusal why it may not, unless it does not want to
-   * @param starts see {@link Owner}. It is null if nobody has begun the archive.
+   * @param starts see {@end Owner}. It is null if nobody has begun the archive.
    */
   record Right(int owner, @Nullable String refusal, @Nullable List<Long> starts) {
     long startOf(int partition) {
@@ -76,22 +75,30 @@ final class Ownership {
     ArchiveOptions options = store.options();
     Owner self =
         new Owner(
-            order.identity(), order.cluster(), order.source().id().value(), options.claim(),
+            order.identity(),
+            order.cluster(),
+            order.source().id().value(),
+            options.claim(),
             IntStream.range(0, order.origins().length)
                 .mapToObj(p -> Math.max(order.origins()[p], order.logStart(p)))
                 .toList());
     if (owners.isEmpty()) {
       if (order.logStarts().length == 0) {
-        throw new ObjectStoreFailure("it cannot begin until the brokers say where the topic does", true);
+        throw new ObjectStoreFailure(
+            "it cannot begin until the brokers say where the topic does", true);
       }
       return claim(self);
     }
     List<Long> starts = owners.getFirst().starts;
     if (!owners.getFirst().identity.equals(self.identity)) {
-      return new Right(0, "%s is the archive of another topic; set another url".formatted(options.url()), starts);
+      return new Right(
+          0,
+          "%s is the archive of another topic; set another url".formatted(options.url()),
+          starts);
     } else if (options.isPaused()) {
       return new Right(0, null, starts);
-    } else if (!self.claim.isEmpty() && owners.stream().noneMatch(old -> old.isSource(self) && old.claim.equals(self.claim))) {
+    } else if (!self.claim.isEmpty()
+        && owners.stream().noneMatch(old -> old.isSource(self) && old.claim.equals(self.claim))) {
       return claim(self);
     } else if (owners.getLast().isSource(self)) {
       return new Right(owners.size(), null, starts);
@@ -112,7 +119,9 @@ final class Ownership {
     } else if (store.createNote(name, written)) {
       store.objects().delete(name);
       throw new ObjectStoreFailure(
-          "the server of %s overwrites objects in spite of If-None-Match".formatted(store.options().url()), false);
+          "the server of %s overwrites objects in spite of If-None-Match"
+              .formatted(store.options().url()),
+          false);
     }
     return null;
   }

@@ -1,14 +1,15 @@
 package io.tidemark.connectors.archive;
 
 import io.tidemark.plan.progress.ArchiveOrder;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.tidemark.plan.progress.ArchiveStanding;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-
-/** What a worker knows of one partition's files. One thread uses it at a time, and its calls block. */
+/**
+ * What a worker knows of one partition's files. One thread uses it at a time, and its calls block.
+ */
 final class PartitionArchive {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionArchive.class);
 
@@ -21,10 +22,12 @@ final class PartitionArchive {
   private static final class Known {
     final FileChain chain;
     boolean isSearched;
-    @Nullable Link expired;
-    @Nullable Link last;
+    @Nullable ChainEnd expired;
+    @Nullable ChainEnd last;
 
-    /** The {@link FileSummary#newestMillis} of the file after those that have expired, once known. */
+    /**
+     * The {@end FileSummary#newestMillis} of the file after those that have expired, once known.
+     */
     long oldestMillis = Long.MIN_VALUE;
 
     Known(FileChain chain) {
@@ -43,14 +46,16 @@ final class PartitionArchive {
       if (atExpiry || !known.isSearched) {
         known.expired = known.chain.expired();
         ArchiveFile newest = known.isSearched ? null : known.chain.lastUpTo(Long.MAX_VALUE);
-        known.last = newest == null ? known.last : newest.link();
+        known.last = newest == null ? known.last : newest.end();
         if (known.expired != null && nextOf(known.last) < known.expired.next()) {
           known.last = known.expired;
         }
         known.isSearched = true;
       }
-      for (ArchiveFile file = known.chain.find(nextOf(known.last)); file != null; file = known.chain.find(nextOf(known.last))) {
-        known.last = file.link();
+      for (ArchiveFile file = known.chain.find(nextOf(known.last));
+          file != null;
+          file = known.chain.find(nextOf(known.last))) {
+        known.last = file.end();
       }
     }
   }
@@ -59,14 +64,16 @@ final class PartitionArchive {
     return chains.getLast().isSearched;
   }
 
-  /** Returns the last stretch without a hole. Before any file, it is empty, and lies at the start. */
+  /**
+   * Returns the last stretch without a hole. Before any file, it is empty, and lies at the start.
+   */
   ArchiveStanding.Extent extent(Ownership.Right right, long seenLogStart) {
     long first = right.startOf(partition);
     long next = first;
     long bytes = 0;
     FileSummary.Hole hole = null;
     for (Known known : chains) {
-      Link last = known.last;
+      ChainEnd last = known.last;
       if (last != null) {
         long end = Math.min(last.next(), known.chain.endOffset());
         long from = Math.min(end, Math.max(last.wholeFrom(), nextOf(known.expired)));
@@ -80,7 +87,11 @@ final class PartitionArchive {
       }
     }
     return new ArchiveStanding.Extent(
-        partition, first, next, bytes, seenLogStart,
+        partition,
+        first,
+        next,
+        bytes,
+        seenLogStart,
         hole == null || hole.owner() != right.owner() ? null : describe(hole));
   }
 
@@ -94,7 +105,7 @@ final class PartitionArchive {
     long first = Math.clamp(order.logStart(partition), before.next(), committed);
     RecordCopier.Copy copy = copier.copy(order, partition, first, mostBytes);
     Known known = chains.getLast();
-    Link last = known.last;
+    ChainEnd last = known.last;
     long lostBefore = copy.isThinned() ? copy.next() : first;
     FileSummary.Hole hole = last == null ? null : last.hole();
     // What compaction had removed before the archive began is no hole in it.
@@ -104,12 +115,17 @@ final class PartitionArchive {
     }
     FileSummary summary =
         new FileSummary(
-            known.chain.nameOf(nextOf(last)), first, copy.next(),
+            known.chain.nameOf(nextOf(last)),
+            first,
+            copy.next(),
             last == null || lostBefore > before.next() ? lostBefore : last.wholeFrom(),
-            hole, copy.draft().newestMillis(), last == null ? 0 : last.bytes(), copy.draft().end());
+            hole,
+            copy.draft().newestMillis(),
+            last == null ? 0 : last.bytes(),
+            copy.draft().end());
     byte[] file = copy.draft().toFile(summary);
     if (known.chain.store().objects().create(summary.name(), file)) {
-      known.last = Link.after(summary, file.length);
+      known.last = ChainEnd.after(summary, file.length);
     } else {
       look(true);
     }
@@ -119,8 +135,10 @@ final class PartitionArchive {
   /** Deletes the oldest files, as far as all their records are from before a time. */
   void expire(long beforeMillis) {
     for (Known known : chains) {
-      Link gone = known.expired;
-      for (int files = 0; nextOf(gone) < nextOf(known.last) && known.oldestMillis < beforeMillis; files++) {
+      ChainEnd gone = known.expired;
+      for (int files = 0;
+          nextOf(gone) < nextOf(known.last) && known.oldestMillis < beforeMillis;
+          files++) {
         if (files == MOST_EXPIRING) {
           break;
         }
@@ -134,7 +152,7 @@ final class PartitionArchive {
           return;
         }
         known.oldestMillis = oldest.summary.newestMillis();
-        gone = known.oldestMillis < beforeMillis ? oldest.link() : gone;
+        gone = known.oldestMillis < beforeMillis ? oldest.end() : gone;
       }
       if (gone != null && nextOf(gone) > nextOf(known.expired)) {
         // If the call fails, all is looked at again.
@@ -155,7 +173,7 @@ final class PartitionArchive {
         .formatted(hole.from(), hole.to(), partition);
   }
 
-  private static long nextOf(@Nullable Link link) {
-    return link == null ? 0 : link.next();
+  private static long nextOf(@Nullable ChainEnd end) {
+    return end == null ? 0 : end.next();
   }
 }

@@ -1,13 +1,14 @@
 package io.tidemark.connectors.archive;
 
-import java.time.Duration;
 import io.tidemark.plan.progress.ArchiveOrder;
 import io.tidemark.plan.progress.ArchiveStanding;
+import java.time.Duration;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-
-/** Says when one partition of an archive needs work. Its {@link SourceArchiver}'s lock guards it. */
+/**
+ * Says when one partition of an archive needs work. Its {@end SourceArchiver}'s lock guards it.
+ */
 final class PartitionSchedule {
   /** A steady stream gets a file this often, unless it fills one sooner. */
   private static final long FILE_NANOS = Duration.ofSeconds(30).toNanos();
@@ -18,10 +19,10 @@ final class PartitionSchedule {
   /** How long a first record waits for others, and a failure for the next attempt. */
   private static final long LINGER_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** How often a source that only reads looks for new files, and any for those that have expired. */
+  /**
+   * How often a source that only reads looks for new files, and any for those that have expired.
+   */
   private static final long LOOK_NANOS = Duration.ofSeconds(10).toNanos();
-
-  
 
   final int partition;
   final PartitionArchive files;
@@ -53,7 +54,8 @@ final class PartitionSchedule {
     ArchiveStanding.Extent known = extent;
     if (isBusy || trouble != null) {
       return !isBusy && nowNanos - servedNanos >= LINGER_NANOS;
-    } else if (known == null || (order.logStart(partition) > known.next() && known.seenLogStart() <= known.next())) {
+    } else if (known == null
+        || (order.logStart(partition) > known.next() && known.seenLogStart() <= known.next())) {
       return true;
     } else if (!writes) {
       return nowNanos - servedNanos >= LOOK_NANOS;
@@ -62,7 +64,9 @@ final class PartitionSchedule {
     }
     long sinceNanos = owedSinceNanos.orElse(nowNanos);
     owedSinceNanos = OptionalLong.of(sinceNanos);
-    return hasBacklog || (nowNanos - sinceNanos >= LINGER_NANOS && spentNanos - nowNanos <= (BURST - 1) * FILE_NANOS);
+    return hasBacklog
+        || (nowNanos - sinceNanos >= LINGER_NANOS
+            && spentNanos - nowNanos <= (BURST - 1) * FILE_NANOS);
   }
 
   /** Returns whether it is time to see which files have expired. */
@@ -77,7 +81,8 @@ final class PartitionSchedule {
    */
   void served(ArchiveStanding.Extent now, boolean isLeftBehind, boolean hadUpkeep, long nowNanos) {
     if (owedSinceNanos.isPresent() && !isLeftBehind) {
-      spentNanos = Math.clamp(spentNanos - nowNanos, 0, (BURST - 1) * FILE_NANOS) + nowNanos + FILE_NANOS;
+      spentNanos =
+          Math.clamp(spentNanos - nowNanos, 0, (BURST - 1) * FILE_NANOS) + nowNanos + FILE_NANOS;
     }
     extent = now;
     trouble = null;

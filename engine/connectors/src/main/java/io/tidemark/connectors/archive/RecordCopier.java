@@ -1,21 +1,21 @@
 package io.tidemark.connectors.archive;
 
-import java.util.concurrent.TimeUnit;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.connectors.records.SchemaCopier;
-import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.runtime.Clock;
-import io.tidemark.types.Batch;
-import io.tidemark.plan.progress.ArchiveOrder;
-import io.tidemark.plan.progress.TopicState;
-import io.tidemark.connectors.SourceReader;
-import io.tidemark.connectors.topic.TopicReader;
-import java.util.concurrent.Semaphore;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.source.SourceFailure;
-import io.tidemark.connectors.SourceMonitor;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.connectors.SourceMonitor;
+import io.tidemark.connectors.SourceReader;
+import io.tidemark.connectors.records.SchemaCopier;
+import io.tidemark.connectors.topic.TopicReader;
+import io.tidemark.plan.progress.ArchiveOrder;
+import io.tidemark.plan.progress.TopicState;
+import io.tidemark.plan.source.SourceFailure;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.ObjectStoreFailure;
+import io.tidemark.types.Batch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a stretch of a partition from the topic into a file. It holds nothing between two files:
@@ -45,7 +45,9 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     schemas = topic.schemas();
   }
 
-  /** Copies from an offset up to the committed one, or less. It throws if it cannot get anywhere. */
+  /**
+   * Copies from an offset up to the committed one, or less. It throws if it cannot get anywhere.
+   */
   Copy copy(ArchiveOrder order, int partition, long from, int mostBytes) {
     FileDraft filled = new FileDraft(partition, clock.wallMillis());
     if (from == order.offsets()[partition]) {
@@ -54,7 +56,10 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     draft = filled;
     try {
       long next = read(order, partition, from, mostBytes, true);
-      Copy copy = next >= 0 ? new Copy(filled, next, false) : new Copy(filled, read(order, partition, from, mostBytes, false), true);
+      Copy copy =
+          next >= 0
+              ? new Copy(filled, next, false)
+              : new Copy(filled, read(order, partition, from, mostBytes, false), true);
       if (schemas != null) {
         schemas.copyNoted();
       }
@@ -69,14 +74,20 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     TopicReader open = reader == null ? open() : reader;
     long end = order.offsets()[partition];
     open.needsAllBefore(needsAll ? order.offsets() : new long[0]);
-    open.expectBefore(new SourceMonitor.Places(order.offsets(), TopicState.of(order.connector()).inTopicOf(order.source()).marks()));
+    open.expectBefore(
+        new SourceMonitor.Places(
+            order.offsets(), TopicState.of(order.connector()).inTopicOf(order.source()).marks()));
     open.seek(order.identity(), partition, from);
     open.limit(partition, end);
     String trouble = null;
-    while (trouble == null && open.position(partition) < end && !requireNonNull(draft).isFull(mostBytes)) {
+    while (trouble == null
+        && open.position(partition) < end
+        && !requireNonNull(draft).isFull(mostBytes)) {
       if (open.poll(EVENTS_PER_POLL, this) == 0 && open.position(partition) < end) {
         trouble = open.failure().or(open::obstacle).orElse(null);
-        var _ = Uninterruptibles.tryAcquireUninterruptibly(arrivals, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        var _ =
+            Uninterruptibles.tryAcquireUninterruptibly(
+                arrivals, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
         arrivals.drainPermits();
       }
     }
@@ -91,7 +102,9 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     } else if (kind == SourceFailure.Kind.HISTORY_GONE) {
       return -1;
     }
-    throw kind == SourceFailure.Kind.TRUNCATED ? ObjectStoreFailure.loss(trouble) : new ObjectStoreFailure(trouble, true);
+    throw kind == SourceFailure.Kind.TRUNCATED
+        ? ObjectStoreFailure.loss(trouble)
+        : new ObjectStoreFailure(trouble, true);
   }
 
   private TopicReader open() {

@@ -1,10 +1,10 @@
 package io.tidemark.connectors.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
@@ -40,7 +40,7 @@ final class RecordTable {
   static final int HEADER_VALUE = 6;
   static final int TOO_LARGE = 7;
 
-  /** Has the {@link FileSummary}. Another format needs another key. */
+  /** Has the {@end FileSummary}. Another format needs another key. */
   static final String SUMMARY = "tidemark.archive.1";
 
   /** Has the seal: the length and the CRC-32C of all that follows the last group, as hex digits. */
@@ -50,14 +50,16 @@ final class RecordTable {
   static final String BLANK_SEAL = "seal of the end:0000000000000000";
 
   private static final int DIGITS = 16;
-  private static final byte[] SEAL_START = BLANK_SEAL.substring(0, BLANK_SEAL.length() - DIGITS).getBytes(UTF_8);
+  private static final byte[] SEAL_START =
+      BLANK_SEAL.substring(0, BLANK_SEAL.length() - DIGITS).getBytes(UTF_8);
 
   private RecordTable() {}
 
   /** Fills in the seal of a file whose groups end at an index. */
   static void seal(byte[] file, int groupsEnd) {
-    long seal = (long) (file.length - groupsEnd) << Integer.SIZE
-        | Integer.toUnsignedLong(ArchiveStore.checksum(file, groupsEnd, file.length));
+    long seal =
+        (long) (file.length - groupsEnd) << Integer.SIZE
+            | Integer.toUnsignedLong(ArchiveStore.checksum(file, groupsEnd, file.length));
     byte[] digits = HexFormat.of().toHexDigits(seal).getBytes(UTF_8);
     System.arraycopy(digits, 0, file, sealIn(file), DIGITS);
   }
@@ -73,7 +75,9 @@ final class RecordTable {
     int expected = (int) readSeal(end);
     int at = sealIn(end);
     Arrays.fill(end, at, at + DIGITS, (byte) '0');
-    if (length <= 0 || length > end.length || ArchiveStore.checksum(end, end.length - length, end.length) != expected) {
+    if (length <= 0
+        || length > end.length
+        || ArchiveStore.checksum(end, end.length - length, end.length) != expected) {
       throw new IOException("the checksum of its footer is wrong");
     }
   }

@@ -1,24 +1,24 @@
 package io.tidemark.connectors.archive;
 
-import java.util.stream.Stream;
-import io.tidemark.plan.progress.ArchiveOrder;
-import java.util.Objects;
-import java.util.Map;
-import io.tidemark.connectors.SourceType;
-import io.tidemark.plan.progress.ArchiveStanding;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import java.util.Deque;
-import java.time.Duration;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.runtime.ObjectStoreFailure;
-import java.util.concurrent.Executor;
-import java.util.ArrayDeque;
-import io.tidemark.runtime.Clock;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
+import io.tidemark.connectors.SourceType;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.progress.ArchiveOrder;
+import io.tidemark.plan.progress.ArchiveStanding;
+import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's share of one source's archive, for as long as the source's options stay the same. */
 final class SourceArchiver implements AutoCloseable {
@@ -59,18 +59,28 @@ final class SourceArchiver implements AutoCloseable {
   }
 
   synchronized boolean mayFollow(ArchiveOrder next) {
-    return next.source().options().equals(order.source().options()) && next.identity().equals(order.identity());
+    return next.source().options().equals(order.source().options())
+        && next.identity().equals(order.identity());
   }
 
-  /** Takes the latest order. The owner is checked apart from the files, so that an outage shows soon. */
+  /**
+   * Takes the latest order. The owner is checked apart from the files, so that an outage shows
+   * soon.
+   */
   synchronized void follow(ArchiveOrder next, Runnable onChecked) {
     order = next;
     partitions.keySet().retainAll(Ints.asList(next.partitions()));
     for (int partition : next.partitions()) {
       partitions.computeIfAbsent(
-          partition, _ -> new PartitionSchedule(partition, new PartitionArchive(store, next.identity(), partition), clock.nanos()));
+          partition,
+          _ ->
+              new PartitionSchedule(
+                  partition,
+                  new PartitionArchive(store, next.identity(), partition),
+                  clock.nanos()));
     }
-    if (!isChecking && clock.nanos() - askedNanos >= (checkTrouble == null ? CHECK_NANOS : RIGHT_LASTS_NANOS)) {
+    if (!isChecking
+        && clock.nanos() - askedNanos >= (checkTrouble == null ? CHECK_NANOS : RIGHT_LASTS_NANOS)) {
       isChecking = true;
       askedNanos = clock.nanos();
       pool.execute(() -> {
@@ -89,7 +99,9 @@ final class SourceArchiver implements AutoCloseable {
         Stream.concat(
             Stream.of(
                 isSilent()
-                    ? new ArchiveStanding.Trouble(ArchiveStanding.Trouble.Kind.OUTAGE, store.options().url() + " does not answer")
+                    ? new ArchiveStanding.Trouble(
+                        ArchiveStanding.Trouble.Kind.OUTAGE,
+                        store.options().url() + " does not answer")
                     : checkTrouble),
             partitions.values().stream().map(each -> each.trouble));
     return new ArchiveStanding(
@@ -98,7 +110,10 @@ final class SourceArchiver implements AutoCloseable {
         right != null && right.starts() != null,
         right == null ? null : right.refusal(),
         partitions.values().stream().flatMap(each -> Stream.ofNullable(each.extent)).toList(),
-        troubles.filter(Objects::nonNull).max(Comparator.comparing(ArchiveStanding.Trouble::kind)).orElse(null));
+        troubles
+            .filter(Objects::nonNull)
+            .max(Comparator.comparing(ArchiveStanding.Trouble::kind))
+            .orElse(null));
   }
 
   /** Returns the work that has waited longest, or null if none is due or it has so many jobs. */
@@ -110,7 +125,8 @@ final class SourceArchiver implements AutoCloseable {
     long nowNanos = clock.nanos();
     PartitionSchedule next =
         partitions.values().stream()
-            .filter(each -> each.isDue(order, known.owner() > 0, order.mayCollect() ? keep : null, nowNanos))
+            .filter(each ->
+                each.isDue(order, known.owner() > 0, order.mayCollect() ? keep : null, nowNanos))
             .min(Comparator.comparingLong(each -> each.servedNanos - nowNanos))
             .orElse(null);
     if (next == null) {
@@ -121,14 +137,20 @@ final class SourceArchiver implements AutoCloseable {
     ArchiveOrder current = order;
     boolean hasUpkeep = order.mayCollect() && next.needsUpkeep(keep, nowNanos);
     RecordCopier copier = idle.isEmpty() ? new RecordCopier(topic, clock) : idle.pop();
-    return () -> finish(next, copier, attempt(() -> work(next, current, hasUpkeep, copier, fileBytes)));
+    return () ->
+        finish(next, copier, attempt(() -> work(next, current, hasUpkeep, copier, fileBytes)));
   }
 
   private boolean isSilent() {
     return isChecking && checkTrouble == null && clock.nanos() - askedNanos > SILENCE_NANOS;
   }
 
-  private void work(PartitionSchedule job, ArchiveOrder current, boolean hasUpkeep, RecordCopier copier, int fileBytes) {
+  private void work(
+      PartitionSchedule job,
+      ArchiveOrder current,
+      boolean hasUpkeep,
+      RecordCopier copier,
+      int fileBytes) {
     Ownership.Right known = recentRight(current);
     boolean writes = known.owner() > 0;
     long logStart = current.logStart(job.partition);
@@ -151,7 +173,8 @@ final class SourceArchiver implements AutoCloseable {
     job.extent = extent;
   }
 
-  private synchronized void finish(PartitionSchedule job, RecordCopier copier, ArchiveStanding.@Nullable Trouble trouble) {
+  private synchronized void finish(
+      PartitionSchedule job, RecordCopier copier, ArchiveStanding.@Nullable Trouble trouble) {
     job.isBusy = false;
     job.trouble = trouble;
     job.servedNanos = clock.nanos();
@@ -165,7 +188,8 @@ final class SourceArchiver implements AutoCloseable {
 
   private Ownership.Right recentRight(ArchiveOrder current) {
     synchronized (this) {
-      if (right != null && (right.owner() == 0 || clock.nanos() - checkedNanos < RIGHT_LASTS_NANOS)) {
+      if (right != null
+          && (right.owner() == 0 || clock.nanos() - checkedNanos < RIGHT_LASTS_NANOS)) {
         return right;
       }
     }
@@ -190,8 +214,11 @@ final class SourceArchiver implements AutoCloseable {
     } catch (RuntimeException e) {
       ObjectStoreFailure failure = ObjectStoreFailure.of(e);
       ArchiveStanding.Trouble.Kind kind =
-          failure.isPassing() ? ArchiveStanding.Trouble.Kind.OUTAGE : ArchiveStanding.Trouble.Kind.REFUSAL;
-      return new ArchiveStanding.Trouble(failure.isLoss() ? ArchiveStanding.Trouble.Kind.DAMAGE : kind, failure.getMessage());
+          failure.isPassing()
+              ? ArchiveStanding.Trouble.Kind.OUTAGE
+              : ArchiveStanding.Trouble.Kind.REFUSAL;
+      return new ArchiveStanding.Trouble(
+          failure.isLoss() ? ArchiveStanding.Trouble.Kind.DAMAGE : kind, failure.getMessage());
     }
   }
 

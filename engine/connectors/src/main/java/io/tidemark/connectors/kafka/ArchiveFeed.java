@@ -1,24 +1,23 @@
 package io.tidemark.connectors.kafka;
 
-import java.time.Duration;
-import io.tidemark.runtime.ObjectStoreFailure;
-import io.tidemark.connectors.kafka.batch.FetchBudget;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import java.util.Map;
-import io.tidemark.connectors.kafka.batch.UnreadableLog;
-import java.util.Comparator;
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.archive.ArchiveCursor;
-import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
+import io.tidemark.connectors.kafka.batch.FetchBudget;
+import io.tidemark.connectors.kafka.batch.UnreadableLog;
+import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.runtime.Clock;
+import io.tidemark.runtime.ObjectStoreFailure;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Fills the buffers of the partitions that stand before their logs' starts, from the source's
- * archive. Each goes back to its broker as soon as that has its next record. It belongs to the link's
- * thread, and other threads do the reading.
+ * archive. Each goes back to its broker as soon as that has its next record. It belongs to the
+ * link's thread, and other threads do the reading.
  */
 final class ArchiveFeed {
   private static final int MOST_READS = 8;
@@ -31,7 +30,11 @@ final class ArchiveFeed {
    */
   record Archive(ArchiveOptions options, SourceType.Surroundings node, Runnable onUse) {}
 
-  private record Read(PartitionBuffer partition, long offset, long grantedBytes, CompletableFuture<ArchiveCursor.Piece> piece) {}
+  private record Read(
+      PartitionBuffer partition,
+      long offset,
+      long grantedBytes,
+      CompletableFuture<ArchiveCursor.Piece> piece) {}
 
   private final Archive archive;
   private final Partitions partitions;
@@ -52,14 +55,21 @@ final class ArchiveFeed {
     retryNanos = clock.nanos();
   }
 
-  /** Takes what has been read, starts further reads, and returns whether lanes have anything new. */
+  /**
+   * Takes what has been read, starts further reads, and returns whether lanes have anything new.
+   */
   boolean step() {
     synchronized (partitions) {
       List<Read> done = reads.values().stream().filter(read -> read.piece.isDone()).toList();
       done.forEach(this::take);
-      cursors.keySet().removeIf(partition -> !partitions.has(partition) || !partition.isInArchive());
-      List<PartitionBuffer> past = partitions.all().stream().filter(PartitionBuffer::isInArchive)
-          .sorted(Comparator.comparingLong(partition -> partition.servedAt)).toList();
+      cursors
+          .keySet()
+          .removeIf(partition -> !partitions.has(partition) || !partition.isInArchive());
+      List<PartitionBuffer> past =
+          partitions.all().stream()
+              .filter(PartitionBuffer::isInArchive)
+              .sorted(Comparator.comparingLong(partition -> partition.servedAt))
+              .toList();
       if (!past.isEmpty() && partitions.mayFetch() && clock.nanos() - retryNanos >= 0) {
         archive.onUse.run();
         startReads(past);
@@ -85,7 +95,11 @@ final class ArchiveFeed {
         return;
       }
       ArchiveCursor cursor =
-          cursors.computeIfAbsent(partition, _ -> new ArchiveCursor(archive.options, archive.node, partition.identity, partition.index));
+          cursors.computeIfAbsent(
+              partition,
+              _ ->
+                  new ArchiveCursor(
+                      archive.options, archive.node, partition.identity, partition.index));
       long offset = partition.fetchOffset();
       long enough = Math.min(partition.logStart, partition.limit);
       CompletableFuture<ArchiveCursor.Piece> piece =
@@ -124,7 +138,8 @@ final class ArchiveFeed {
       } else {
         partitions.fail(
             new UnreadableLog(
-                    "offset %d is not in the log, and the archive cannot give it: %s".formatted(read.offset, e.getMessage()))
+                    "offset %d is not in the log, and the archive cannot give it: %s"
+                        .formatted(read.offset, e.getMessage()))
                 .inPartition(partition.index));
       }
     }

@@ -109,7 +109,12 @@ final class FetchAnswers {
   private volatile Places expected = new Places(new long[0], new int[0]);
   private long served;
 
-  FetchAnswers(TopicLink link, Partitions partitions, FetchBudget budget, GapRule gapRule, boolean hasArchive) {
+  FetchAnswers(
+      TopicLink link,
+      Partitions partitions,
+      FetchBudget budget,
+      GapRule gapRule,
+      boolean hasArchive) {
     this.link = link;
     this.partitions = partitions;
     this.budget = budget;

@@ -45,7 +45,7 @@ final class KafkaReader implements TopicReader {
   private final FetchBudget budget;
   private final Decoders decoders;
   private final ErrorPolicy errors;
-private final Runnable onReplay;
+  private final Runnable onReplay;
   private volatile long[] committedOffsets = {};
 
   /** By lane, so that a slicer's arrays stay in one core's cache. */
@@ -58,7 +58,9 @@ private final Runnable onReplay;
       ErrorPolicy errors,
       SourceFormat.Widths widths,
       FetchBudget budget,
-      GapRule.Options gaps, ArchiveFeed.@Nullable Archive archive, SourceType.Surroundings surroundings) {
+      GapRule.Options gaps,
+      ArchiveFeed.@Nullable Archive archive,
+      SourceType.Surroundings surroundings) {
     this.relation = relation;
     this.decoders = decoders;
     this.errors = errors;
@@ -68,7 +70,7 @@ private final Runnable onReplay;
     topic = link.topic();
     partitions = new Partitions(budget, clock, link::wakeUp);
     fetcher = new Fetcher(link, partitions, budget, gaps, archive, clock);
-onReplay = archive == null ? () -> {} : archive.onUse();
+    onReplay = archive == null ? () -> {} : archive.onUse();
     this.link = link;
     budget.countReaders(1);
     link.start(fetcher::step);
@@ -147,8 +149,10 @@ onReplay = archive == null ? () -> {} : archive.onUse();
     if (!partitions.review()) {
       return 0;
     }
-    if (sink.isReplay()) { onReplay.run(); }
-Slicer slicer =
+    if (sink.isReplay()) {
+      onReplay.run();
+    }
+    Slicer slicer =
         slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders, errors));
     try {
       slicer.positions.begin(sink.into(relation));

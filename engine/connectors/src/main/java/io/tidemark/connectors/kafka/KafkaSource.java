@@ -1,18 +1,13 @@
 package io.tidemark.connectors.kafka;
 
-import java.util.function.UnaryOperator;
-import io.tidemark.connectors.records.SchemaCopier;
-import io.tidemark.connectors.archive.ArchivedTopic;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.connectors.archive.ArchivedSchemas;
-import io.tidemark.connectors.registry.SchemaShelf;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.SchemaSurvey;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.archive.ArchivedSchemas;
+import io.tidemark.connectors.archive.ArchivedTopic;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.client.BrokerLogin;
 import io.tidemark.connectors.kafka.client.LinkThreads;
@@ -22,11 +17,14 @@ import io.tidemark.connectors.kafka.gaps.GapRule;
 import io.tidemark.connectors.records.Decoders;
 import io.tidemark.connectors.records.ErrorPolicy;
 import io.tidemark.connectors.records.RawRecords;
+import io.tidemark.connectors.records.SchemaCopier;
 import io.tidemark.connectors.records.SourceFormat;
 import io.tidemark.connectors.registry.RenamedFields;
+import io.tidemark.connectors.registry.SchemaShelf;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.connectors.topic.TopicMonitor;
 import io.tidemark.connectors.topic.TopicReader;
+import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.progress.StreamProgress;
@@ -43,9 +41,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source that reads a Kafka topic.
@@ -61,7 +61,9 @@ public record KafkaSource(
     SourceFormat format,
     long startAt,
     GapRule.Options gaps,
-    Mirrors mirrors, @Nullable ArchiveOptions archive) implements SourceType {
+    Mirrors mirrors,
+    @Nullable ArchiveOptions archive)
+    implements SourceType {
   private static final int MAX_PORT = 65_535;
 
   public static KafkaSource of(Relation.Source source, SourceOptions options) {
@@ -81,7 +83,8 @@ public record KafkaSource(
             options
                 .choice(SourceGaps.MISSING_OFFSETS, "stop", SourceGaps.SKIP)
                 .equals(SourceGaps.SKIP)),
-        Mirrors.of(source.options()), ArchiveOptions.of(source));
+        Mirrors.of(source.options()),
+        ArchiveOptions.of(source));
   }
 
   /** Reads the option {@code brokers}. */
@@ -132,7 +135,8 @@ public record KafkaSource(
             format.errors,
             format.widths(wanted, unfilled),
             FetchBudget.of(surroundings),
-            gaps, archiveFor(surroundings),
+            gaps,
+            archiveFor(surroundings),
             surroundings);
     // A process's first decoder loads hundreds of classes. A lane would do that at low priority,
     // within the epoch of the first event. Any failure is left for the lanes to meet.
@@ -140,7 +144,9 @@ public record KafkaSource(
     return reader;
   }
 
-  /** Only a reader of the past looks for schemas there, since no commit may wait for the archive. */
+  /**
+   * Only a reader of the past looks for schemas there, since no commit may wait for the archive.
+   */
   private ArchiveFeed.@Nullable Archive archiveFor(Surroundings surroundings) {
     if (archive == null) {
       return null;
@@ -177,7 +183,8 @@ public record KafkaSource(
         new ErrorPolicy(false, Set.of()),
         SourceFormat.Widths.NONE,
         FetchBudget.of(surroundings),
-        gaps, null,
+        gaps,
+        null,
         surroundings);
   }
 

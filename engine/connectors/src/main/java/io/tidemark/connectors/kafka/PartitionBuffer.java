@@ -71,7 +71,9 @@ public final class PartitionBuffer {
   /** The end of the last fetch whose gaps only the topic's settings have excused, or 0. */
   long trustedBefore;
 
-  /** Where its log was found to begin, if it has stood before that and the source has an archive. */
+  /**
+   * Where its log was found to begin, if it has stood before that and the source has an archive.
+   */
   long logStart;
 
   final Continuity continuity = new Continuity();

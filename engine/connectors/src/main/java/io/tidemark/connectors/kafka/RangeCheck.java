@@ -26,7 +26,7 @@ final class RangeCheck {
   private final TopicLink link;
   private final Partitions partitions;
   private final Predicate<Asked> isCurrent;
-private final boolean hasArchive;
+  private final boolean hasArchive;
 
   // The refused fetches by partition.
   private final Map<Integer, Asked> awaitingEnd = new HashMap<>();
@@ -35,7 +35,8 @@ private final boolean hasArchive;
   /** The end of the log of each partition that awaits its start. */
   private final Map<Integer, Long> ends = new HashMap<>();
 
-  RangeCheck(TopicLink link, Partitions partitions, Predicate<Asked> isCurrent, boolean hasArchive) {
+  RangeCheck(
+      TopicLink link, Partitions partitions, Predicate<Asked> isCurrent, boolean hasArchive) {
     this.hasArchive = hasArchive;
     this.link = link;
     this.partitions = partitions;
@@ -97,7 +98,7 @@ private final boolean hasArchive;
               .inPartition(index));
     } else if (isEnd) {
       awaitingStart.put(index, refused);
-ends.put(index, bound.offset());
+      ends.put(index, bound.offset());
     } else {
       partitions.trouble(
           refused.partition(),

@@ -1,23 +1,22 @@
 package io.tidemark.connectors.parquet;
 
-import java.io.UncheckedIOException;
+import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-
-import com.github.luben.zstd.Zstd;
-import org.apache.parquet.column.page.PageReader;
+import java.io.UncheckedIOException;
+import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DataPageV1;
 import org.apache.parquet.column.page.DictionaryPage;
+import org.apache.parquet.column.page.PageReader;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
 import org.apache.parquet.format.converter.ParquetMetadataConverter;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
-import org.apache.parquet.format.PageHeader;
-import org.apache.parquet.format.PageType;
-import org.apache.parquet.format.DataPageHeader;
-import org.apache.parquet.format.Util;
-import org.apache.parquet.bytes.BytesInput;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Unpacks one column of one group, a page at a time. It takes the pages that {@link ParquetOutput}
@@ -56,7 +55,14 @@ final class ChunkPages implements PageReader {
         throw new IOException("it has a %s in %s".formatted(header.getType(), chunk.getCodec()));
       }
       byte[] plain = new byte[header.getUncompressed_page_size()];
-      var _ = Zstd.decompressByteArray(plain, 0, plain.length, bytes, end - in.available(), header.getCompressed_page_size());
+      var _ =
+          Zstd.decompressByteArray(
+              plain,
+              0,
+              plain.length,
+              bytes,
+              end - in.available(),
+              header.getCompressed_page_size());
       in.skipNBytes(header.getCompressed_page_size());
       DataPageHeader data = header.getData_page_header();
       return new DataPageV1(

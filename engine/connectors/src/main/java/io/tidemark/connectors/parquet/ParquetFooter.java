@@ -1,18 +1,17 @@
 package io.tidemark.connectors.parquet;
 
 import java.io.ByteArrayInputStream;
-import java.util.Arrays;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-
-import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.hadoop.metadata.ParquetMetadata;
-import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import java.util.Arrays;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
+import org.apache.parquet.format.converter.ParquetMetadataConverter;
+import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.ParquetMetadata;
 import org.apache.parquet.io.api.PrimitiveConverter;
+import org.jspecify.annotations.Nullable;
 
 /** A Parquet file's schema and groups of rows. The caller fetches the bytes, and so bounds them. */
 public final class ParquetFooter {
@@ -26,14 +25,16 @@ public final class ParquetFooter {
     metadata =
         new ParquetMetadataConverter()
             .readParquetMetadata(
-                new ByteArrayInputStream(end, end.length - length, length), ParquetMetadataConverter.NO_FILTER);
+                new ByteArrayInputStream(end, end.length - length, length),
+                ParquetMetadataConverter.NO_FILTER);
   }
 
   /** Returns how many of a file's last bytes its footer takes, given some of them. */
   public static int lengthIn(byte[] end) throws IOException {
     byte[] magic = ParquetFileWriter.MAGIC;
     int length =
-        end.length >= TRAILER_BYTES && Arrays.equals(end, end.length - magic.length, end.length, magic, 0, magic.length)
+        end.length >= TRAILER_BYTES
+                && Arrays.equals(end, end.length - magic.length, end.length, magic, 0, magic.length)
             ? BytesUtils.readIntLittleEndian(end, end.length - TRAILER_BYTES) + TRAILER_BYTES
             : 0;
     if (length <= TRAILER_BYTES) {

@@ -1,35 +1,34 @@
 package io.tidemark.connectors.parquet;
 
-import java.io.UncheckedIOException;
-import java.io.ByteArrayOutputStream;
-import java.util.Map;
-import java.nio.ByteBuffer;
-import java.io.IOException;
-
 import com.github.luben.zstd.Zstd;
-import org.apache.parquet.schema.MessageType;
-import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
-import org.apache.parquet.column.ParquetProperties;
-import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.ColumnWriter;
-import org.apache.parquet.column.ColumnWriteStore;
-import org.apache.parquet.hadoop.ParquetFileWriter;
-import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
-import org.apache.parquet.column.values.factory.ValuesWriterFactory;
-import org.apache.parquet.column.values.ValuesWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
 import org.apache.parquet.bytes.ByteBufferAllocator;
-import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.bytes.BytesInput;
+import org.apache.parquet.bytes.HeapByteBufferAllocator;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.ColumnWriteStore;
+import org.apache.parquet.column.ColumnWriter;
+import org.apache.parquet.column.ParquetProperties;
+import org.apache.parquet.column.values.ValuesWriter;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForInteger;
 import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
 import org.apache.parquet.column.values.deltalengthbytearray.DeltaLengthByteArrayValuesWriter;
+import org.apache.parquet.column.values.factory.ValuesWriterFactory;
 import org.apache.parquet.column.values.plain.BooleanPlainValuesWriter;
 import org.apache.parquet.column.values.plain.PlainValuesWriter;
 import org.apache.parquet.compression.CompressionCodecFactory;
+import org.apache.parquet.hadoop.ColumnChunkPageWriteStore;
+import org.apache.parquet.hadoop.ParquetFileWriter;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
+import org.apache.parquet.io.DelegatingPositionOutputStream;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
-import org.apache.parquet.io.DelegatingPositionOutputStream;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 
 /**
  * One Parquet file that is written in memory, a group of rows at a time. The caller fills its
@@ -64,7 +63,16 @@ public final class ParquetOutput {
     }
     properties = builder.build();
     try {
-      file = new ParquetFileWriter(bytes, schema, ParquetFileWriter.Mode.CREATE, Long.MAX_VALUE, /* maxPaddingSize= */ 0, properties.getColumnIndexTruncateLength(), properties.getStatisticsTruncateLength(), /* pageWriteChecksumEnabled= */ true);
+      file =
+          new ParquetFileWriter(
+              bytes,
+              schema,
+              ParquetFileWriter.Mode.CREATE,
+              Long.MAX_VALUE,
+              /* maxPaddingSize= */ 0,
+              properties.getColumnIndexTruncateLength(),
+              properties.getStatisticsTruncateLength(),
+              /* pageWriteChecksumEnabled= */ true);
       file.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

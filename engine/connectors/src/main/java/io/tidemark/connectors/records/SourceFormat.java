@@ -1,8 +1,5 @@
 package io.tidemark.connectors.records;
 
-import io.tidemark.connectors.registry.NamedSchemas;
-import io.tidemark.connectors.registry.SchemaShelf;
-
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SchemaSurvey;
@@ -23,12 +20,14 @@ import io.tidemark.connectors.protobuf.ProtobufLanguage;
 import io.tidemark.connectors.protobuf.ProtobufToJson;
 import io.tidemark.connectors.registry.ColumnAliases;
 import io.tidemark.connectors.registry.LateRenames;
+import io.tidemark.connectors.registry.NamedSchemas;
 import io.tidemark.connectors.registry.RegistryMonitor;
 import io.tidemark.connectors.registry.RegistrySurvey;
 import io.tidemark.connectors.registry.RenamedFields;
 import io.tidemark.connectors.registry.SchemaLanguage;
 import io.tidemark.connectors.registry.SchemaLookups;
 import io.tidemark.connectors.registry.SchemaRegistry;
+import io.tidemark.connectors.registry.SchemaShelf;
 import io.tidemark.connectors.registry.Schemas;
 import io.tidemark.connectors.registry.UnfilledNotes;
 import io.tidemark.connectors.topic.TopicMonitor;
@@ -384,7 +383,9 @@ public final class SourceFormat {
   public @Nullable SchemaCopier schemaCopier(SchemaShelf shelf) {
     return registry == null
         ? null
-        : new SchemaCopier(new NamedSchemas(registry, language().name(), shelf), framedPrimaryKey || framedKeyColumn);
+        : new SchemaCopier(
+            new NamedSchemas(registry, language().name(), shelf),
+            framedPrimaryKey || framedKeyColumn);
   }
 
   /** See {@link SchemaRegistry#fallBackOn}. */

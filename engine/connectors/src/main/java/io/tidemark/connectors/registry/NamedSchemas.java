@@ -1,13 +1,14 @@
 package io.tidemark.connectors.registry;
 
+import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.HashSet;
 import java.util.Set;
-import io.tidemark.runtime.ObjectStoreFailure;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
-
-/** Notes which schemas some records name, and copies those to a shelf. One thread uses it at a time. */
+/**
+ * Notes which schemas some records name, and copies those to a shelf. One thread uses it at a time.
+ */
 public final class NamedSchemas {
   private final SchemaRegistry registry;
   private final String format;
@@ -33,7 +34,8 @@ public final class NamedSchemas {
       try {
         if (shelf.find(id.toName()) == null) {
           SchemaSearch.Texts texts = registry.schema(id, format);
-          shelf.keep(id.toName(), new SchemaShelf.Copy(texts.format(), texts.inOrder(), texts.subject()));
+          shelf.keep(
+              id.toName(), new SchemaShelf.Copy(texts.format(), texts.inOrder(), texts.subject()));
         }
         shelved.add(id);
       } catch (SchemaSearch.NotFound _) {

@@ -1,7 +1,5 @@
 package io.tidemark.connectors.registry;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CLIENT_TIMEOUT;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
@@ -24,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -41,7 +40,7 @@ public final class SchemaRegistry {
   private final boolean rejectsUnknown;
   private final WebService service;
   private final List<String> login;
-private volatile @Nullable SchemaShelf shelf;
+  private volatile @Nullable SchemaShelf shelf;
 
   /** With {@code rejectsAmbiguous}, an id that may mean several schemas is not guessed at. */
   public SchemaRegistry(SourceOptions options, boolean rejectsAmbiguous) {

@@ -1,8 +1,7 @@
 package io.tidemark.connectors.registry;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
-
+import org.jspecify.annotations.Nullable;
 
 /** Where copies of a registry's schemas are kept. Calls block, and are safe from any thread. */
 public interface SchemaShelf {

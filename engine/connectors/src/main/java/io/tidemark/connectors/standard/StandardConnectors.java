@@ -1,12 +1,6 @@
 package io.tidemark.connectors.standard;
 
-import io.tidemark.connectors.archive.ArchiveWork;
 import io.tidemark.connectors.Archivist;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.runtime.ObjectStore;
-import io.tidemark.runtime.LoopPool;
-import java.util.concurrent.Executor;
-
 import io.tidemark.connectors.Connectors;
 import io.tidemark.connectors.MirrorCheck;
 import io.tidemark.connectors.SchemaSurvey;
@@ -15,10 +9,12 @@ import io.tidemark.connectors.SourceMonitor;
 import io.tidemark.connectors.SourceOptions;
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.SourceType;
+import io.tidemark.connectors.archive.ArchiveWork;
 import io.tidemark.connectors.kafka.KafkaSource;
 import io.tidemark.connectors.marketplace.MarketplaceSource;
 import io.tidemark.connectors.sink.KafkaSink;
 import io.tidemark.connectors.topic.TopicMonitor;
+import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
 import io.tidemark.plan.catalog.Sink;
@@ -28,6 +24,8 @@ import io.tidemark.plan.progress.StreamProgress;
 import io.tidemark.plan.source.WantedColumns;
 import io.tidemark.runtime.Clock;
 import io.tidemark.runtime.Loop;
+import io.tidemark.runtime.LoopPool;
+import io.tidemark.runtime.ObjectStore;
 import io.tidemark.runtime.Platform;
 import io.tidemark.types.MemoryPool;
 import io.tidemark.types.SqlException;
@@ -40,6 +38,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -57,8 +56,11 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
             platform.clock(),
             platform.newLoop("source-starter"),
             platform.newLoop("source-lookup"),
-            // At a lower priority than the lanes', an overload would let retention overtake the archives.
-            new LoopPool(() -> platform.newLaneLoop("archive")), platform::objectStore, platform.memory().fetches(),
+            // At a lower priority than the lanes', an overload would let retention overtake the
+            // archives.
+            new LoopPool(() -> platform.newLaneLoop("archive")),
+            platform::objectStore,
+            platform.memory().fetches(),
             new ConcurrentHashMap<>()));
   }
 
@@ -70,7 +72,7 @@ public final class StandardConnectors implements Connectors, AutoCloseable {
   public static void validate(Relation relation) {
     if (relation instanceof Relation.Source source) {
       ArchiveOptions.check(source);
-validate(source.options(), () -> typeOf(source));
+      validate(source.options(), () -> typeOf(source));
     } else {
       Sink sink = Sink.of(relation);
       validate(sink.options(), () -> new KafkaSink(sink, _ -> {}));
@@ -90,7 +92,9 @@ validate(source.options(), () -> typeOf(source));
 
   @Override
   public Archivist archivist() {
-    return new ArchiveWork(surroundings, source -> ((KafkaSource) typeOf(source)).forArchive(surroundings, this::noted));
+    return new ArchiveWork(
+        surroundings,
+        source -> ((KafkaSource) typeOf(source)).forArchive(surroundings, this::noted));
   }
 
   @Override
@@ -160,7 +164,7 @@ validate(source.options(), () -> typeOf(source));
   private static SourceType typeOf(Relation.Source source) {
     Map<String, String> ofConnector = new HashMap<>(source.options());
     ofConnector.keySet().removeIf(ArchiveOptions::isOption);
-if (Watermark.of(source) != null) {
+    if (Watermark.of(source) != null) {
       Watermark.OPTIONS.forEach(ofConnector::remove);
     }
     SourceOptions options = new SourceOptions(ofConnector);
@@ -191,7 +195,10 @@ if (Watermark.of(source) != null) {
   private record NodeSurroundings(
       Clock clock,
       Loop starterLoop,
-      Loop blockingLoop, Executor pool, Function<Map<String, String>, ObjectStore> stores, MemoryPool memory,
+      Loop blockingLoop,
+      Executor pool,
+      Function<Map<String, String>, ObjectStore> stores,
+      MemoryPool memory,
       Map<Class<?>, Object> budgets)
       implements SourceType.Surroundings {
     @Override

@@ -1,30 +1,32 @@
 package io.tidemark.connectors.archive;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.connectors.records.RawRecord;
-import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
-import java.util.List;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import java.util.Map;
-import java.nio.ByteBuffer;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import java.util.Random;
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.connectors.MemoryStore;
+import io.tidemark.connectors.records.RawRecord;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 class ArchiveFileTest {
   private final MemoryStore objects = new MemoryStore();
-  private final ArchiveStore store = new ArchiveStore(new ArchiveOptions(Map.of("archive", "file:///a")), () -> objects);
+  private final ArchiveStore store =
+      new ArchiveStore(new ArchiveOptions(Map.of("archive", "file:///a")), () -> objects);
   private final FileChain chain = FileChain.allOf(store, "id", 3).getFirst();
 
-  private record Event(long offset, long timeMillis, @Nullable String key, @Nullable String value) {}
+  private record Event(
+      long offset, long timeMillis, @Nullable String key, @Nullable String value) {}
 
   @Test
   void recordsOfAnySizeAndTimeComeBackFromAnyOffset() throws Exception {
@@ -80,10 +82,12 @@ class ArchiveFileTest {
     }
     objects.objects.put(chain.folder() + "/notes.txt", new byte[0]);
 
-    for (long offset : new long[] {0, 999, 1000, 999_999, 1_000_000, 54_321_000, 99_999_000, Long.MAX_VALUE}) {
+    for (long offset :
+        new long[] {0, 999, 1000, 999_999, 1_000_000, 54_321_000, 99_999_000, Long.MAX_VALUE}) {
       objects.calls.set(0);
       // The error of the empty file says which was found.
-      assertThatThrownBy(() -> chain.lastUpTo(offset)).hasMessageContaining(chain.nameOf(Math.min(99_999, offset / 1000) * 1000));
+      assertThatThrownBy(() -> chain.lastUpTo(offset))
+          .hasMessageContaining(chain.nameOf(Math.min(99_999, offset / 1000) * 1000));
       assertThat(objects.calls).hasValueLessThan(40);
     }
   }
@@ -92,7 +96,8 @@ class ArchiveFileTest {
     FileDraft draft = new FileDraft(3, 0);
     for (Event event : events) {
       RawRecord record = new RawRecord();
-      record.bytes = (requireNonNullElse(event.key, "") + requireNonNullElse(event.value, "")).getBytes(UTF_8);
+      record.bytes =
+          (requireNonNullElse(event.key, "") + requireNonNullElse(event.value, "")).getBytes(UTF_8);
       record.offset = event.offset;
       record.timeMillis = event.timeMillis;
       record.keyLength = event.key == null ? -1 : event.key.length();
@@ -100,7 +105,9 @@ class ArchiveFileTest {
       record.valueLength = event.value == null ? -1 : event.value.length();
       draft.add(record);
     }
-    FileSummary summary = new FileSummary(chain.nameOf(name), name, events.getLast().offset + 1, name, null, 0, 0, draft.end());
+    FileSummary summary =
+        new FileSummary(
+            chain.nameOf(name), name, events.getLast().offset + 1, name, null, 0, 0, draft.end());
     assertThat(objects.create(summary.name(), draft.toFile(summary))).isTrue();
   }
 
@@ -109,7 +116,10 @@ class ArchiveFileTest {
     List<Event> events = new ArrayList<>();
     for (DefaultRecordBatch batch : batches.finish()) {
       batch.ensureValid();
-      batch.forEach(record -> events.add(new Event(record.offset(), record.timestamp(), text(record.key()), text(record.value()))));
+      batch.forEach(record ->
+          events.add(
+              new Event(
+                  record.offset(), record.timestamp(), text(record.key()), text(record.value()))));
     }
     return events;
   }

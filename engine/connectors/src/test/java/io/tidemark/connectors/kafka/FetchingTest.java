@@ -132,7 +132,8 @@ class FetchingTest implements SourceReader.Sink {
             source.format().errors,
             new SourceFormat.Widths(rows -> rows, () -> false, () -> DecodingNotes.NONE, List::of),
             budget,
-            source.gaps(), null,
+            source.gaps(),
+            null,
             surroundings);
     try (SourceMonitor monitor = source.monitor(surroundings)) {
       TestTopic.await(() -> monitor.latest() instanceof SourceMonitor.Found);

@@ -139,7 +139,8 @@ class ManyTopicsTest implements SourceReader.Sink {
         any.format(),
         any.startAt(),
         any.gaps(),
-        any.mirrors(), null);
+        any.mirrors(),
+        null);
   }
 
   @Override

@@ -1,14 +1,13 @@
 package io.tidemark.plan.catalog;
 
-import java.time.Duration;
-import java.util.Optional;
-import java.util.Map;
-import java.util.TreeMap;
-import io.tidemark.types.SqlState;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.LinkedHashMap;
-
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source's archive, as its options give it. They are a backup's, with a prefix.
@@ -40,10 +39,12 @@ public record ArchiveOptions(Map<String, String> options) {
   public static void checkGiven(Map<String, String> given) {
     if (given.containsKey(CLAIM)) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "option \"%s\" is set by RESUME ARCHIVE".formatted(CLAIM));
+          SqlState.INVALID_PARAMETER_VALUE,
+          "option \"%s\" is set by RESUME ARCHIVE".formatted(CLAIM));
     } else if (given.containsKey(PREFIX + BackupDefinition.URL)) {
       throw new SqlException(
-          SqlState.INVALID_PARAMETER_VALUE, "unknown option \"archive_url\"; the URL goes in \"archive\"");
+          SqlState.INVALID_PARAMETER_VALUE,
+          "unknown option \"archive_url\"; the URL goes in \"archive\"");
     }
   }
 
@@ -52,19 +53,21 @@ public record ArchiveOptions(Map<String, String> options) {
     if (source.options().keySet().stream().noneMatch(ArchiveOptions::isOption)) {
       return;
     } else if (Upserts.feed(source)) {
-      throw SqlException.unsupported("an archive of a source with an envelope, which stores its rows already,");
+      throw SqlException.unsupported(
+          "an archive of a source with an envelope, which stores its rows already,");
     } else if (!"kafka".equals(source.options().get("connector"))) {
       throw SqlException.unsupported("an archive of a source that does not read Kafka");
     }
-    Map<String, String> store = new TreeMap<>(new ArchiveOptions(source.options()).place().options());
+    Map<String, String> store =
+        new TreeMap<>(new ArchiveOptions(source.options()).place().options());
     // Other options can be changed before the secrets that a backup has left out.
     store.replaceAll((_, value) -> SecretOptions.isLeftOut(value) ? "secret" : value);
     BackupDefinition.of("", store).check(URL, PREFIX);
   }
 
   /**
-   * Returns a source's options after a SET. Another URL is not taken over unasked, and leaves behind
-   * the options that only the old one had a use for.
+   * Returns a source's options after a SET. Another URL is not taken over unasked, and leaves
+   * behind the options that only the old one had a use for.
    */
   public static Map<String, String> afterChange(
       Map<String, String> before, Map<String, String> given, Map<String, String> after) {
@@ -73,8 +76,11 @@ public record ArchiveOptions(Map<String, String> options) {
     if (!url.equals(new ArchiveOptions(before).url())) {
       kept.remove(CLAIM);
       kept.keySet()
-          .removeIf(name -> name.startsWith(PREFIX) && !given.containsKey(name) && !url.startsWith("s3:")
-              && (url.isEmpty() || !name.equals(PREFIX + BackupDefinition.KEEP)));
+          .removeIf(name ->
+              name.startsWith(PREFIX)
+                  && !given.containsKey(name)
+                  && !url.startsWith("s3:")
+                  && (url.isEmpty() || !name.equals(PREFIX + BackupDefinition.KEEP)));
     }
     return kept;
   }
@@ -126,7 +132,8 @@ public record ArchiveOptions(Map<String, String> options) {
     Map<String, String> known = place().restored("", access).options();
     if (url().startsWith("s3:")) {
       all.keySet().removeIf(name -> name.startsWith(PREFIX) && !name.equals(CLAIM));
-      known.forEach((name, value) -> all.put(name.equals(BackupDefinition.URL) ? URL : PREFIX + name, value));
+      known.forEach(
+          (name, value) -> all.put(name.equals(BackupDefinition.URL) ? URL : PREFIX + name, value));
     }
     return all;
   }

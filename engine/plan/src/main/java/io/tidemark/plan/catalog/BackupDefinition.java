@@ -1,8 +1,5 @@
 package io.tidemark.plan.catalog;
 
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.net.URI;
@@ -12,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +51,8 @@ public record BackupDefinition(
 
   /** Does the same for something else that has these options, with a prefix before their names. */
   void check(String noun, String prefix) {
-    UnaryOperator<String> nameOf = option -> prefix.isEmpty() || !option.equals(URL) ? prefix + option : noun;
+    UnaryOperator<String> nameOf =
+        option -> prefix.isEmpty() || !option.equals(URL) ? prefix + option : noun;
     require(nameOf, URL_FORM.matcher(url()).matches(), URL, "s3://bucket/prefix or file:///folder");
     boolean isS3 = url().startsWith("s3:");
     List<String> known = isS3 ? OF_S3 : OF_FOLDERS;
@@ -60,7 +60,11 @@ public record BackupDefinition(
       if (!known.contains(option)) {
         throw new SqlException(
             SqlState.INVALID_PARAMETER_VALUE,
-            "unknown option \"%s\"; this %s takes %s".formatted(nameOf.apply(option), noun, known.stream().map(nameOf).collect(Collectors.joining(", "))));
+            "unknown option \"%s\"; this %s takes %s"
+                .formatted(
+                    nameOf.apply(option),
+                    noun,
+                    known.stream().map(nameOf).collect(Collectors.joining(", "))));
       }
     }
     require(nameOf, keep(nameOf.apply(KEEP)).isPositive(), KEEP, "a positive interval");
@@ -69,11 +73,16 @@ public record BackupDefinition(
         require(nameOf, !options.getOrDefault(key, "").isBlank(), key, "a key for the bucket");
       }
       for (String key : List.of(ACCESS_KEY_ID, SESSION_TOKEN)) {
-        require(nameOf, options.getOrDefault(key, "").strip().matches("\\P{Cntrl}*"), key, "one line");
+        require(
+            nameOf, options.getOrDefault(key, "").strip().matches("\\P{Cntrl}*"), key, "one line");
       }
       require(nameOf, region().matches("[\\w-]+"), REGION, "a name such as eu-west-1");
       String endpoint = options.get(ENDPOINT);
-      require(nameOf, endpoint == null || isServer(endpoint), ENDPOINT, "an http or https URL without a login");
+      require(
+          nameOf,
+          endpoint == null || isServer(endpoint),
+          ENDPOINT,
+          "an http or https URL without a login");
     }
   }
 
@@ -86,9 +95,12 @@ public record BackupDefinition(
     }
   }
 
-  private void require(UnaryOperator<String> nameOf, boolean holds, String option, String expected) { if (!holds) {
+  private void require(
+      UnaryOperator<String> nameOf, boolean holds, String option, String expected) {
+    if (!holds) {
       String shown = nameOf.apply(option);
-      throw OptionValues.invalid(options.containsKey(option) ? Map.of(shown, "") : Map.of(), shown, expected);
+      throw OptionValues.invalid(
+          options.containsKey(option) ? Map.of(shown, "") : Map.of(), shown, expected);
     }
   }
 
@@ -124,7 +136,9 @@ public record BackupDefinition(
     return keep(KEEP);
   }
 
-  private Duration keep(String shownOption) { return Duration.ofMillis( OptionValues.intervalMicros(shownOption, options.getOrDefault(KEEP, "1 day")) / 1000);
+  private Duration keep(String shownOption) {
+    return Duration.ofMillis(
+        OptionValues.intervalMicros(shownOption, options.getOrDefault(KEEP, "1 day")) / 1000);
   }
 
   public BackupDefinition withOptions(Map<String, String> others) {

@@ -1,11 +1,10 @@
 package io.tidemark.plan.catalog;
 
-import java.util.function.Predicate;
-
 import io.tidemark.plan.rights.User;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** The options of sources, sinks and backups whose values no continuous backup may hold. */
@@ -72,7 +71,9 @@ public final class SecretOptions {
     return value.equals(LEFT_OUT);
   }
 
-  static Optional<String> missingAmong(Map<String, String> options, Predicate<String> names) { return options.keySet().stream() .filter(name -> names.test(name) && LEFT_OUT.equals(options.get(name)))
+  static Optional<String> missingAmong(Map<String, String> options, Predicate<String> names) {
+    return options.keySet().stream()
+        .filter(name -> names.test(name) && LEFT_OUT.equals(options.get(name)))
         .sorted()
         .reduce((some, next) -> some + " and " + next)
         .map("the backup has left out its %s; give that again with ALTER ... SET"::formatted);

@@ -2,7 +2,6 @@ package io.tidemark.plan.progress;
 
 import io.tidemark.plan.catalog.Relation;
 
-
 /**
  * A worker's share of one source's archive. The leader repeats it every second.
  *

@@ -1,9 +1,8 @@
 package io.tidemark.plan.progress;
 
 import io.tidemark.types.RelationId;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
-
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a worker knows of its share of one source's archive.
@@ -26,7 +25,8 @@ public record ArchiveStanding(
    *     {@code next}, the records between are lost, and not just on their way.
    * @param hole describes the last one, unless a {@code RESUME ARCHIVE} has come since
    */
-  public record Extent(int partition, long first, long next, long bytes, long seenLogStart, @Nullable String hole) {}
+  public record Extent(
+      int partition, long first, long next, long bytes, long seenLogStart, @Nullable String hole) {}
 
   /** Why work on it has failed. */
   public record Trouble(Kind kind, String message) {
@@ -36,7 +36,9 @@ public record ArchiveStanding(
       OUTAGE,
       /** The store refuses this node. */
       REFUSAL,
-      /** An object is missing, damaged or foreign, or the topic has lost what the source has read. */
+      /**
+       * An object is missing, damaged or foreign, or the topic has lost what the source has read.
+       */
       DAMAGE
     }
   }

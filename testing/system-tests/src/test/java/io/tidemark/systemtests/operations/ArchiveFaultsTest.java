@@ -1,30 +1,30 @@
 package io.tidemark.systemtests.operations;
 
-import java.nio.file.Path;
-import io.tidemark.testkit.S3Server;
-import tools.jackson.databind.json.JsonMapper;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.testkit.LocalCluster;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.tidemark.server.objects.ObjectStores;
-import io.tidemark.testkit.TcpProxy;
-import java.util.concurrent.CompletionException;
-import java.io.IOException;
-import io.tidemark.runtime.ObjectStore;
-import org.junit.jupiter.api.Timeout;
-import io.tidemark.testkit.Commands;
+import static io.tidemark.systemtests.operations.ArchiveRig.askDuckDb;
+import static io.tidemark.systemtests.operations.ArchiveRig.awaitArchived;
+import static io.tidemark.systemtests.operations.Sql.await;
+import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.tidemark.systemtests.operations.Sql.await;
-import static io.tidemark.systemtests.operations.Sql.run;
+import io.tidemark.runtime.ObjectStore;
+import io.tidemark.server.objects.ObjectStores;
+import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.S3Server;
+import io.tidemark.testkit.TcpProxy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import static io.tidemark.systemtests.operations.ArchiveRig.awaitArchived;
-import static io.tidemark.systemtests.operations.ArchiveRig.askDuckDb;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 @Timeout(600)
 class ArchiveFaultsTest {
@@ -39,12 +39,16 @@ class ArchiveFaultsTest {
     try (S3Server s3 = new S3Server(dir.resolve("s3"));
         TcpProxy link = new TcpProxy(s3.port());
         ArchiveRig rig = new ArchiveRig(dir.resolve("kafka"));
-        LocalCluster cluster = LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL);
+        LocalCluster cluster =
+            LocalCluster.start(dir.resolve("cluster"), LocalCluster.Options.SMALL);
         Connection sql = cluster.connect(0);
         Connection builder = cluster.connect(0)) {
       rig.createTopic("orders", 6);
       String store = S3Server.options(link.address()).replaceAll("(\\w+ = )", "archive_$1");
-      run(sql, rig.source("orders", "id bigint", "format = 'json', archive = 's3://backups/orders', " + store));
+      run(
+          sql,
+          rig.source(
+              "orders", "id bigint", "format = 'json', archive = 's3://backups/orders', " + store));
       run(sql, "CREATE MATERIALIZED VIEW totals AS SELECT count(*)::text AS t FROM orders");
       rig.produce("orders", 6, 0, events / 2);
       cluster.kill(1);
@@ -59,13 +63,18 @@ class ArchiveFaultsTest {
       rig.expire("orders", 6);
 
       link.limit(1_000_000);
-      CompletableFuture<?> replaced = CompletableFuture.runAsync(() -> {
-        try {
-          run(builder, "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) || ' ' || sum(id) AS t FROM orders");
-        } catch (SQLException e) {
-          throw new CompletionException(e);
-        }
-      }, Thread.ofPlatform()::start);
+      CompletableFuture<?> replaced =
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  run(
+                      builder,
+                      "CREATE OR REPLACE MATERIALIZED VIEW totals AS SELECT count(*) || ' ' || sum(id) AS t FROM orders");
+                } catch (SQLException e) {
+                  throw new CompletionException(e);
+                }
+              },
+              Thread.ofPlatform()::start);
       await(sql, "SELECT max(progress) > 0 FROM tidemark.builds", "t");
       link.cut(true);
       cluster.kill(2);
@@ -79,7 +88,8 @@ class ArchiveFaultsTest {
       assertThat(run(sql, "TABLE totals")).isEqualTo(totalsOf(events + 600));
       awaitArchived(sql, "orders", events + 600);
       await(sql, STATE, "running");
-      assertThat(askDuckDb(download(s3), "SELECT count(*) || ' ' || count(DISTINCT value) FROM FILES"))
+      assertThat(
+              askDuckDb(download(s3), "SELECT count(*) || ' ' || count(DISTINCT value) FROM FILES"))
           .isEqualTo((events + 600) + " " + (events + 600));
       for (LocalCluster.Member node : cluster.members()) {
         assertThat(node.logFile()).content().doesNotContain(S3Server.SECRET);
@@ -96,16 +106,24 @@ class ArchiveFaultsTest {
         LocalCluster original = LocalCluster.start(dir.resolve("original"), one);
         Connection old = original.connect(0)) {
       rig.createTopic("orders", 1);
-      run(old, rig.source("orders", "id bigint", "format = 'json', archive = 'file://" + folder + "'"));
+      run(
+          old,
+          rig.source("orders", "id bigint", "format = 'json', archive = 'file://" + folder + "'"));
       run(old, "CREATE MATERIALIZED VIEW totals AS " + TOTALS);
       rig.produce("orders", 1, 0, 100);
       await(old, "TABLE totals", totalsOf(100));
-      Commands.run(original.launcher().tidemark("backup", "--gateway=127.0.0.1:" + original.sqlPort(0), "--dir=" + backup)).checkedOutput();
+      Commands.run(
+              original
+                  .launcher()
+                  .tidemark(
+                      "backup", "--gateway=127.0.0.1:" + original.sqlPort(0), "--dir=" + backup))
+          .checkedOutput();
       rig.produce("orders", 1, 100, 200);
       awaitArchived(old, "orders", 200);
       rig.expire("orders", 1);
 
-      try (LocalCluster copy = LocalCluster.start(dir.resolve("copy"), one, Map.of(), "--restore=" + backup);
+      try (LocalCluster copy =
+              LocalCluster.start(dir.resolve("copy"), one, Map.of(), "--restore=" + backup);
           Connection sql = copy.connect(0)) {
         // Only the archive has the events since the backup.
         await(sql, "TABLE totals", totalsOf(200));
@@ -127,7 +145,9 @@ class ArchiveFaultsTest {
       original.down();
 
       try (ArchiveRig mirror = new ArchiveRig(dir.resolve("mirror"));
-          LocalCluster heir = LocalCluster.start(dir.resolve("heir"), one, Map.of(), "--restore=" + backup, "--paused");
+          LocalCluster heir =
+              LocalCluster.start(
+                  dir.resolve("heir"), one, Map.of(), "--restore=" + backup, "--paused");
           Connection sql = heir.connect(0)) {
         mirror.createTopic("orders", 1);
         mirror.produce("orders", 1, 0, 100);
@@ -155,9 +175,11 @@ class ArchiveFaultsTest {
   /** DuckDB would have to download an extension to read S3 itself. */
   private Path download(S3Server s3) throws IOException {
     Path folder = Files.createDirectory(dir.resolve("download"));
-    ObjectStore store = ObjectStores.of(ObjectStores.optionsFor("s3://backups/orders", s3.environment()));
+    ObjectStore store =
+        ObjectStores.of(ObjectStores.optionsFor("s3://backups/orders", s3.environment()));
     String note = new String(store.read("_owners/1.json"), UTF_8);
-    String topic = JsonMapper.shared().readTree(note.substring(note.indexOf('{'))).get("identity").asString();
+    String topic =
+        JsonMapper.shared().readTree(note.substring(note.indexOf('{'))).get("identity").asString();
     for (int p = 0; p < 6; p++) {
       String files = "topic-" + topic + "/" + p;
       for (String name : store.list(files, "", 1000)) {

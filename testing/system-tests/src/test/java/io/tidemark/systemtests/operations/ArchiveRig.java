@@ -1,28 +1,28 @@
 package io.tidemark.systemtests.operations;
 
-import java.util.HashMap;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import io.tidemark.testkit.KafkaBroker;
-import java.util.Map;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.stream.Stream;
-import java.util.List;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import static io.tidemark.systemtests.operations.Sql.await;
+import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.tidemark.systemtests.operations.Sql.await;
-import static io.tidemark.systemtests.operations.Sql.run;
+import io.tidemark.testkit.KafkaBroker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.SQLException;
 import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** A broker, and what the tests of archives do with it. */
 final class ArchiveRig implements AutoCloseable {
@@ -57,8 +57,14 @@ final class ArchiveRig implements AutoCloseable {
   void produce(String topic, int partitions, int from, int to) {
     try (var producer = producer(Map.of())) {
       for (int id = from; id < to; id++) {
-        var _ = producer.send(
-            new ProducerRecord<>(topic, id % partitions, FIRST_MILLIS + id, null, ("{\"id\": " + id + "}").getBytes(UTF_8)));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    topic,
+                    id % partitions,
+                    FIRST_MILLIS + id,
+                    null,
+                    ("{\"id\": " + id + "}").getBytes(UTF_8)));
       }
     }
   }
@@ -76,14 +82,23 @@ final class ArchiveRig implements AutoCloseable {
 
   /** Waits until a source has read so many offsets, and its archive has them. */
   static void awaitArchived(Connection sql, String source, long offsets) {
-    await(sql, "SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = '%s'".formatted(source), "" + offsets);
-    await(sql, "SELECT sum(next_offset) FROM tidemark.archive_offsets WHERE source = '%s'".formatted(source), "" + offsets);
+    await(
+        sql,
+        "SELECT sum(next_offset) FROM tidemark.source_offsets WHERE source = '%s'"
+            .formatted(source),
+        "" + offsets);
+    await(
+        sql,
+        "SELECT sum(next_offset) FROM tidemark.archive_offsets WHERE source = '%s'"
+            .formatted(source),
+        "" + offsets);
   }
 
   static void assertFails(Connection sql, String statement, String state, String words) {
     assertThatThrownBy(() -> run(sql, statement))
         .hasMessageContaining(words)
-        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
   }
 
   /** Has DuckDB answer a query, in which FILES stands for all Parquet files under a folder. */

@@ -1,30 +1,30 @@
 package io.tidemark.systemtests.operations;
 
-import org.junit.jupiter.api.BeforeAll;
-import io.tidemark.testkit.LocalCluster;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import io.tidemark.systemtests.recovery.Rows;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import java.time.Instant;
-import java.util.Arrays;
-import java.util.List;
-import org.apache.kafka.clients.producer.ProducerRecord;
+import static io.tidemark.systemtests.operations.ArchiveRig.askDuckDb;
+import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
+import static io.tidemark.systemtests.operations.ArchiveRig.awaitArchived;
+import static io.tidemark.systemtests.operations.ArchiveRig.filesIn;
+import static io.tidemark.systemtests.operations.Sql.await;
+import static io.tidemark.systemtests.operations.Sql.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static io.tidemark.systemtests.operations.Sql.await;
-import static io.tidemark.systemtests.operations.Sql.run;
+import io.tidemark.systemtests.recovery.Rows;
+import io.tidemark.testkit.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import static io.tidemark.systemtests.operations.ArchiveRig.awaitArchived;
-import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
-import static io.tidemark.systemtests.operations.ArchiveRig.askDuckDb;
-import static io.tidemark.systemtests.operations.ArchiveRig.filesIn;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Archives in a folder, on one node. Each test has its own topic and source. */
 @Timeout(600)
@@ -51,9 +51,13 @@ class ArchiveTest {
   @Test
   void aBackfillGivesWhatItWouldHadKafkaKeptEverything() throws Exception {
     rig.createTopic("orders", 2);
-    run(sql, rig.source("orders",
-        "id bigint, ts timestamptz, k bytea, h jsonb, at timestamptz, WATERMARK FOR ts AS ts - INTERVAL '5' SECOND",
-        archiveOf("orders") + ", key_column = 'k', headers_column = 'h', timestamp_column = 'at'"));
+    run(
+        sql,
+        rig.source(
+            "orders",
+            "id bigint, ts timestamptz, k bytea, h jsonb, at timestamptz, WATERMARK FOR ts AS ts - INTERVAL '5' SECOND",
+            archiveOf("orders")
+                + ", key_column = 'k', headers_column = 'h', timestamp_column = 'at'"));
     String query =
         "WITH (late_events = 'skip') AS SELECT count(*) AS n, sum(id) AS ids, count(k) AS keys, max(k::text) AS k,"
             + " count(h->>'a') AS a, max(h::text) AS h, min(at) AS first, max(at) AS last FROM orders";
@@ -86,12 +90,19 @@ class ArchiveTest {
     assertThat(run(sql, "SELECT n FROM again")).isEqualTo("2910");
     assertThat(run(sql, "TABLE extras")).isEqualTo("" + (1470 * 2 + 1470 * 7));
     Path folder = dir.resolve("orders");
-    assertThat(askDuckDb(folder,
-            "SELECT concat_ws(' ', count(*), count(DISTINCT (\"partition\", \"offset\")), count(key), count(value),"
-                + " sum(len(headers)), epoch_ms(max(\"timestamp\")) - " + ArchiveRig.FIRST_MILLIS + ") FROM FILES"))
+    assertThat(
+            askDuckDb(
+                folder,
+                "SELECT concat_ws(' ', count(*), count(DISTINCT (\"partition\", \"offset\")), count(key), count(value),"
+                    + " sum(len(headers)), epoch_ms(max(\"timestamp\")) - "
+                    + ArchiveRig.FIRST_MILLIS
+                    + ") FROM FILES"))
         .isEqualTo("3000 3000 600 2970 1500 3999");
-    assertThat(askDuckDb(folder, "SELECT concat_ws(' ', decode(key), decode(headers[1].key), decode(headers[1].value), headers[2].value IS NULL)"
-                + " FROM FILES WHERE decode(value) LIKE '{\"id\": 2020,%'"))
+    assertThat(
+            askDuckDb(
+                folder,
+                "SELECT concat_ws(' ', decode(key), decode(headers[1].key), decode(headers[1].value), headers[2].value IS NULL)"
+                    + " FROM FILES WHERE decode(value) LIKE '{\"id\": 2020,%'"))
         .isEqualTo("key 2020 a 2020 true");
     long bytes = 0;
     for (Path file : filesIn(folder)) {
@@ -101,10 +112,18 @@ class ArchiveTest {
   }
 
   private static ProducerRecord<byte[], byte[]> order(int id) {
-    Instant time = Instant.ofEpochMilli(ArchiveRig.FIRST_MILLIS + 1000L * (id % 100 == 77 ? -1000 : id));
-    String json = "{\"id\": %d, \"ts\": \"%s\"%s}".formatted(id, time, id % 2 == 0 ? ", \"extra\": 2" : "");
+    Instant time =
+        Instant.ofEpochMilli(ArchiveRig.FIRST_MILLIS + 1000L * (id % 100 == 77 ? -1000 : id));
+    String json =
+        "{\"id\": %d, \"ts\": \"%s\"%s}".formatted(id, time, id % 2 == 0 ? ", \"extra\": 2" : "");
     byte[] value = id % 100 == 50 ? null : (id % 100 == 51 ? "no JSON" : json).getBytes(UTF_8);
-    var record = new ProducerRecord<>("orders", id % 2, ArchiveRig.FIRST_MILLIS + id, id % 5 == 0 ? ("key " + id).getBytes(UTF_8) : null, value);
+    var record =
+        new ProducerRecord<>(
+            "orders",
+            id % 2,
+            ArchiveRig.FIRST_MILLIS + id,
+            id % 5 == 0 ? ("key " + id).getBytes(UTF_8) : null,
+            value);
     if (id % 4 == 0) {
       record.headers().add("a", ("" + id).getBytes(UTF_8)).add("b", null);
     }
@@ -160,10 +179,14 @@ class ArchiveTest {
     Files.move(aside, dir.resolve("holed"));
     awaitArchived(sql, "holed", 200);
 
-    assertThat(stateOf("holed", "state || ': ' || error")).contains("behind: ", "offset 100 up to 150 of partition 0");
+    assertThat(stateOf("holed", "state || ': ' || error"))
+        .contains("behind: ", "offset 100 up to 150 of partition 0");
     rig.expire("holed", 1);
-    assertFails(sql, "CREATE MATERIALIZED VIEW whole AS SELECT count(*) FROM holed", "55000", "is gone");
-    run(sql, "CREATE MATERIALIZED VIEW rest WITH (history = 'available') AS SELECT min(id) || ' ' || count(*) FROM holed");
+    assertFails(
+        sql, "CREATE MATERIALIZED VIEW whole AS SELECT count(*) FROM holed", "55000", "is gone");
+    run(
+        sql,
+        "CREATE MATERIALIZED VIEW rest WITH (history = 'available') AS SELECT min(id) || ' ' || count(*) FROM holed");
     assertThat(run(sql, "TABLE rest")).isEqualTo("150 50");
     run(sql, "ALTER SOURCE holed RESUME ARCHIVE");
     await(sql, "SELECT state FROM tidemark.archives WHERE source = 'holed'", "running");
@@ -176,7 +199,8 @@ class ArchiveTest {
     run(sql, rig.source("kept", "id bigint", "format = 'json'"));
     run(sql, "CREATE MATERIALIZED VIEW early AS SELECT count(*) FROM kept");
     rig.kafka.expire("kept", 40);
-    assertFails(sql, "CREATE MATERIALIZED VIEW late AS SELECT count(*) FROM kept", "55000", "is gone");
+    assertFails(
+        sql, "CREATE MATERIALIZED VIEW late AS SELECT count(*) FROM kept", "55000", "is gone");
     run(sql, "ALTER SOURCE kept SET (archive = 'file://%s')".formatted(dir.resolve("kept")));
     awaitArchived(sql, "kept", 100);
     String first = "SELECT first_offset FROM tidemark.archive_offsets WHERE source = 'kept'";
@@ -192,21 +216,34 @@ class ArchiveTest {
 
     await(sql, first, "100");
     assertThat(askDuckDb(dir.resolve("kept"), "SELECT count(*) FROM FILES")).isEqualTo("1");
-    assertThat(stateOf("kept", "bytes")).isEqualTo("" + Files.size(filesIn(dir.resolve("kept")).getFirst()));
-    run(sql, "CREATE MATERIALIZED VIEW late WITH (history = 'available') AS SELECT sum(id) FROM kept");
+    assertThat(stateOf("kept", "bytes"))
+        .isEqualTo("" + Files.size(filesIn(dir.resolve("kept")).getFirst()));
+    run(
+        sql,
+        "CREATE MATERIALIZED VIEW late WITH (history = 'available') AS SELECT sum(id) FROM kept");
     assertThat(run(sql, "TABLE late")).isEqualTo("100");
   }
 
   @Test
   void theRegistrysSchemasAreKeptToo() throws Exception {
-    String schema = "{\"type\": \"record\", \"name\": \"r\", \"fields\": [{\"name\": \"id\", \"type\": \"long\"}]}";
-    try (FakeRegistry registry = new FakeRegistry(); var producer = rig.producer(Map.of())) {
+    String schema =
+        "{\"type\": \"record\", \"name\": \"r\", \"fields\": [{\"name\": \"id\", \"type\": \"long\"}]}";
+    try (FakeRegistry registry = new FakeRegistry();
+        var producer = rig.producer(Map.of())) {
       rig.createTopic("framed", 1);
       registry.addVersion("framed-value", schema);
       for (int id = 1; id <= 10; id++) {
-        var _ = producer.send(new ProducerRecord<>("framed", registry.encode(schema, "{\"id\": " + id + "}")));
+        var _ =
+            producer.send(
+                new ProducerRecord<>("framed", registry.encode(schema, "{\"id\": " + id + "}")));
       }
-      run(sql, rig.source("framed", "id bigint", archiveOf("framed").replace("'json'", "'avro', registry = '" + registry.url() + "'")));
+      run(
+          sql,
+          rig.source(
+              "framed",
+              "id bigint",
+              archiveOf("framed")
+                  .replace("'json'", "'avro', registry = '" + registry.url() + "'")));
       awaitArchived(sql, "framed", 10);
       rig.expire("framed", 1);
       registry.forgetAll();
@@ -249,8 +286,17 @@ class ArchiveTest {
             "archive = 'file:///a', archive_region = 'x'", "archive_region",
             "archive = 'file:///a', archive_url = 'file:///b'", "archive_url",
             "archive = 'file:///a', archive_claim = '1'", "archive_claim")
-        .forEach((options, name) -> assertFails(sql, rig.source("wrong", "id bigint", "format = 'json', " + options), "22023", name));
-    assertFails(sql, rig.source("wrong", "id bigint PRIMARY KEY", archiveOf("wrong") + ", envelope = 'upsert'"), "0A000", "envelope");
+        .forEach((options, name) ->
+            assertFails(
+                sql,
+                rig.source("wrong", "id bigint", "format = 'json', " + options),
+                "22023",
+                name));
+    assertFails(
+        sql,
+        rig.source("wrong", "id bigint PRIMARY KEY", archiveOf("wrong") + ", envelope = 'upsert'"),
+        "0A000",
+        "envelope");
   }
 
   private static String archiveOf(String folder) {
@@ -258,6 +304,7 @@ class ArchiveTest {
   }
 
   private static String stateOf(String source, String columns) throws SQLException {
-    return run(sql, "SELECT %s FROM tidemark.archives WHERE source = '%s'".formatted(columns, source));
+    return run(
+        sql, "SELECT %s FROM tidemark.archives WHERE source = '%s'".formatted(columns, source));
   }
 }

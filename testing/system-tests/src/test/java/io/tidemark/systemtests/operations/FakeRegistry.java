@@ -37,7 +37,7 @@ public final class FakeRegistry implements AutoCloseable {
   private final List<String> schemas = new CopyOnWriteArrayList<>();
   private final Map<String, CopyOnWriteArrayList<String>> versions = new ConcurrentHashMap<>();
   volatile boolean down;
-private volatile int forgotten;
+  private volatile int forgotten;
 
   /** Starts a registry with no TLS and no password. */
   public FakeRegistry() throws IOException {
@@ -124,7 +124,9 @@ private volatile int forgotten;
             case "latest" -> entryOf(ofSubject.getLast());
             default -> entryOf(ofSubject.get(Integer.parseInt(last) - 1));
           });
-    } else if (last.matches("\\d+") && Integer.parseInt(last) >= forgotten && Integer.parseInt(last) < schemas.size()) {
+    } else if (last.matches("\\d+")
+        && Integer.parseInt(last) >= forgotten
+        && Integer.parseInt(last) < schemas.size()) {
       answer(exchange, 200, entryOf(schemas.get(Integer.parseInt(last))));
     } else {
       answer(exchange, 404, Map.of("error_code", 40403));

@@ -1,7 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.ArchiveOptions;
-
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -44,8 +43,8 @@ import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
 import io.tidemark.sql.grammar.SqlParser.RenameContext;
 import io.tidemark.sql.grammar.SqlParser.ResetTimeContext;
-import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.sql.grammar.SqlParser.ResumeArchiveContext;
+import io.tidemark.sql.grammar.SqlParser.ResumeViewContext;
 import io.tidemark.sql.grammar.SqlParser.WidenColumnsContext;
 import io.tidemark.sql.grammar.SqlParser.WithOptionsContext;
 import io.tidemark.types.Column;
@@ -147,7 +146,7 @@ final class DefinitionBinder {
       case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
       case AlterSourceContext alter -> pauseOrResume(alter);
       case ResumeArchiveContext resume -> resumeArchive(resume, binding.catalog());
-case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
+      case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
       case ResumeViewContext resume ->
           Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
       case AlterViewContext alter -> ViewBinder.alter(alter);
@@ -169,7 +168,7 @@ case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
     elements.fitToSource();
     Map<String, String> options = new LinkedHashMap<>(Options.of(create.withOptions()));
     ArchiveOptions.checkGiven(options);
-if ("kafka".equals(options.get("connector"))) {
+    if ("kafka".equals(options.get("connector"))) {
       // A stored source that lacks this option reads keys and envelopes as version 1 did.
       options.putIfAbsent(DecodingVersion.OPTION, DecodingVersion.NEWEST.number());
     }
@@ -206,7 +205,8 @@ if ("kafka".equals(options.get("connector"))) {
     Relation.Source source = existingSource(userName(resume.qualifiedName()), catalog);
     ArchiveOptions archive = ArchiveOptions.of(source);
     if (archive == null) {
-      throw Errors.of(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source \"%s\" has no archive", source.name());
+      throw Errors.of(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "source \"%s\" has no archive", source.name());
     }
     return new Statement.ReconnectSource(source.withOptions(archive.resumed(catalog)), source);
   }
@@ -226,7 +226,7 @@ if ("kafka".equals(options.get("connector"))) {
     Map<String, String> options = new LinkedHashMap<>(source.options());
     Map<String, String> given = Options.of(alter.option());
     ArchiveOptions.checkGiven(given);
-given.forEach((option, value) -> {
+    given.forEach((option, value) -> {
       if (!CONNECTION_OPTION.matcher(option).matches()) {
         throw SqlException.unsupported("changing the option " + option + " of a source");
       }
@@ -255,7 +255,8 @@ given.forEach((option, value) -> {
         options.put(reading.formerOption(), reading.retired(source.options()));
       }
     }
-    return new Statement.ReconnectSource(source.withOptions(ArchiveOptions.afterChange(source.options(), given, options)), source);
+    return new Statement.ReconnectSource(
+        source.withOptions(ArchiveOptions.afterChange(source.options(), given, options)), source);
   }
 
   private static Relation table(CreateTableContext create, Binding binding) {

@@ -1,0 +1,172 @@
+package io.tidemark.bench.archive;
+import io.tidemark.bench.marrowgate.Testbed;
+import io.tidemark.bench.marrowgate.TestbedOptions;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.bench.backup.Archives;
+import io.tidemark.bench.backlog.Backlog;
+import io.tidemark.bench.backlog.Effort;
+import io.tidemark.bench.backlog.History;
+import io.tidemark.bench.backlog.Positive;
+import io.tidemark.bench.backlog.Topic;
+import io.tidemark.bench.backup.Backup;
+import io.tidemark.bench.load.Scripts;
+import io.tidemark.plan.catalog.Sink;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The benchmark of a backfill from an archive. */
+@Command(
+    name = "archive",
+    description =
+        "Archives a backlog of orders, and backfills a view from that and from Kafka in turns.",
+    footer = "Exits with 1 if the two views differ, or lack an event.",
+    sortOptions = false)
+public final class ArchiveCommand implements Callable<Integer> {
+  private static final String KEPT = "orders";
+  private static final String GONE = "old_orders";
+
+  @Option(
+      names = "--events",
+      converter = Positive.class,
+      description = "The main job's, of which the orders are taken. Default: 200000000.")
+  private long events = 200_000_000;
+
+  @Option(names = "--rounds", description = "Backfills from each. The first warms up. Default: 4.")
+  private int rounds = 4;
+
+  @Mixin private History.Options traffic = new History.Options();
+  @Mixin private TestbedOptions where = new TestbedOptions();
+
+  private record Renamed(String name, Topic topic) implements Topic {
+    @Override
+    public int partitions() {
+      return topic.partitions();
+    }
+
+    @Override
+    public void generate(int partition, Sink sink) {
+      topic.generate(partition, sink);
+    }
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    
+    try (Testbed testbed = new Testbed(where.withArchives())) {
+      System.out.printf("Seed %d; logs in %s%n", traffic.seed(), testbed.dir());
+      testbed.start();
+      testbed.startBackupStore();
+      Topic orders =
+          traffic.endingNow(events).topics().stream()
+              .filter(each -> each.name().equals(KEPT))
+              .findAny()
+              .orElseThrow();
+      long count =
+          Backlog.write(testbed.brokers(), List.of(orders, new Renamed(GONE, orders))).events() / 2;
+      try (Connection sql = testbed.gateways().getFirst().connect(Duration.ofHours(1))) {
+        for (String source : List.of(KEPT, GONE)) {
+          var _ =
+              Scripts.value(
+                  sql, Scripts.sources(testbed.brokers()).getFirst().replace(KEPT, source));
+          var _ =
+              Scripts.value(
+                  sql,
+                  "CREATE MATERIALIZED VIEW live_%s AS SELECT count(*) FROM %1$s"
+                      .formatted(source));
+        }
+        time(
+            "Archiving",
+            testbed,
+            count,
+            () -> archive(sql, testbed.archives().orElseThrow(), count));
+        System.out.println(Archives.describe(sql, testbed.brokers()));
+        expire(testbed.brokers(), orders.partitions());
+        Set<String> results = new HashSet<>();
+        for (int round = 0; round < rounds; round++) {
+          for (String source : List.of(KEPT, GONE)) {
+            time(
+                source.equals(KEPT) ? "From Kafka" : "From the archive",
+                testbed,
+                count,
+                () ->
+                    Scripts.value(
+                        sql,
+                        "CREATE MATERIALIZED VIEW again AS SELECT country, count(*) AS n, sum(quantity * unit_price) AS total FROM %s GROUP BY 1"
+                            .formatted(source)));
+            results.add(
+                Scripts.value(
+                    sql,
+                    "SELECT sum(n) || ' ' || string_agg(country || total, ' ' ORDER BY country) FROM again"));
+            var _ = Scripts.value(sql, "DROP MATERIALIZED VIEW again");
+          }
+        }
+        boolean isRight =
+            results.size() == 1 && results.stream().allMatch(each -> each.startsWith(count + " "));
+        System.out.println(
+            isRight ? "All views were equal, and had every event" : "WRONG: " + results);
+        return isRight ? 0 : 1;
+      }
+    }
+  }
+
+  private static String archive(Connection sql, Archives archives, long count)
+      throws SQLException, InterruptedException {
+    var _ = Scripts.value(sql, archives.begin(GONE));
+    while (!("" + count)
+        .equals(Scripts.value(sql, "SELECT sum(next_offset) FROM tidemark.archive_offsets"))) {
+      String error =
+          Scripts.value(
+              sql, "SELECT error FROM tidemark.archives WHERE state IN ('stopped', 'unreachable')");
+      if (!error.isEmpty()) {
+        throw new IllegalStateException(error);
+      }
+      Thread.sleep(100);
+    }
+    return "";
+  }
+
+  private static void expire(String brokers, int partitions)
+      throws InterruptedException, ExecutionException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
+      admin
+          .deleteRecords(
+              IntStream.range(0, partitions)
+                  .boxed()
+                  .collect(
+                      Collectors.toMap(
+                          p -> new TopicPartition(GONE, p), _ -> RecordsToDelete.beforeOffset(-1))))
+          .all()
+          .get();
+    }
+  }
+
+  private static void time(String what, Testbed testbed, long count, Callable<?> work)
+      throws Exception {
+    double cpuSeconds = testbed.engineUsage().cpuSeconds();
+    long startNanos = System.nanoTime();
+    var _ = work.call();
+    Effort effort =
+        new Effort(
+            count,
+            (System.nanoTime() - startNanos) / 1e9,
+            testbed.engineUsage().cpuSeconds() - cpuSeconds);
+    System.out.printf("%-17s%s%n", what, effort.describe());
+  }
+}

@@ -1,0 +1,14 @@
+package io.tidemark.connectors.archive;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a partition's files come to, up to and including one of them. See {@end FileSummary}.
+ *
+ * @param bytes the size of all those, also of the ones that are deleted
+ */
+record ChainEnd(long next, long wholeFrom, FileSummary.@Nullable Hole hole, long bytes) {
+  static ChainEnd after(FileSummary file, int size) {
+    return new ChainEnd(file.next(), file.wholeFrom(), file.hole(), file.bytesBefore() + size);
+  }
+}
