@@ -1,5 +1,6 @@
 package io.tidemark.bench;
 
+import io.tidemark.bench.archive.ArchiveCommand;
 import io.tidemark.bench.backoffice.BackofficeCommand;
 import io.tidemark.bench.dashboards.DashboardsCommand;
 import io.tidemark.bench.elastic.ElasticCommand;
@@ -7,7 +8,6 @@ import io.tidemark.bench.failover.FailoverCommand;
 import io.tidemark.bench.failover.GrayCommand;
 import io.tidemark.bench.flink.FlinkCommand;
 import io.tidemark.bench.largestate.LargeStateCommand;
-import io.tidemark.bench.archive.ArchiveCommand;
 import io.tidemark.bench.marrowgate.MarrowgateCommand;
 import io.tidemark.bench.nexmark.NexmarkCommand;
 import io.tidemark.bench.overload.OverloadCommand;

@@ -1,17 +1,14 @@
 package io.tidemark.bench.archive;
-import io.tidemark.bench.marrowgate.Testbed;
-import io.tidemark.bench.marrowgate.TestbedOptions;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.tidemark.bench.backup.Archives;
 import io.tidemark.bench.backlog.Backlog;
 import io.tidemark.bench.backlog.Effort;
 import io.tidemark.bench.backlog.History;
 import io.tidemark.bench.backlog.Positive;
 import io.tidemark.bench.backlog.Topic;
-import io.tidemark.bench.backup.Backup;
+import io.tidemark.bench.backup.Archives;
 import io.tidemark.bench.load.Scripts;
+import io.tidemark.bench.marrowgate.Testbed;
+import io.tidemark.bench.marrowgate.TestbedOptions;
 import io.tidemark.plan.catalog.Sink;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -68,7 +65,7 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    
+
     try (Testbed testbed = new Testbed(where.withArchives())) {
       System.out.printf("Seed %d; logs in %s%n", traffic.seed(), testbed.dir());
       testbed.start();

@@ -75,7 +75,9 @@ record FileChain(ArchiveStore store, String folder, long endOffset) {
     while (true) {
       long[] notes = notes();
       ChainEnd end =
-          notes.length == 0 ? null : store.findNote(noteOf(notes[notes.length - 1]), ChainEnd.class);
+          notes.length == 0
+              ? null
+              : store.findNote(noteOf(notes[notes.length - 1]), ChainEnd.class);
       // Its writer may have replaced it since the listing.
       if (end != null || Arrays.equals(notes, notes())) {
         return end;
