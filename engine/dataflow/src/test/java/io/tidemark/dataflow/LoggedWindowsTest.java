@@ -232,6 +232,23 @@ class LoggedWindowsTest {
   }
 
   @Test
+  void aLimitThatIsNotStoredCanStillBeRead() {
+    Engine engine =
+        new Engine(1, 1)
+            .create(
+                RandomWindows.SOURCES
+                    + SKIP
+                    + """
+                    SELECT count(*) OVER w, min(ts - INTERVAL '1 hour') OVER (ORDER BY ts RANGE '1 hour' PRECEDING),
+                      ts - INTERVAL '1 minute' AS since
+                    FROM a WINDOW w AS (ORDER BY ts RANGE '1 minute' PRECEDING)
+                    """)
+            .insert("a", "1,2030-01-01 10:00Z,0,,0,0,,0", "2,infinity,0,,0,0,,0");
+    assertThat(engine.catchUp().read("v"))
+        .containsExactly("1,2030-01-01 09:00:00+00,2030-01-01 09:59:00+00", "1,infinity,infinity");
+  }
+
+  @Test
   void framesOfTimeLeaveNothingBehind() {
     windows.keys = 1000;
     WindowShard logged = new WindowShard(COUNT, true);

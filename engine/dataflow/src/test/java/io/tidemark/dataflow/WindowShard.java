@@ -7,9 +7,11 @@ import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.OperatorNode;
+import io.tidemark.dataflow.graph.Optimization;
 import io.tidemark.dataflow.graph.ViewGraph;
 import io.tidemark.dataflow.heap.HeapShard;
 import io.tidemark.dataflow.logged.LoggedWindow;
+import io.tidemark.dataflow.pipeline.Pipeline;
 import io.tidemark.dataflow.pipeline.PipelineRunner;
 import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.plan.catalog.Relation;
@@ -41,6 +43,7 @@ final class WindowShard implements ShardWriter {
   long outputRows;
 
   private final Engine engine;
+  private final Pipeline shown;
   private final TableId log;
   private final boolean isLogged;
   private final Deque<Deque<Runnable>> undoing = new ArrayDeque<>();
@@ -53,16 +56,15 @@ final class WindowShard implements ShardWriter {
     this.isLogged = isLogged;
     engine =
         new Engine(1, 1)
+            .compileWith(isLogged ? Optimization.ALL : List.of())
             .create(
                 RandomWindows.SOURCES
                     + "CREATE MATERIALIZED VIEW v WITH (late_events = 'skip') AS "
                     + query);
-    node =
-        (OperatorNode.Windowing)
-            new ViewGraphs(engine.catalog(), 1)
-                .of((Relation.View) engine.relation("v"))
-                .nodes()
-                .getFirst();
+    List<OperatorNode> nodes =
+        new ViewGraphs(engine.catalog(), 1).of((Relation.View) engine.relation("v")).nodes();
+    node = (OperatorNode.Windowing) nodes.getFirst();
+    shown = nodes.get(1).edges().getFirst().pipeline();
     log = ViewGraph.windowLogTable(node.table());
     limit(1 << 30, 1 << 30);
   }
@@ -82,7 +84,7 @@ final class WindowShard implements ShardWriter {
               throw error;
             });
     logged =
-        new LoggedWindow(
+        !isLogged ? null : new LoggedWindow(
             node.window(),
             node.input().key(),
             node.logged(),
@@ -127,10 +129,11 @@ final class WindowShard implements ShardWriter {
         : (RandomWindows.START.getEpochSecond() + second) * 1_000_000;
   }
 
-  private void take(Batch rows) {
+  private void take(Batch results) {
+    Batch rows = new PipelineRunner(shown).run(results);
     BytesVector encoded = new BytesVector();
-    RowCodec.of(node.window().types()).encode(rows, encoded);
-    outputRows += rows.size();
+    RowCodec.of(shown.types()).encode(rows, encoded);
+    outputRows += results.size();
     for (int row = 0; row < rows.size(); row++) {
       ByteBuffer key = ByteBuffer.wrap(encoded.bytes(row));
       long weight = rows.weight(row);

@@ -65,10 +65,15 @@ final class WindowCompiler {
             gathered.placement(),
             SortKey.total(plan.partition(), plan.order(), columns.size()));
     Finality time = timeOf(plan, input.edges());
+    LoggedPlan logged = time == null || input.traits().retractable() ? null : loggedPlanOf(plan);
+    DerivedLimits limits =
+        logged != null && window.input() instanceof Rel.Project project
+            ? DerivedLimits.of(plan, logged, project.expressions())
+            : DerivedLimits.none(plan);
     OperatorNode node =
         new OperatorNode.Windowing(
-            input,
-            plan,
+            limits.leftOutOf(input),
+            limits.window(),
             rangeOffsets(window.calls()).allMatch(this::rises),
             time,
             new WindowOperator.Tables(
@@ -76,7 +81,7 @@ final class WindowCompiler {
                 compiler.newTable(true),
                 compiler.newTable(true),
                 compiler.newTable(true)),
-            time == null || input.traits().retractable() ? null : loggedPlanOf(plan));
+            logged);
     List<Integer> outputs =
         IntStream.range(0, plan.types().size())
             .filter(column -> column < width || column >= columns.size())
@@ -84,7 +89,7 @@ final class WindowCompiler {
             .toList();
     return compiler
         .add(node, plan.types(), new Traits(input.placement(), input.traits().uniqueKey(), true))
-        .with(all -> all.select(outputs));
+        .with(all -> limits.restoredIn(all).select(outputs));
   }
 
   /**

@@ -13,11 +13,13 @@ import java.util.List;
 final class Blocks {
   private static final int MAX_SMALL_BYTES = 4 << 10;
   private static final int MAX_SLAB_BYTES = 256 << 10;
+  private static final int ASIDE_BYTES = 256;
   private static final int LEAST_WASTE_BYTES = 16 << 10;
 
   private final LeaderMemory memory;
   private final long[] firstFree = new long[sizeFor(MAX_SMALL_BYTES) + 1];
   private final List<Long> slabs = new ArrayList<>();
+  private long aside;
   private long slabBytes;
   private long usedBytes;
   private long next;
@@ -72,6 +74,22 @@ final class Blocks {
     usedBytes -= bytes;
     Native.putLong(block, firstFree[size]);
     firstFree[size] = block;
+  }
+
+  static boolean canSetAside(int size) {
+    return bytesOf(size) <= ASIDE_BYTES;
+  }
+
+  /** Returns a copy of a block, which lasts until the next call. A new block would be a miss. */
+  long setAside(long block, int size) {
+    if (aside == 0) {
+      aside = memory.allocate(ASIDE_BYTES);
+      slabs.add(aside);
+    }
+    for (int at = 0; at < bytesOf(size); at += Long.BYTES) {
+      Native.putLong(aside + at, Native.getLong(block + at));
+    }
+    return aside;
   }
 
   /** Returns whether most of the slabs lie unused, as they do after a spike. */

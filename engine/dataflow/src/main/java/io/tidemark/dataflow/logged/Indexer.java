@@ -121,6 +121,8 @@ final class Indexer {
     boolean fits = list.move(index.blocks, moreRows, moreRestBytes);
     if (fits) {
       shape.measures.rank(list, 0);
+    }
+    if (list.block != old) {
       index.cells.replace(arrivals.groupHashes[group], old, list.block);
       arrivals.blocks[group] = list.block;
     }
@@ -160,6 +162,11 @@ final class Indexer {
     int from = arrivals.firsts[group];
     long bytes = 0;
     changedCount = 0;
+    boolean isLatest =
+        list.head == list.end || list.time(list.end - 1) < arrivals.times[arrivals.order[from]];
+    if (isLatest && !shape.reach.looksAhead()) {
+      return true;
+    }
     for (int i = from, done = list.head; i < arrivals.firsts[group + 1] && done < list.end; i++) {
       int row = arrivals.order[i];
       if (!arrivals.isSeen(row)) {
@@ -190,8 +197,10 @@ final class Indexer {
     workedSlots += list.end - places[0];
     int unmoved = list.end;
     for (int i = count - 1; i >= 0; i--) {
-      list.shift(places[i], unmoved, places[i] + i + 1);
-      unmoved = places[i];
+      if (places[i] < unmoved) {
+        list.shift(places[i], unmoved, places[i] + i + 1);
+        unmoved = places[i];
+      }
     }
     // The rests are written in order, since they are mostly read so.
     for (int i = 0; i < count; i++) {

@@ -11,6 +11,9 @@ sealed interface Reach {
   /** Returns the row after the last one that may. */
   int endOfChanged(RowList list, int before, long time);
 
+  /** Returns whether a row can change one with an earlier time. */
+  boolean looksAhead();
+
   /** Drops the rows that are of no use to any row from a watermark on. */
   void trim(RowList list, long watermark);
 
@@ -74,6 +77,11 @@ sealed interface Reach {
     }
 
     @Override
+    public boolean looksAhead() {
+      return rowsAhead > 0 || microsAhead > 0;
+    }
+
+    @Override
     public long spanMicros() {
       return microsBack + microsAhead;
     }
@@ -122,6 +130,11 @@ sealed interface Reach {
         list.head = settled - 1;
         list.set(list.head - 1, marks, list.get(list.head, marks) - 1);
       }
+    }
+
+    @Override
+    public boolean looksAhead() {
+      return !looksBack;
     }
 
     @Override

@@ -25,6 +25,9 @@ final class Results {
   private static final int BATCH_ROWS = 512;
   private static final int[] ALL = IntStream.range(0, BATCH_ROWS).toArray();
 
+  /** No rest lies at the start of its block. */
+  private static final long NO_PLACE = 1;
+
   /** How many words the findings of a row have together. */
   final int width;
 
@@ -53,7 +56,8 @@ final class Results {
     final BytesVector rows = new BytesVector();
     final int[] numbers = new int[BATCH_ROWS];
     Vector[] columns = {};
-    long lastPlace = -1;
+    long lastPlace = NO_PLACE;
+    long lastTime;
 
     Picked(int offset, RowFormat format) {
       this.offset = offset;
@@ -114,7 +118,7 @@ final class Results {
       finding.reset();
     }
     for (Picked picked : picks) {
-      picked.lastPlace = -1;
+      picked.lastPlace = NO_PLACE;
     }
   }
 
@@ -158,12 +162,13 @@ final class Results {
       long place = words[at + 1];
       if (place == 0 && picked.lastPlace != 0) {
         picked.rows.addNull();
-      } else if (place != picked.lastPlace) {
+      } else if (place != 0 && (place != picked.lastPlace || words[at] != picked.lastTime)) {
         list.appendTo(picked.rows, words[at], place);
       }
       picked.lastPlace = place;
+      picked.lastTime = words[at];
       picked.numbers[number] = picked.rows.size - 1;
-      bytes += (int) place;
+      bytes += RowList.lengthAt(place);
     }
     pendingBytes += bytes;
     unpaidBytes += bytes;
@@ -205,7 +210,7 @@ final class Results {
     rows.clear();
     for (Picked picked : picks) {
       picked.rows.clear();
-      picked.lastPlace = -1;
+      picked.lastPlace = NO_PLACE;
     }
     retracts = false;
     pendingBytes = 0;

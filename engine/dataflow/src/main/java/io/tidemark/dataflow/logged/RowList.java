@@ -2,6 +2,7 @@ package io.tidemark.dataflow.logged;
 
 import static io.tidemark.storage.format.NativeWords.padded;
 
+import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.storage.format.NativeWords;
 import io.tidemark.storage.memory.Native;
 import io.tidemark.types.BytesVector;
@@ -17,6 +18,7 @@ import io.tidemark.types.codec.Varints;
  *
  * The slots from {@link #head} up to {@link #end} are in use. The one before the head has at least
  * its {@link Measures}. A row's <i>rest</i> is what follows its time, padded with zeros.
+ * One of under eight bytes lies in the slot, in place of where it would lie.
  */
 final class RowList {
   static final int TIME = 0;
@@ -27,6 +29,11 @@ final class RowList {
   static final long MAX_BYTES = 256 << 20;
 
   static final int MAX_KEY_BYTES = 1 << 20;
+
+  /** Marks a place that has the rest itself in its low bytes, and the length in its highest. */
+  private static final long INLINE = Long.MIN_VALUE;
+
+  private static final int INLINE_BITS = Long.SIZE - Byte.SIZE;
 
   private static final int END = 4;
   private static final int LOW = 8;
@@ -46,9 +53,12 @@ final class RowList {
     stride = MEASURES + measureBytes;
   }
 
-  /** Even an empty rest takes a word, so that no two rows have the same {@link #place}. */
   static int roomFor(int restLength) {
-    return Math.max(Long.BYTES, padded(restLength));
+    return restLength < Long.BYTES ? 0 : padded(restLength);
+  }
+
+  static int lengthAt(long place) {
+    return place < 0 ? (int) (place >>> INLINE_BITS) & (Long.BYTES - 1) : (int) place;
   }
 
   static int sizeOf(long block) {
@@ -63,7 +73,8 @@ final class RowList {
   /** Makes an empty list with room for one row, and returns its block. */
   long create(Blocks blocks, byte[] data, int at, int length, int restLength) {
     keyLength = length;
-    begin(blocks, bytesFor(1, roomFor(restLength)));
+    int size = Blocks.sizeFor(bytesFor(1, roomFor(restLength)));
+    begin(blocks.allocate(size), size);
     NativeWords.store(data, at, length, block + KEY);
     for (int word = MEASURES; word < stride; word += Long.BYTES) {
       set(-1, word, 0);
@@ -76,9 +87,8 @@ final class RowList {
     return KEY + padded(keyLength) + (rows + 1L) * stride - MEASURES + restBytes;
   }
 
-  private void begin(Blocks blocks, long bytes) {
-    int size = Blocks.sizeFor(bytes);
-    block = blocks.allocate(size);
+  private void begin(long address, int size) {
+    block = address;
     Native.putInt(block + SHAPE, keyLength << Byte.SIZE | size);
     slots = block + bytesFor(0, 0);
     head = 0;
@@ -122,7 +132,7 @@ final class RowList {
     return get(row, TIME);
   }
 
-  /** Returns a number that names a row until the list is {@linkplain #move moved}. */
+  /** Returns a number other than 0 that gives a row's rest until the list is moved. */
   long place(int row) {
     return get(row, PLACE);
   }
@@ -158,6 +168,15 @@ final class RowList {
     return reaches;
   }
 
+  /** Returns where a time would lie if the rows before one were spread evenly. */
+  int guess(long time, int row) {
+    if (row - head < 8) {
+      return head;
+    }
+    double first = (double) time(head);
+    return head + (int) ((row - head) * Math.min(1, (time - first) / (time(row) - first + 1)));
+  }
+
   /** Returns the first row whose time is later than one. */
   int after(long time, int likely) {
     return time == Long.MAX_VALUE ? end : seek(TIME, time + 1, likely);
@@ -167,9 +186,9 @@ final class RowList {
   int compareRest(int row, byte[] data, int at, int length) {
     long place = place(row);
     long rest = block + (place >>> Integer.SIZE);
-    int common = Math.min((int) place, length);
+    int common = Math.min(lengthAt(place), length);
     for (int done = 0; done < common; done += Long.BYTES) {
-      long own = Native.getLong(rest + done);
+      long own = place < 0 ? place : Native.getLong(rest + done);
       long differing = own ^ NativeWords.read(data, at + done);
       int same = Long.numberOfTrailingZeros(differing) / Byte.SIZE;
       if (differing != 0 && done + same < common) {
@@ -191,28 +210,35 @@ final class RowList {
     int count = end - head;
     long restBytes = moreRestBytes;
     for (int row = head; row < end; row++) {
-      restBytes += roomFor((int) place(row));
+      restBytes += roomFor(lengthAt(place(row)));
     }
     long bytes = bytesFor(count + moreRows, restBytes);
     if (bytes > MAX_BYTES) {
       return false;
     }
-    long old = block;
-    long oldSlots = slot(head);
-    int measureBytes = stride - MEASURES;
     // Most partitions have a row now and then, and room for more would be wasted on them.
-    begin(blocks, count > 2 ? bytes + bytes / 3 : bytes);
+    int size = Blocks.sizeFor(count > 2 ? bytes + bytes / 2 : bytes);
+    int oldSize = sizeOf(block);
+    boolean stays = size <= oldSize && oldSize <= size + 2 && Blocks.canSetAside(oldSize);
+    long old = stays ? blocks.setAside(block, oldSize) : block;
+    long oldSlots = slot(head) - block + old;
+    int measureBytes = stride - MEASURES;
+    begin(stays ? block : blocks.allocate(size), stays ? oldSize : size);
     Native.copyWords(old + KEY, block + KEY, padded(keyLength));
     Native.copyWords(oldSlots - measureBytes, slots - measureBytes, measureBytes + count * stride);
     end = count;
     for (int row = 0; row < count; row++) {
       long place = place(row);
-      int length = (int) place;
-      low -= roomFor(length);
-      Native.copyWords(old + (place >>> Integer.SIZE), block + low, padded(length));
-      set(row, PLACE, (long) low << Integer.SIZE | length);
+      if (place > 0) {
+        int length = (int) place;
+        low -= padded(length);
+        Native.copyWords(old + (place >>> Integer.SIZE), block + low, padded(length));
+        set(row, PLACE, (long) low << Integer.SIZE | length);
+      }
     }
-    blocks.free(old, sizeOf(old));
+    if (!stays) {
+      blocks.free(old, sizeOf(old));
+    }
     return true;
   }
 
@@ -232,24 +258,32 @@ final class RowList {
 
   /** Writes a row into a slot, but not its measures. */
   void write(int row, long time, byte[] data, int restAt, int restLength) {
-    low -= roomFor(restLength);
-    NativeWords.store(data, restAt, restLength, block + low);
     set(row, TIME, time);
+    if (restLength < Long.BYTES) {
+      set(row, PLACE, INLINE | (long) restLength << INLINE_BITS | Words.prefix(data, restAt, restLength));
+      return;
+    }
+    low -= padded(restLength);
+    NativeWords.store(data, restAt, restLength, block + low);
     set(row, PLACE, (long) low << Integer.SIZE | restLength);
   }
 
   /** Returns about how long a row is as a whole. */
   int bytesOf(int row) {
-    return keyLength + Long.BYTES + (int) place(row);
+    return keyLength + Long.BYTES + lengthAt(place(row));
   }
 
   /** Appends a row as the operator's input had it. */
   void appendTo(BytesVector rows, long time, long place) {
-    int length = (int) place;
+    int length = lengthAt(place);
     rows.reserveBytes(keyLength + Varints.MAX_BYTES + length + NativeWords.LOAD_SLACK_BYTES);
     NativeWords.load(block + KEY, keyLength, rows.data, rows.used);
     int at = Varints.write(rows.data, rows.used + keyLength, time);
-    NativeWords.load(block + (place >>> Integer.SIZE), length, rows.data, at);
+    if (place < 0) {
+      Words.store(rows.data, at, place);
+    } else {
+      NativeWords.load(block + (place >>> Integer.SIZE), length, rows.data, at);
+    }
     rows.addWritten(at + length - rows.used);
   }
 }

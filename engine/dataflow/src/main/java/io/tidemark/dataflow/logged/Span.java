@@ -36,7 +36,8 @@ final class Span {
     if (isOfTime) {
       long time = list.time(row);
       int likelyEnd = start < 0 ? row : Math.max(end, row);
-      start = list.seek(RowList.TIME, shifted(time, first), start < 0 && first >= 0 ? row : start);
+      long from = shifted(time, first);
+      start = list.seek(RowList.TIME, from, start < 0 ? list.guess(from, row) : start);
       end = Math.max(start, list.after(shifted(time, last), likelyEnd));
     } else {
       start = list.clamp(row + first);

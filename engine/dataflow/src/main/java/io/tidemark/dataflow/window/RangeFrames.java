@@ -3,6 +3,7 @@ package io.tidemark.dataflow.window;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.WindowCall;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Timestamps;
@@ -16,7 +17,10 @@ import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
-/** Frames of a {@code RANGE}. Each row has the limits of its own as columns. */
+/**
+ * Frames of a {@code RANGE}. Each row has the limits of its own as columns. In a window that keeps
+ * a log, a preceding limit may be a constant number of microseconds instead.
+ */
 final class RangeFrames implements Frames {
   private final RowTree tree;
   private final LongUnaryOperator start;
@@ -54,12 +58,33 @@ final class RangeFrames implements Frames {
       case UNBOUNDED_FOLLOWING -> _ -> tree.size();
       case CURRENT_ROW -> isEnd ? tree::peerEnd : tree::peerStart;
       case PRECEDING, FOLLOWING -> {
-        Field field = order.getFirst().at(Calls.columnOf(bound.values().getFirst()));
-        LongFunction<byte[]> limit = limitsOf(field);
+        LongFunction<byte[]> limit =
+            bound.values().getFirst() instanceof Expr.ColumnRef own
+                ? limitsOf(order.getFirst().at(own.index()))
+                : limitsBefore(bound);
         limits.add(limit);
         yield position -> tree.countBefore(limit.apply(position), isEnd);
       }
     };
+  }
+
+  private LongFunction<byte[]> limitsBefore(WindowCall.Bound bound) {
+    long micros = microsOf(bound);
+    int column = Calls.columnOf(bound.values().getLast());
+    return position -> {
+      LongVector time = (LongVector) tree.valueAt(position, column);
+      return time.isNull(0)
+          ? tree.columns.peerKey(tree.rowAt(position))
+          : new Sweeper.Watermark(shifted(time.values[0], -micros)).key();
+    };
+  }
+
+  private static long microsOf(WindowCall.Bound bound) {
+    return Long.parseLong(requireNonNull(((Expr.Literal) bound.values().getFirst()).text()));
+  }
+
+  private static long shifted(long time, long micros) {
+    return Timestamps.isFinite(time) ? time + micros : time;
   }
 
   private LongFunction<byte[]> limitsOf(Field field) {
@@ -160,12 +185,15 @@ final class RangeFrames implements Frames {
 
   /** Returns how far a row's limit lies from its time, or the most if that is NULL or infinite. */
   private long distance(WindowCall.Bound bound, long position) {
-    LongVector limit =
-        (LongVector) tree.valueAt(position, Calls.columnOf(bound.values().getFirst()));
     LongVector time = (LongVector) tree.valueAt(position, Calls.columnOf(bound.values().getLast()));
-    return time.isNull(0) || !Timestamps.isFinite(time.values[0])
-        ? Long.MAX_VALUE
-        : LongMath.saturatedSubtract(
+    if (time.isNull(0) || !Timestamps.isFinite(time.values[0])) {
+      return Long.MAX_VALUE;
+    }
+    if (!(bound.values().getFirst() instanceof Expr.ColumnRef column)) {
+      return microsOf(bound);
+    }
+    LongVector limit = (LongVector) tree.valueAt(position, column.index());
+    return LongMath.saturatedSubtract(
             Math.max(limit.values[0], time.values[0]), Math.min(limit.values[0], time.values[0]));
   }
 
