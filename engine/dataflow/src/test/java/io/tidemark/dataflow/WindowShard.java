@@ -84,15 +84,17 @@ final class WindowShard implements ShardWriter {
               throw error;
             });
     logged =
-        !isLogged ? null : new LoggedWindow(
-            node.window(),
-            node.input().key(),
-            node.logged(),
-            log,
-            trees,
-            scheduler,
-            node.table().relation(),
-            revisedBytes);
+        !isLogged
+            ? null
+            : new LoggedWindow(
+                node.window(),
+                node.input().key(),
+                node.logged(),
+                log,
+                trees,
+                scheduler,
+                node.table().relation(),
+                revisedBytes);
   }
 
   /** Runs an epoch with the events of both sources. Its time and its watermark are in seconds. */

@@ -86,7 +86,8 @@ record DerivedLimits(Rel.Window window, List<Expr> formulas) {
 
   NodeInput leftOutOf(NodeInput input) {
     List<Expr> sent =
-        Expr.map(formulas, own -> own instanceof Expr.ColumnRef ? own : ExprTrees.nullOf(own.type()));
+        Expr.map(
+            formulas, own -> own instanceof Expr.ColumnRef ? own : ExprTrees.nullOf(own.type()));
     return hasAny()
         ? new NodeInput(
             input.edges().stream().map(edge -> edge.with(rows -> rows.project(sent))).toList(),

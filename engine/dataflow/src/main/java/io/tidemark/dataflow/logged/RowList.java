@@ -17,8 +17,8 @@ import io.tidemark.types.codec.Varints;
  * </pre>
  *
  * The slots from {@link #head} up to {@link #end} are in use. The one before the head has at least
- * its {@link Measures}. A row's <i>rest</i> is what follows its time, padded with zeros.
- * One of under eight bytes lies in the slot, in place of where it would lie.
+ * its {@link Measures}. A row's <i>rest</i> is what follows its time, padded with zeros. One of
+ * under eight bytes lies in the slot, in place of where it would lie.
  */
 final class RowList {
   static final int TIME = 0;
@@ -260,7 +260,10 @@ final class RowList {
   void write(int row, long time, byte[] data, int restAt, int restLength) {
     set(row, TIME, time);
     if (restLength < Long.BYTES) {
-      set(row, PLACE, INLINE | (long) restLength << INLINE_BITS | Words.prefix(data, restAt, restLength));
+      set(
+          row,
+          PLACE,
+          INLINE | (long) restLength << INLINE_BITS | Words.prefix(data, restAt, restLength));
       return;
     }
     low -= padded(restLength);

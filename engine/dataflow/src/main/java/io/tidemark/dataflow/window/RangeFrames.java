@@ -194,7 +194,7 @@ final class RangeFrames implements Frames {
     }
     LongVector limit = (LongVector) tree.valueAt(position, column.index());
     return LongMath.saturatedSubtract(
-            Math.max(limit.values[0], time.values[0]), Math.min(limit.values[0], time.values[0]));
+        Math.max(limit.values[0], time.values[0]), Math.min(limit.values[0], time.values[0]));
   }
 
   /** Returns the row from which on a test holds, in steps that double from a likely one. */
