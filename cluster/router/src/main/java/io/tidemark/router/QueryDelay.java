@@ -33,7 +33,7 @@ final class QueryDelay {
 
     void add(double sampleNanos) {
       double weight = -Math.expm1((double) -sinceSampleNanos() / MEMORY_NANOS);
-      nanos += weight * (Math.min(sampleNanos, LONGEST_SAMPLE_NANOS) - nanos);
+      nanos += weight * (Math.min(sampleNanos, (double) LONGEST_SAMPLE_NANOS) - nanos);
       sampledNanos = clock.nanos();
     }
   }
@@ -54,7 +54,7 @@ final class QueryDelay {
 
   synchronized void confirmedIn(long nanos) {
     hasConfirmed = true;
-    rounds.add(nanos);
+    rounds.add((double) nanos);
   }
 
   /** Returns the delay, or 0 while no query has shown how far the coordinators are. */
