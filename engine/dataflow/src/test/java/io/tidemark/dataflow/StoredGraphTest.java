@@ -1,5 +1,6 @@
 package io.tidemark.dataflow;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,7 @@ class StoredGraphTest {
       case LISTED_CONSTANTS ->
           "SELECT n, sum(q) FROM generate_series(0, 99) n LEFT JOIN e ON k = n GROUP BY n";
       case LOGGED_WINDOWS -> "SELECT k, lag(q) OVER (PARTITION BY k ORDER BY at) FROM e";
+      case SORTED_RUNS -> throw new AssertionError("only indexes have them");
       case BANDS -> "SELECT k, q, count(*) FROM e GROUP BY k, q";
       case HASHED_EXTREMES -> "SELECT max(n) FROM (SELECT k, -sum(q) n FROM e GROUP BY k) s";
     };
@@ -91,7 +93,7 @@ class StoredGraphTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Optimization.class)
+  @EnumSource(value = Optimization.class, mode = EnumSource.Mode.EXCLUDE, names = "SORTED_RUNS")
   void aViewGoesOnAndKeepsItsStateWhenTheCompilerLearnsAnOptimization(Optimization learnt) {
     String view =
         learnt == Optimization.LOGGED_WINDOWS
@@ -119,6 +121,25 @@ class StoredGraphTest {
     assertThat(viewIn(engine.replace(wider).publish()).backfills())
         .doesNotContain(engine.relation("e").id());
     assertThat(change(engine, 2)).isEqualTo(change(today.replace(wider).publish(), 2));
+  }
+
+  @Test
+  void anIndexThatIsNotInRunsGoesOnBesideOneThatIs() {
+    engine
+        .create("CREATE MATERIALIZED VIEW v AS SELECT k, sum(q) s FROM e GROUP BY k")
+        .compileWith(Optimization.ALL.stream().filter(each -> each != Optimization.SORTED_RUNS).toList())
+        .create("CREATE INDEX by_rows ON v (s DESC)");
+    assertThat(change(engine, 0)).isNotEmpty();
+    engine
+        .compileWith(Optimization.ALL)
+        .create("CREATE INDEX in_runs ON v (s DESC)")
+        .adopt(Codec.decode(Codec.encode(engine.catalog()), Catalog.class))
+        .restart();
+
+    assertThat(change(engine, 1)).isEqualTo(engine.read("by_rows")).isEqualTo(engine.read("in_runs"));
+    assertThat(List.of("by_rows", "in_runs"))
+        .map(name -> StoredLayouts.of(engine.catalog(), engine.relation(name).id()).table().inRuns())
+        .containsExactly(false, true);
   }
 
   @Test

@@ -63,6 +63,11 @@ public final class TableDirectory {
    * Adds those of so many shards to a set whose replicas may have rows of the table at an epoch.
    */
   public void addShardsWith(TableId table, long epoch, int shardCount, BitSet shards) {
+    if (table.inRuns()) {
+      addShardsWith(table.pages(), epoch, shardCount, shards);
+      addShardsWith(table.longRows(), epoch, shardCount, shards);
+      return;
+    }
     Entry entry = entries.get(table);
     if (epoch < completeFrom.get()) {
       shards.set(0, shardCount);
@@ -73,6 +78,9 @@ public final class TableDirectory {
 
   /** Returns an epoch after which the table has changed in no replica. It may not be committed. */
   public long lastChange(TableId table) {
+    if (table.inRuns()) {
+      return Math.max(lastChange(table.pages()), lastChange(table.longRows()));
+    }
     Entry entry = entries.get(table);
     return Math.max(unknownUntil.get(), entry == null ? 0 : entry.changedEpoch);
   }

@@ -152,7 +152,8 @@ public final class ViewCompiler {
                   rows,
                   ShardKeys.ofIndex(
                       view, key.getFirst(), rows.getFirst(), uses(Optimization.BANDS)),
-                  key));
+                  key),
+              uses(Optimization.SORTED_RUNS));
       case ViewPurpose.Sending _ -> {
         OperatorNode.Sinking node = SinkGraphs.nodeOf(view, rows.getFirst());
         nodes.add(node);
@@ -237,7 +238,7 @@ public final class ViewCompiler {
             .flatMap(key -> inherit.apply(key, inPlace))
             .orElseGet(() -> identified(inPlace, plan));
     if (input.traits().retractable() || uniqueKeyInSingleton(input) != null) {
-      return stored(input);
+      return stored(input, false);
     }
     nodes.add(
         new OperatorNode.Appending(
@@ -271,9 +272,9 @@ public final class ViewCompiler {
         : new NodeInput(input.edges(), new Distribution.ByColumns(key));
   }
 
-  private Output stored(NodeInput input) {
-    boolean ordered = !input.key().isEmpty();
-    nodes.add(new OperatorNode.Storing(input, tables.rowsOf(nodes.size(), ordered)));
+  private Output stored(NodeInput input, boolean inRuns) {
+    TableId table = tables.rowsOf(nodes.size(), !input.key().isEmpty());
+    nodes.add(new OperatorNode.Storing(input, inRuns ? table.asRuns() : table));
     return new Output(Pipeline.identity(input.types()), input.traits());
   }
 

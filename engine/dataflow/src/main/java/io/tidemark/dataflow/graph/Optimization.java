@@ -35,7 +35,10 @@ public enum Optimization {
   NARROW_SLICES,
 
   /** Has one node list many constant rows, in place of an edge for each. */
-  LISTED_CONSTANTS;
+  LISTED_CONSTANTS,
+
+  /** Keeps an index as sorted runs, and not row by row. */
+  SORTED_RUNS;
 
   /** Those of new views. */
   public static final List<Optimization> ALL = List.of(values());

@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.heap;
 
+import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
@@ -28,6 +29,10 @@ public final class HeapShard implements ShardWriter {
 
   @Override
   public void get(TableId table, BytesVector keys, BytesVector values) {
+    if (table.inRuns()) {
+      SortedRuns.get(this, table, keys, values);
+      return;
+    }
     NavigableMap<byte[], byte[]> rows = rowsOf(table);
     int before = values.used;
     for (int i = 0; i < keys.size; i++) {
@@ -39,7 +44,7 @@ public final class HeapShard implements ShardWriter {
 
   @Override
   public long approximateRows(TableId table) {
-    return rowsOf(table).size();
+    return table.inRuns() ? SortedRuns.approximateRows(this, table) : rowsOf(table).size();
   }
 
   static void add(byte @Nullable [] value, BytesVector values) {
@@ -78,6 +83,11 @@ public final class HeapShard implements ShardWriter {
       int limit,
       BytesVector keys,
       BytesVector values) {
+    if (table.inRuns()) {
+      int count = SortedRuns.scan(this, table, range, after, limit, keys, values);
+      scannedRows += count;
+      return count;
+    }
     byte[] end = range.to();
     if (!table.ordered() && (range.from().length > 0 || end != null)) {
       throw new InvariantViolation("a range of %s, which has no order".formatted(table));

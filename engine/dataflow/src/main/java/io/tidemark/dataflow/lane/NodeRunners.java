@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.lane;
 
+import io.tidemark.storage.runs.RunWriter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
@@ -118,7 +119,8 @@ record NodeRunners(
           new StoringRunner(
               node,
               task.graph().relation().addedValues(),
-              SkippedRows.viewOf(task.view()).isPresent());
+              SkippedRows.viewOf(task.view()).isPresent(),
+              scheduler::mayTidy);
       case OperatorNode.Joining node -> join(task.view(), node);
       case OperatorNode.PartialTopN node -> sifting(task, node);
       case OperatorNode.Thresholding node ->
@@ -192,6 +194,8 @@ record NodeRunners(
       return true;
     }
     return switch (node) {
+      case OperatorNode.Storing(_, TableId table) ->
+          table.inRuns() && RunWriter.hasRuns(state, table);
       case OperatorNode.Joining join -> Backlog.exists(join.backlog(), state);
       case OperatorNode.Bounding bounding ->
           Lag.exists(ViewGraph.lagTable(bounding.tables().rows()), state);

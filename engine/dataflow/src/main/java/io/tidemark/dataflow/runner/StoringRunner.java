@@ -1,5 +1,9 @@
 package io.tidemark.dataflow.runner;
 
+import java.util.stream.IntStream;
+import java.util.function.LongPredicate;
+import io.tidemark.storage.runs.RunWriter;
+import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -18,7 +22,11 @@ public final class StoringRunner implements NodeRunner {
   /** A view may take back a skipped row that only its earlier version has set aside. */
   private final boolean lenient;
 
-  public StoringRunner(OperatorNode.Storing node, List<Expr.Literal> added, boolean lenient) {
+  private final LongPredicate mayTidy;
+
+  public StoringRunner(
+      OperatorNode.Storing node, List<Expr.Literal> added, boolean lenient, LongPredicate mayTidy) {
+    this.mayTidy = mayTidy;
     this.lenient = lenient;
     table = node.table();
     reader = new CountedReader(node.input().types(), node.input().key(), added);
@@ -28,13 +36,46 @@ public final class StoringRunner implements NodeRunner {
   @Override
   public void run(Turn turn, List<Records> inputs, ActiveRoutes activeRoutes) {
     Records records = inputs.getFirst();
-    if (records.size() > 0) {
-      rows.sum(records.keys, records.values);
-      rows.addSumsTo(turn.state(), table, lenient);
-      activeRoutes.countWritten(rows.summedRows().size);
-      if (activeRoutes.isListening()) {
-        activeRoutes.publish(reader, rows.summedRows(), rows.summedCounts());
+    if (records.size() == 0) {
+      if (table.inRuns()) {
+        RunWriter.USUAL.settle(turn.state(), table, turn.timeMicros(), mayTidy);
       }
+      return;
     }
+    if (table.inRuns()) {
+      // Nothing listens to an index.
+      activeRoutes.countWritten(addToRuns(records, turn));
+      return;
+    }
+    activeRoutes.countWritten(addOneByOne(records, turn, table));
+    if (activeRoutes.isListening()) {
+      activeRoutes.publish(reader, rows.summedRows(), rows.summedCounts());
+    }
+  }
+
+  /** Returns how many rows have changed. */
+  private int addToRuns(Records records, Turn turn) {
+    int[] lengths = records.keys.lengths;
+    int[] longRows =
+        IntStream.range(0, records.size()).filter(row -> SortedRuns.isLong(lengths[row])).toArray();
+    Records shortRows = records;
+    int changed = 0;
+    if (longRows.length > 0) {
+      changed = addOneByOne(records.select(longRows), turn, table.longRows());
+      shortRows =
+          records.select(
+              IntStream.range(0, records.size())
+                  .filter(row -> !SortedRuns.isLong(lengths[row]))
+                  .toArray());
+    }
+    return changed
+        + RunWriter.USUAL.add(
+            turn.state(), table, shortRows.keys, shortRows.values, turn.timeMicros());
+  }
+
+  private int addOneByOne(Records records, Turn turn, TableId target) {
+    rows.sum(records.keys, records.values);
+    rows.addSumsTo(turn.state(), target, lenient);
+    return rows.summedRows().size;
   }
 }

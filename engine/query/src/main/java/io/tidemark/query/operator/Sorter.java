@@ -1,5 +1,6 @@
 package io.tidemark.query.operator;
 
+import io.tidemark.storage.format.RadixSort;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.Step;
 import io.tidemark.types.Batch;
@@ -232,15 +233,22 @@ public final class Sorter implements RowSource {
         && memory.trySet(3 * held.sizeBytes() + (long) RadixSort.BYTES_PER_ROW * held.size())) {
       BytesVector keys = new BytesVector();
       new KeyCodec(fields).encode(held.batch(), keys);
-      radix = new RadixSort(execution, keys);
+      radix = new RadixSort(keys);
     } else {
       sort.begin(held.columns(), held.size());
     }
     state = next;
   }
 
+  private boolean advance(RadixSort byBytes) {
+    while (!byBytes.isDone() && !execution.shouldYield()) {
+      execution.spend(2L * byBytes.step());
+    }
+    return byBytes.isDone();
+  }
+
   private boolean advanceSort() {
-    if (!(radix == null ? sort.advance() : radix.advance())) {
+    if (!(radix == null ? sort.advance() : advance(radix))) {
       return false;
     }
     sorted = radix == null ? sort.sorted() : radix.sorted();

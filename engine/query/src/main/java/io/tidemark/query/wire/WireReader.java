@@ -57,7 +57,10 @@ public final class WireReader {
   }
 
   public TableId readTable() {
-    return new TableId(new RelationId(readInt()), readInt(), readBoolean());
+    RelationId relation = new RelationId(readInt());
+    int part = readInt();
+    int kind = readInt();
+    return new TableId(relation, part, kind > 0, kind > 1);
   }
 
   public int[] readInts() {

@@ -34,10 +34,11 @@ public final class WireWriter {
     return writeBytes(range.from()).writeBytes(range.to());
   }
 
+  /** Backups store these bytes. */
   public WireWriter writeTable(TableId table) {
     return writeLong(table.relation().value())
         .writeLong(table.part())
-        .writeBoolean(table.ordered());
+        .writeLong(table.inRuns() ? 2 : table.ordered() ? 1 : 0);
   }
 
   public WireWriter writeInts(int[] values) {

@@ -1,5 +1,6 @@
 package io.tidemark.storage.shard;
 
+import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
@@ -104,6 +105,10 @@ final class ChangeReader implements ShardReader {
       int limit,
       BytesVector keys,
       BytesVector values) {
+    if (table.inRuns()) {
+      return new SortedRuns.Comparison(shown, other, this)
+          .stride(table, range, after, limit, keys, values);
+    }
     keys.clear();
     values.clear();
     List<byte[]> known = touched.computeIfAbsent(table, this::touchedKeys).orElse(null);

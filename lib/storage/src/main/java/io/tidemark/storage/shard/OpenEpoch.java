@@ -61,6 +61,10 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
   /** Keeps what it reads from disk, since a put of the same keys usually follows. */
   @Override
   public void get(TableId id, BytesVector keys, BytesVector values) {
+    if (id.inRuns()) {
+      super.get(id, keys, values);
+      return;
+    }
     if (tables.isSpilled()) {
       synchronized (tables) {
         Table table = tables.find(id);
@@ -78,6 +82,9 @@ final class OpenEpoch extends EpochReader implements ShardWriter {
 
   @Override
   public void put(TableId id, BytesVector keys, BytesVector values) {
+    if (id.inRuns()) {
+      throw new InvariantViolation("rows cannot be put into " + id);
+    }
     if (keys.size != values.size) {
       throw new InvariantViolation("%d keys came with %d values".formatted(keys.size, values.size));
     }

@@ -1,25 +1,26 @@
-package io.tidemark.query.operator;
+package io.tidemark.storage.format;
 
-import io.tidemark.dataflow.bytes.Scratch;
-import io.tidemark.dataflow.bytes.Words;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.codec.KeyCodec;
 import java.util.Arrays;
 
 /**
- * A stable sort of row numbers by their {@link KeyCodec} strings. It sorts by the first few bytes,
+ * A stable sort of row numbers by their strings. It sorts by the first few bytes,
  * and then each stretch of rows that tie by the next few. It can pause between stretches.
  */
-final class RadixSort {
+public final class RadixSort {
   /** Two words, two row numbers, and a string's place. */
-  static final int BYTES_PER_ROW = 32;
+  public static final int BYTES_PER_ROW = 32;
 
   /** Fewer rows are sorted by comparing them. */
   private static final int MIN_COUNTED_ROWS = 128;
 
   private static final int DIGITS = 1 << Byte.SIZE;
 
-  private final OperatorContext execution;
+  /** In place of an offset: the strings differ at most in how many zeros they end with. */
+  private static final int BY_LENGTH = -1;
+
+  private static final int DONE = -2;
+
   private final BytesVector keys;
   private final int[] rows;
   private final int[] oldRows;
@@ -34,8 +35,12 @@ final class RadixSort {
 
   private int stackSize;
 
-  RadixSort(OperatorContext execution, BytesVector keys) {
-    this.execution = execution;
+  /** The least and the greatest length in the stretch that was last loaded. */
+  private int shortest;
+
+  private int longest;
+
+  public RadixSort(BytesVector keys) {
     this.keys = keys;
     rows = new int[keys.size];
     Arrays.setAll(rows, row -> row);
@@ -45,40 +50,51 @@ final class RadixSort {
     push(0, keys.size, 0);
   }
 
-  /** Sorts until it is done or must yield, and returns whether it is done. */
-  boolean advance() {
-    while (stackSize > 0) {
-      if (execution.shouldYield()) {
-        return false;
-      }
-      stackSize -= 3;
-      sort(stack[stackSize], stack[stackSize + 1] - stack[stackSize], stack[stackSize + 2]);
+  /** Returns the row numbers in order, without pausing. */
+  public static int[] sort(BytesVector keys) {
+    RadixSort sort = new RadixSort(keys);
+    while (!sort.isDone()) {
+      var _ = sort.step();
     }
-    return true;
+    return sort.sorted();
+  }
+
+  public boolean isDone() {
+    return stackSize == 0;
+  }
+
+  /** Sorts one more stretch, and returns how many rows that has. */
+  public int step() {
+    stackSize -= 3;
+    int count = stack[stackSize + 1] - stack[stackSize];
+    sortStretch(stack[stackSize], count, stack[stackSize + 2]);
+    return count;
   }
 
   /** Returns the row numbers in order, once the sort is done. */
-  int[] sorted() {
+  public int[] sorted() {
     return rows;
   }
 
-  /** No key is a prefix of another, so those that tie up to the end of one are equal. */
   private void push(int from, int to, int offset) {
-    if (to - from > 1 && offset < keys.lengths[rows[from]]) {
-      stack = Scratch.atLeast(stack, stackSize + 3);
+    if (to - from > 1 && offset != DONE) {
+      stack = stackSize < stack.length ? stack : Arrays.copyOf(stack, 2 * stackSize + 12);
       stack[stackSize++] = from;
       stack[stackSize++] = to;
       stack[stackSize++] = offset;
     }
   }
 
-  private void sort(int from, int count, int offset) {
-    execution.spend(2L * count);
+  private void sortStretch(int from, int count, int offset) {
     int keyBytes = Long.numberOfLeadingZeros(count - 1) / Byte.SIZE;
     long placeMask = -1L >>> (Byte.SIZE * keyBytes);
     long varying = load(from, count, offset, placeMask);
+    int next = offset == BY_LENGTH ? DONE : offset + keyBytes;
+    if (next >= longest) {
+      next = shortest == longest ? DONE : BY_LENGTH;
+    }
     if (varying == 0) {
-      push(from, from + count, offset + keyBytes);
+      push(from, from + count, next);
       return;
     }
     if (count < MIN_COUNTED_ROWS) {
@@ -90,7 +106,7 @@ final class RadixSort {
         }
       }
     }
-    reorder(from, count, offset + keyBytes, placeMask);
+    reorder(from, count, next, placeMask);
   }
 
   /** Fills {@link #words}, and returns the bits of the keys in which they differ. */
@@ -101,14 +117,27 @@ final class RadixSort {
     int[] lengths = keys.lengths;
     long some = 0;
     long all = -1;
+    int least = Integer.MAX_VALUE;
+    int most = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[from + i];
-      long word = Words.sortable(data, starts[row] + offset, lengths[row] - offset) & ~placeMask;
+      int length = lengths[row];
+      long bytes =
+          offset == BY_LENGTH
+              ? (long) length << Integer.SIZE
+              : length <= offset
+                  ? 0
+                  : Long.reverseBytes(NativeWords.read(data, starts[row] + offset, length - offset));
+      long word = (bytes ^ Long.MIN_VALUE) & ~placeMask;
+      least = Math.min(least, length);
+      most = Math.max(most, length);
       some |= word;
       all &= word;
       into[i] = word | i;
       oldRows[i] = row;
     }
+    shortest = least;
+    longest = most;
     return some ^ all;
   }
 

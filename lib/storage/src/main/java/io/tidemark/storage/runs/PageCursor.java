@@ -1,0 +1,123 @@
+package io.tidemark.storage.runs;
+
+import io.tidemark.storage.KeyRange;
+import io.tidemark.types.BytesVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Goes through a range of one listing's pages, in either direction. It keeps its last page. */
+final class PageCursor {
+  private static final long NO_PAGE = -1;
+
+  final byte[] data = new byte[TreeUpdate.MAX_PAGE_BYTES + Entry.SLACK];
+
+  /** Where the present entry lies. */
+  int at;
+
+  /** Whether it reads the second of two epochs that are compared. */
+  final boolean isOther;
+
+  private char[] starts = new char[256];
+  private int count;
+  private long heldId = NO_PAGE;
+  private Listing pages = Listing.EMPTY;
+  private @Nullable Listing skipped;
+  private KeyRange range = KeyRange.ALL;
+  private int step;
+  private int firstSlot;
+  private int lastSlot;
+  private int slot;
+  private int index;
+  private int endIndex;
+
+  PageCursor(boolean isOther) {
+    this.isOther = isOther;
+  }
+
+  /** Lets go of the page, since ids tell pages apart only within one table. */
+  void forget() {
+    heldId = NO_PAGE;
+  }
+
+  /**
+   * Turns to the first page of a range, and returns whether there is one.
+   *
+   * @param others pages to pass over
+   */
+  boolean open(Listing listing, @Nullable Listing others, KeyRange keys, boolean backward) {
+    pages = listing;
+    skipped = others;
+    range = keys;
+    step = backward ? -1 : 1;
+    firstSlot = listing.slotOf(keys.from());
+    lastSlot = listing.count == 0 ? -1 : listing.slotBefore(keys.to());
+    slot = (backward ? lastSlot : firstSlot) - step;
+    return nextPage();
+  }
+
+  /** Turns to the next page, which it must then {@link #enter}. Returns false at the end. */
+  boolean nextPage() {
+    do {
+      slot += step;
+      if (slot < firstSlot || slot > lastSlot) {
+        return false;
+      }
+    } while (skipped != null && skipped.contains(pageId()));
+    return true;
+  }
+
+  long pageId() {
+    return pages.id(slot);
+  }
+
+  boolean holdsPage() {
+    return heldId == pageId();
+  }
+
+  void hold(BytesVector found, int row) {
+    int length = found.lengths[row];
+    System.arraycopy(found.data, found.starts[row], data, 0, length);
+    heldId = pageId();
+    int entries = 0;
+    for (int start = 0; start < length; start += Entry.size(data, start)) {
+      if (entries == starts.length) {
+        starts = Arrays.copyOf(starts, 2 * entries);
+      }
+      starts[entries++] = (char) start;
+    }
+    count = entries;
+  }
+
+  /** Goes to the first entry of the page that it holds, and returns whether the range has any. */
+  boolean enter() {
+    byte[] to = range.to();
+    int low = slot == firstSlot ? countBefore(range.from()) : 0;
+    int high = slot == lastSlot && to != null ? countBefore(to) : count;
+    index = step > 0 ? low - 1 : high;
+    endIndex = step > 0 ? high : low - 1;
+    return low < high && nextEntry();
+  }
+
+  /** Returns false at the end of the page. */
+  boolean nextEntry() {
+    index += step;
+    if (index == endIndex) {
+      return false;
+    }
+    at = starts[index];
+    return true;
+  }
+
+  private int countBefore(byte[] key) {
+    int low = 0;
+    for (int high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (Entry.isBefore(data, starts[middle], key)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,77 @@
+package io.tidemark.storage.runs;
+
+import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
+import io.tidemark.storage.TableId;
+import io.tidemark.storage.runs.Summary.Debt;
+import io.tidemark.types.BytesVector;
+import java.util.function.LongPredicate;
+
+/** Changes the short rows of tables {@linkplain TableId#inRuns in runs}. Safe from any thread. */
+public final class RunWriter {
+  public static final RunWriter USUAL = new RunWriter(TreeShape.USUAL);
+
+  /** A table that has not changed for this long has its runs merged, so that reads meet none. */
+  static final long QUIET_MICROS = 400_000;
+
+  private static final int SETTLED_PAGES_PER_TURN = 256;
+
+  private static final ThreadLocal<Tools> TOOLS =
+      ThreadLocal.withInitial(() -> new Tools(new Workbench(), new BytesVector()));
+
+  private final TreeShape shape;
+
+  private record Tools(Workbench bench, BytesVector values) {
+    void clear() {
+      bench.clear();
+      if (values.data.length > bench.data.length) {
+        values.clearAndShrink();
+      }
+    }
+  }
+
+  RunWriter(TreeShape shape) {
+    this.shape = shape;
+  }
+
+  /**
+   * Adds signed counts to rows, of which none is {@linkplain SortedRuns#isLong long}, and returns
+   * how many rows change. That a row is taken back too often shows only once its changes meet.
+   */
+  public int add(
+      ShardWriter state, TableId table, BytesVector rows, BytesVector counts, long nowMicros) {
+    Tools tools = TOOLS.get();
+    try {
+      Workbench.Span changes = tools.bench.addSorted(rows, counts);
+      return changes.isEmpty()
+          ? 0
+          : new TreeUpdate(shape, state, table, tools.bench, tools.values).add(changes, nowMicros);
+    } finally {
+      tools.clear();
+    }
+  }
+
+  /** Returns whether {@link #settle} has work, now or later. */
+  public static boolean hasRuns(ShardReader state, TableId table) {
+    return Summary.read(state, table).debt() != Debt.NONE;
+  }
+
+  /**
+   * Merges some runs, in a turn without changes.
+   *
+   * @param mayWrite says whether there is room for about so many bytes
+   */
+  public void settle(ShardWriter state, TableId table, long nowMicros, LongPredicate mayWrite) {
+    Summary summary = Summary.read(state, table);
+    Debt paid = Math.abs(nowMicros - summary.changedMicros()) < QUIET_MICROS ? Debt.DUE : Debt.RUNS;
+    long bytes = (long) SETTLED_PAGES_PER_TURN * shape.pageBytes();
+    if (summary.debt().compareTo(paid) >= 0 && mayWrite.test(bytes)) {
+      Tools tools = TOOLS.get();
+      try {
+        new TreeUpdate(shape, state, table, tools.bench, tools.values).settle(paid, bytes);
+      } finally {
+        tools.clear();
+      }
+    }
+  }
+}
