@@ -145,6 +145,28 @@ class SortedRunsTest {
   }
 
   @Test
+  void newPagesTakeTheMemoryOfOldOnesSoThatNoTableIsCopiedWhole() {
+    leader = start("leader", 1 << 30);
+    fill(200_000);
+    long most = 0;
+    for (int epoch = 0; epoch < 100; epoch++) {
+      for (long weight : new long[] {1, -1}) {
+        Random same = new Random(epoch);
+        add(2000, _ -> "%012d".formatted(same.nextLong(1_000_000_000_000L)), weight);
+      }
+      seal();
+      retain(leader);
+      long held =
+          leader.store.holdings().stream()
+              .filter(holding -> holding.purpose() == Holding.Purpose.LIVE_ROWS)
+              .mapToLong(Holding::memoryBytes)
+              .sum();
+      assertThat(held).isGreaterThanOrEqualTo(most);
+      most = held;
+    }
+  }
+
+  @Test
   void aSingleChangeIsCheapToWriteAndToFind() {
     leader = start("leader", 1 << 30);
     fill(100_000);
@@ -226,7 +248,7 @@ class SortedRunsTest {
 
   /** Few letters make rows that start with each other, or differ only in their last zeros. */
   private String randomRow() {
-    int length = random.nextInt(30) == 0 ? 120 + random.nextInt(140) : random.nextInt(22);
+    int length = random.nextInt(30) == 0 ? 70 + random.nextInt(140) : random.nextInt(22);
     StringBuilder row = new StringBuilder();
     while (row.length() < length) {
       row.append("\0\0ab\u0080\u00ff".charAt(random.nextInt(6)));

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * </pre>
  */
 final class Entry {
-  static final int MAX_ROW_BYTES = 128;
+  static final int MAX_ROW_BYTES = 80;
   static final int HEADER_BYTES = 2;
   static final int MAX_EXTRA_BYTES = HEADER_BYTES + Long.BYTES;
   static final int SLACK = 4 * Long.BYTES;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class PageCursor {
   private static final long NO_PAGE = -1;
 
-  final byte[] data = new byte[TreeUpdate.MAX_PAGE_BYTES + Entry.SLACK];
+  byte[] data = new byte[0];
 
   /** Where the present entry lies. */
   int at;
@@ -76,6 +76,9 @@ final class PageCursor {
 
   void hold(BytesVector found, int row) {
     int length = found.lengths[row];
+    if (data.length < length + Entry.SLACK) {
+      data = new byte[2 * length + Entry.SLACK];
+    }
     System.arraycopy(found.data, found.starts[row], data, 0, length);
     heldId = pageId();
     int entries = 0;

@@ -19,8 +19,6 @@ import java.util.List;
  * large the table is.
  */
 final class TreeUpdate {
-  static final int MAX_PAGE_BYTES = 2048 + Entry.MAX_ROW_BYTES + Entry.MAX_EXTRA_BYTES;
-
   /** So few changes go straight to their pages, so that reads of a calm table meet no runs. */
   private static final int FEW_BYTES = 256;
 

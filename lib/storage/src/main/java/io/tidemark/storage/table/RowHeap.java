@@ -11,7 +11,12 @@ import java.util.Arrays;
 /** The memory of one map's rows. A reference is 32 bits, and freed cells are used again by size. */
 final class RowHeap {
   private static final int NO_CELL = -1;
-  private static final int MAX_REUSED_WORDS = 32;
+
+  /** A cell up to this size fits its row exactly. Each doubling after it has so many sizes. */
+  private static final int EXACT_WORDS = 32;
+
+  private static final int SIZE_BITS = 4;
+  private static final int MAX_REUSED_WORDS = 2048;
   private static final long MAX_POSITION = Integer.toUnsignedLong(NO_CELL) * Long.BYTES;
 
   private static final int ALIGNED_CELLS = 4;
@@ -21,8 +26,8 @@ final class RowHeap {
 
   private final FifoMemory tape;
 
-  /** For each size in words, a list that is linked through its cells. */
-  private final int[] freeCells = new int[MAX_REUSED_WORDS + 1];
+  /** For each size, a list that is linked through its cells. */
+  private int[] freeCells = new int[EXACT_WORDS + 1];
 
   private long usedBytes;
 
@@ -52,12 +57,14 @@ final class RowHeap {
     tape.prefetchRoom(rows == 0 ? 0 : (rows + 1) * Row.COMPACT_BYTES);
   }
 
-  int allocate(int bytes) {
+  int allocate(int rowBytes) {
+    int words = cellWords(rowBytes);
+    int bytes = words * Long.BYTES;
     usedBytes += bytes;
-    int words = bytes / Long.BYTES;
-    if (words <= MAX_REUSED_WORDS && freeCells[words] != NO_CELL) {
-      int reference = freeCells[words];
-      freeCells[words] = Native.getInt(address(reference) + LINK);
+    int list = listOf(words);
+    if (list < freeCells.length && freeCells[list] != NO_CELL) {
+      int reference = freeCells[list];
+      freeCells[list] = Native.getInt(address(reference) + LINK);
       return reference;
     }
     int misalignment = (int) (tape.end() % Row.COMPACT_BYTES);
@@ -82,17 +89,41 @@ final class RowHeap {
 
   void release(int reference) {
     long row = address(reference);
-    int bytes = Row.bytes(row);
-    usedBytes -= bytes;
-    addFree(reference, bytes / Long.BYTES);
+    int words = cellWords(Row.bytes(row));
+    usedBytes -= (long) words * Long.BYTES;
+    addFree(reference, words);
+  }
+
+  private static int cellWords(int rowBytes) {
+    int words = rowBytes / Long.BYTES;
+    if (words <= EXACT_WORDS || words > MAX_REUSED_WORDS) {
+      return words;
+    }
+    int step = Integer.highestOneBit(words) >> SIZE_BITS;
+    return (words + step - 1) & -step;
+  }
+
+  /** Returns the list of a size of cells, which for those that are not used again does not exist. */
+  private static int listOf(int words) {
+    if (words <= EXACT_WORDS || words > MAX_REUSED_WORDS) {
+      return words;
+    }
+    int shift = Integer.numberOfTrailingZeros(Integer.highestOneBit(words)) - SIZE_BITS;
+    return (shift << SIZE_BITS) + (words >> shift);
   }
 
   private void addFree(int reference, int words) {
     long cell = address(reference);
     Row.vacate(cell);
     if (words <= MAX_REUSED_WORDS) {
-      Native.putInt(cell + LINK, freeCells[words]);
-      freeCells[words] = reference;
+      int list = listOf(words);
+      if (list >= freeCells.length) {
+        int known = freeCells.length;
+        freeCells = Arrays.copyOf(freeCells, list + 1);
+        Arrays.fill(freeCells, known, list + 1, NO_CELL);
+      }
+      Native.putInt(cell + LINK, freeCells[list]);
+      freeCells[list] = reference;
     }
   }
 
