@@ -1,5 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
+import java.util.function.LongConsumer;
+import java.util.Arrays;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Shorts;
@@ -26,19 +28,31 @@ import java.util.stream.IntStream;
  */
 final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
   private static final int MOST_EXACT = 256;
+  private static final int MOST_WAITING = HyperLogLog.REGISTERS / Long.BYTES;
   private static final byte[] NO_REGISTERS = {};
+  private static final long[] NO_HASHES = {};
 
   private final KeyCodec codec;
   private final boolean retractable;
   private final Vector[] column = new Vector[1];
-  private final int[] oneRow = new int[1];
   private final BytesVector encoded = new BytesVector();
+
+  /** The place in {@link #encoded} of the row that is added next. */
+  private int next;
+
+  /** A query has no stored registers to wait for. */
+  private boolean isOfQuery;
 
   static final class State {
     /** Those that are not in the registers. */
     private LongCounts hashes;
 
     private byte[] registers = NO_REGISTERS;
+
+    /** Hashes that may repeat. They need no set if the group is about to meet its registers. */
+    private long[] waiting = NO_HASHES;
+
+    private int waitingCount;
 
     /** How many hashes the side table has. */
     private long spilled;
@@ -54,21 +68,54 @@ final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
   }
 
   @Override
+  void chargeTo(LongConsumer queryMeter) {
+    super.chargeTo(queryMeter);
+    isOfQuery = true;
+  }
+
+  @Override
   State newState() {
     return new State(new LongCounts(meter));
   }
 
   @Override
-  void add(State state, Vector argument, int row, long weight) {
+  void prepare(Selection rows, Vector argument) {
     column[0] = argument;
-    oneRow[0] = row;
     encoded.clear();
-    codec.encode(column, oneRow, 1, encoded);
-    long hash = Hashing.hash(encoded, 0);
-    if (!retractable && state.registers.length > 0) {
+    codec.encode(column, rows.rows, rows.count, encoded);
+    next = 0;
+  }
+
+  @Override
+  void add(State state, Vector argument, int row, long weight) {
+    long hash = Hashing.hash(encoded, next++);
+    if (retractable) {
+      state.hashes.add(hash, weight);
+    } else if (state.registers.length > 0 || isOfQuery) {
+      addHash(state, hash);
+    } else {
+      if (state.waitingCount == state.waiting.length) {
+        state.waiting = Arrays.copyOf(state.waiting, Math.max(2, 2 * state.waitingCount));
+      }
+      state.waiting[state.waitingCount++] = hash;
+      if (state.waitingCount == MOST_WAITING) {
+        takeWaiting(state);
+      }
+    }
+  }
+
+  private void takeWaiting(State state) {
+    for (int i = 0; i < state.waitingCount; i++) {
+      addHash(state, state.waiting[i]);
+    }
+    state.waitingCount = 0;
+  }
+
+  private void addHash(State state, long hash) {
+    if (state.registers.length > 0) {
       HyperLogLog.add(state.registers, hash);
     } else {
-      state.hashes.add(hash, retractable ? weight : 1);
+      state.hashes.add(hash, 1);
       condense(state);
     }
   }
@@ -100,8 +147,11 @@ final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
   void merge(State state, StateReader in, int cursor) {
     state.spilled += in.unsigned(cursor);
     byte[] registers = in.bytes(cursor);
-    if (registers.length > 0) {
-      HyperLogLog.addAll(registersOf(state), registers);
+    if (state.registers.length == 0 && registers.length > 0) {
+      meter.accept(registers.length);
+      state.registers = registers;
+    } else if (registers.length > 0) {
+      HyperLogLog.addAll(state.registers, registers);
     }
     state.hashes.merge(in, cursor);
     condense(state);
@@ -109,6 +159,7 @@ final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
 
   @Override
   void measure(State state, StateWriter out, int group) {
+    takeWaiting(state);
     out.needBytes(group, Varint.MAX_BYTES + state.registers.length);
     state.hashes.measure(out, group);
   }
@@ -177,6 +228,7 @@ final class ApproxDistinct extends BoxedAccumulator<ApproxDistinct.State> {
 
   @Override
   void appendResult(State state, Vector out) {
+    takeWaiting(state);
     boolean isExact = retractable ? state.spilled <= MOST_EXACT : state.registers.length == 0;
     ((LongVector) out)
         .add(

@@ -16,6 +16,9 @@ abstract class BoxedAccumulator<S> extends Accumulator {
 
   abstract S newState();
 
+  /** Hears of the rows that are about to be added, each once and in their order. */
+  void prepare(Selection rows, Vector argument) {}
+
   abstract void add(S state, Vector argument, int row, long weight);
 
   abstract void merge(S state, StateReader in, int cursor);
@@ -59,6 +62,7 @@ abstract class BoxedAccumulator<S> extends Accumulator {
 
   @Override
   public final void add(Selection rows, Vector argument) {
+    prepare(rows, argument);
     for (int i = 0; i < rows.count; i++) {
       int row = rows.rows[i];
       add(stateOf(rows.groups[row]), argument, row, rows.weights[row]);

@@ -1,11 +1,13 @@
 package io.tidemark.dataflow.accumulator;
 
+import io.tidemark.dataflow.bytes.Words;
 /**
  * The arithmetic of a HyperLogLog sketch, with a standard error of 0.81%. It is a stored format.
  */
 final class HyperLogLog {
   private static final int INDEX_BITS = 14;
   private static final int MAX_RANK = Long.SIZE - INDEX_BITS + 1;
+  private static final long HIGH_BITS = 0x8080808080808080L;
   static final int REGISTERS = 1 << INDEX_BITS;
 
   private HyperLogLog() {}
@@ -19,9 +21,13 @@ final class HyperLogLog {
     registers[registerOf(hash)] = (byte) Math.max(registers[registerOf(hash)], rank);
   }
 
+  /** Ranks are below 128, so each byte's top bit can take the comparison of a word's eight. */
   static void addAll(byte[] registers, byte[] others) {
-    for (int i = 0; i < REGISTERS; i++) {
-      registers[i] = (byte) Math.max(registers[i], others[i]);
+    for (int at = 0; at < REGISTERS; at += Long.BYTES) {
+      long own = Words.loadWithin(registers, at);
+      long other = Words.loadWithin(others, at);
+      long keeps = ((((own | HIGH_BITS) - other) & HIGH_BITS) >>> 7) * 0xff;
+      Words.store(registers, at, (own & keeps) | (other & ~keeps));
     }
   }
 

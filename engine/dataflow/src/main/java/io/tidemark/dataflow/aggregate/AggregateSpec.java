@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
  * @param outputs for each output column its accumulator, or {@link #FROM_KEY}
  * @param retractable whether input rows may have negative weights
  * @param hashesExtremes false for the first layout, which keeps the values of extremes in order
+ * @param lastingExtremes the places of the minima and maxima that need no set of values although
+ *     rows are retracted, since each such row comes back with a value that is as good
  */
 public record AggregateSpec(
     List<SqlType> inputTypes,
@@ -22,7 +24,8 @@ public record AggregateSpec(
     List<AggregateCall> states,
     List<Integer> outputs,
     boolean retractable,
-    boolean hashesExtremes) {
+    boolean hashesExtremes,
+    List<Integer> lastingExtremes) {
   static final int FROM_KEY = -1;
 
   /** A retractable aggregate's first state, which tells when a group is gone. */
@@ -47,11 +50,26 @@ public record AggregateSpec(
     }
     aggregate.calls().forEach(call -> outputs.add(indexIn(states, call)));
     return new AggregateSpec(
-        inputTypes, aggregate.keys(), List.copyOf(states), List.copyOf(outputs), retractable, true);
+        inputTypes, aggregate.keys(), List.copyOf(states), List.copyOf(outputs), retractable, true, List.of());
   }
 
   public AggregateSpec hashingExtremes(boolean hashes) {
-    return new AggregateSpec(inputTypes, keys, states, outputs, retractable, hashes);
+    return new AggregateSpec(inputTypes, keys, states, outputs, retractable, hashes, lastingExtremes);
+  }
+
+  public AggregateSpec withLastingExtremes(List<Integer> places) {
+    return new AggregateSpec(
+        inputTypes, keys, states, outputs, retractable, hashesExtremes, places);
+  }
+
+  /** Returns whether one of the states must be able to give a value up. */
+  boolean retracts(AggregateCall call) {
+    return retractable && !lastingExtremes.contains(states.indexOf(call));
+  }
+
+  /** Returns whether a group's state may take kilobytes, however few rows it stands for. */
+  public boolean hasSketches() {
+    return states.stream().anyMatch(call -> call.function() == AggregateCall.Function.APPROX_COUNT);
   }
 
   static <T> int indexIn(List<T> distinct, T wanted) {
@@ -83,7 +101,7 @@ public record AggregateSpec(
   public int valueTablesOf(AggregateCall call) {
     return switch (call.function()) {
       case COUNT, SUM -> call.distinct() ? 1 : 0;
-      case MIN, MAX -> retractable() ? 2 : 0;
+      case MIN, MAX -> retracts(call) ? 2 : 0;
       case COLLECT, APPROX_COUNT, HISTOGRAM, PERCENTILE -> 1;
     };
   }

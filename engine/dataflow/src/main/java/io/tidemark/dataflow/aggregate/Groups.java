@@ -55,7 +55,7 @@ final class Groups {
     this(
         spec,
         call ->
-            Accumulators.of(call, spec.inputTypes(), spec.retractable(), spec.hashesExtremes()));
+            Accumulators.of(call, spec.inputTypes(), spec.retracts(call), spec.hashesExtremes()));
   }
 
   Groups(AggregateSpec spec, Function<AggregateCall, Accumulator> accumulatorOf) {

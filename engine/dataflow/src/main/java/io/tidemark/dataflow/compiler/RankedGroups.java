@@ -52,7 +52,8 @@ record RankedGroups(OperatorNode.Grouping node, Pipeline reordered) {
             spec.states(),
             spec.outputs(),
             spec.retractable(),
-            spec.hashesExtremes());
+            spec.hashesExtremes(),
+ spec.lastingExtremes());
     List<Integer> columns =
         IntStream.range(0, spec.outputs().size())
             .mapToObj(column -> column < keyCount ? order.indexOf(column) : column)

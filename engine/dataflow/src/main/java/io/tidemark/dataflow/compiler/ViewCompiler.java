@@ -436,6 +436,9 @@ public final class ViewCompiler {
     AggregateSpec spec =
         AggregateSpec.of(aggregate, input.traits().retractable())
             .hashingExtremes(uses(Optimization.HASHED_EXTREMES));
+    if (uses(Optimization.LASTING_EXTREMES)) {
+      spec = spec.withLastingExtremes(new Trends(nodes).lastingExtremes(spec, rows));
+    }
     TableId table = newTable(false);
     tables.setAside(nodes.size(), spec.sideTableCount());
     OperatorNode.Grouping node = new OperatorNode.Grouping(input, spec, table, table.part() + 1);

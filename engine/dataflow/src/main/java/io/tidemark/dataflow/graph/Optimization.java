@@ -38,7 +38,10 @@ public enum Optimization {
   LISTED_CONSTANTS,
 
   /** Keeps an index as sorted runs, and not row by row. */
-  SORTED_RUNS;
+  SORTED_RUNS,
+
+  /** Keeps no set of values for a minimum or maximum that no retraction can worsen. */
+  LASTING_EXTREMES;
 
   /** Those of new views. */
   public static final List<Optimization> ALL = List.of(values());

@@ -60,7 +60,8 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
             spec.states(),
             spec.outputs(),
             false,
-            spec.hashesExtremes());
+            spec.hashesExtremes(),
+ List.of());
     List<List<Expr>> windows =
         copies.stream()
             .map(copy -> spec.keys().stream().map(key -> over(parts, keyOf(copy, key))).toList())

@@ -33,6 +33,10 @@ public final class Combiner implements BlockReceiver.Receiver {
   /** A group may keep any of its rows' values, so long ones are handed on early. */
   private static final int MAX_LONG_VALUE_BYTES = 256 << 10;
 
+  /** A sketch takes as many bytes as this many rows in blocks, and a set of fewer hashes more. */
+  private static final int MIN_ROWS_PER_SKETCH = 2048;
+
+  private final boolean hasSketches;
   private final GroupTable table;
   private final Destination destination;
   private int rows;
@@ -54,6 +58,7 @@ public final class Combiner implements BlockReceiver.Receiver {
   /** Makes a combiner that leaves rows to blocks only if so many come between two flushes. */
   public Combiner(AggregateSpec spec, Destination destination, long minRowsToShip) {
     this.minRowsToShip = minRowsToShip;
+    hasSketches = spec.hasSketches();
     table = new GroupTable(spec);
     this.destination = destination;
   }
@@ -88,7 +93,7 @@ public final class Combiner implements BlockReceiver.Receiver {
       sample.intern(keys, sampleNumbers);
       sampledRows += keys.size;
       if (rowsToShip <= 0
-          && percentSaved(sampledRows, sample.size()) < MIN_PERCENT_SAVED_OVER_BLOCKS) {
+          && blocksAreCheaper(sampledRows, sample.size())) {
         beginDeclining();
       }
     }
@@ -98,6 +103,12 @@ public final class Combiner implements BlockReceiver.Receiver {
     rowsToShip = (long) SHIPPED_FILLS_BETWEEN_TRIALS * trialRows;
     sample.clear();
     sampledRows = 0;
+  }
+
+  private boolean blocksAreCheaper(int rowCount, int groupCount) {
+    return hasSketches
+        ? rowCount < (long) MIN_ROWS_PER_SKETCH * groupCount
+        : percentSaved(rowCount, groupCount) < MIN_PERCENT_SAVED_OVER_BLOCKS;
   }
 
   private static long percentSaved(int rowCount, int groupCount) {
@@ -142,7 +153,7 @@ public final class Combiner implements BlockReceiver.Receiver {
     long percentSaved = percentSaved(rows, table.size());
     if (fillsToBypass > 0) {
       fillsToBypass--;
-    } else if (percentSaved < MIN_PERCENT_SAVED_OVER_BLOCKS && isBusy()) {
+    } else if (blocksAreCheaper(rows, table.size()) && isBusy()) {
       trialRows = rows;
       beginDeclining();
     } else if (percentSaved < MIN_PERCENT_SAVED) {

@@ -190,8 +190,15 @@ public final class Casts {
     return switch (from.kind()) {
       case NUMERIC ->
           Arguments.kernel(a -> {
-            if (!((DecimalVector) a.vector(0)).isFinite(a.row())) {
-              return ((DecimalVector) a.vector(0)).nonFinite(a.row()).toDouble();
+            DecimalVector numbers = (DecimalVector) a.vector(0);
+            long digits = numbers.unscaled[a.row()];
+            int scale = numbers.scales[a.row()];
+            // Both operands are exact, so the quotient is rounded only once.
+            if (!real && scale != DecimalVector.WIDE && digits == (digits << 10) >> 10) {
+              return (double) digits / Decimals.powerOfTen(scale);
+            }
+            if (!numbers.isFinite(a.row())) {
+              return numbers.nonFinite(a.row()).toDouble();
             }
             BigDecimal exact = a.decimal(0);
             return FloatArithmetic.checked(
