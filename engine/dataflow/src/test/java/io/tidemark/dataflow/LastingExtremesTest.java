@@ -59,7 +59,10 @@ class LastingExtremesTest {
             .create(Sql.source("e", "k int, g int, q int, at int"))
             .create("CREATE TABLE t (k int PRIMARY KEY, g int)")
             .create("CREATE MATERIALIZED VIEW v" + view)
-            .compileWith(Optimization.ALL.stream().filter(each -> each != Optimization.LASTING_EXTREMES).toList())
+            .compileWith(
+                Optimization.ALL.stream()
+                    .filter(each -> each != Optimization.LASTING_EXTREMES)
+                    .toList())
             .create("CREATE MATERIALIZED VIEW with_sets" + view);
 
     assertThat(lastGroupingOf(engine).spec().lastingExtremes()).hasSize(lasting);

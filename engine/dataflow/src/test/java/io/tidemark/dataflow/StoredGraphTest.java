@@ -1,9 +1,9 @@
 package io.tidemark.dataflow;
 
-import io.tidemark.dataflow.compiler.StoredLayouts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.dataflow.compiler.StoredLayouts;
 import io.tidemark.dataflow.compiler.ViewGraphs;
 import io.tidemark.dataflow.graph.GraphCodec;
 import io.tidemark.dataflow.graph.OperatorTag;
@@ -128,7 +128,8 @@ class StoredGraphTest {
   void anIndexThatIsNotInRunsGoesOnBesideOneThatIs() {
     engine
         .create("CREATE MATERIALIZED VIEW v AS SELECT k, sum(q) s FROM e GROUP BY k")
-        .compileWith(Optimization.ALL.stream().filter(each -> each != Optimization.SORTED_RUNS).toList())
+        .compileWith(
+            Optimization.ALL.stream().filter(each -> each != Optimization.SORTED_RUNS).toList())
         .create("CREATE INDEX by_rows ON v (s DESC)");
     assertThat(change(engine, 0)).isNotEmpty();
     engine
@@ -137,9 +138,12 @@ class StoredGraphTest {
         .adopt(Codec.decode(Codec.encode(engine.catalog()), Catalog.class))
         .restart();
 
-    assertThat(change(engine, 1)).isEqualTo(engine.read("by_rows")).isEqualTo(engine.read("in_runs"));
+    assertThat(change(engine, 1))
+        .isEqualTo(engine.read("by_rows"))
+        .isEqualTo(engine.read("in_runs"));
     assertThat(List.of("by_rows", "in_runs"))
-        .map(name -> StoredLayouts.of(engine.catalog(), engine.relation(name).id()).table().inRuns())
+        .map(
+            name -> StoredLayouts.of(engine.catalog(), engine.relation(name).id()).table().inRuns())
         .containsExactly(false, true);
   }
 

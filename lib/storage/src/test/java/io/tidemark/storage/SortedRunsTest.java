@@ -64,7 +64,10 @@ class SortedRunsTest {
         seed % 4 == 3
             ? RunWriter.USUAL
             : TestShapes.writer(
-                32 << random.nextInt(4), 2 + random.nextInt(12), 3 + random.nextInt(4), 1 + seed % 5);
+                32 << random.nextInt(4),
+                2 + random.nextInt(12),
+                3 + random.nextInt(4),
+                1 + seed % 5);
     long memoryBytes = seed % 3 == 0 ? 2 << 20 : 1 << 30;
     leader = start("leader", memoryBytes);
     TestNode follower = start("follower", memoryBytes);
@@ -93,7 +96,8 @@ class SortedRunsTest {
       retain(follower);
       history
           .keySet()
-          .removeIf(old -> old.epoch() < head.epoch() - 3 && (pins.length == 0 || old.epoch() != pins[0]));
+          .removeIf(old ->
+              old.epoch() < head.epoch() - 3 && (pins.length == 0 || old.epoch() != pins[0]));
       if (round % 50 == 49) {
         follower.machine.restart();
         TestNode next = start("leader" + round, memoryBytes);
@@ -296,9 +300,11 @@ class SortedRunsTest {
       String after = random.nextBoolean() ? null : near(rows);
       BytesVector keys = new BytesVector();
       BytesVector values = new BytesVector();
-      int found = reader.scan(INDEX, range, after == null ? null : bytes(after), limit, keys, values);
+      int found =
+          reader.scan(INDEX, range, after == null ? null : bytes(after), limit, keys, values);
       assertThat(found).isEqualTo(keys.size);
-      assertThat(reader.scanBackward(INDEX, range, limit, keys, values)).isEqualTo(keys.size - found);
+      assertThat(reader.scanBackward(INDEX, range, limit, keys, values))
+          .isEqualTo(keys.size - found);
       List<Map.Entry<String, Long>> both = new ArrayList<>();
       inRange.entrySet().stream()
           .filter(row -> after == null || row.getKey().compareTo(after) > 0)
@@ -348,7 +354,8 @@ class SortedRunsTest {
         random.nextInt(3) == 0 ? null : bytes(near(rows)));
   }
 
-  private static NavigableMap<String, Long> within(NavigableMap<String, Long> rows, KeyRange range) {
+  private static NavigableMap<String, Long> within(
+      NavigableMap<String, Long> rows, KeyRange range) {
     String from = new String(range.from(), ISO_8859_1);
     if (range.to() == null) {
       return rows.tailMap(from, true);
@@ -359,7 +366,8 @@ class SortedRunsTest {
 
   private static List<Map.Entry<String, Long>> entries(BytesVector keys, BytesVector values) {
     return IntStream.range(0, keys.size)
-        .mapToObj(row -> Map.entry(new String(keys.bytes(row), ISO_8859_1), Counts.read(values, row)))
+        .mapToObj(
+            row -> Map.entry(new String(keys.bytes(row), ISO_8859_1), Counts.read(values, row)))
         .toList();
   }
 

@@ -1,7 +1,5 @@
 package io.tidemark.dataflow.accumulator;
 
-import java.util.function.LongConsumer;
-import java.util.Arrays;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Shorts;
@@ -16,9 +14,11 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.codec.Hashing;
 import io.tidemark.types.codec.KeyCodec;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**

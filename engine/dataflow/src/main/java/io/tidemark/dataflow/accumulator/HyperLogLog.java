@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.accumulator;
 
 import io.tidemark.dataflow.bytes.Words;
+
 /**
  * The arithmetic of a HyperLogLog sketch, with a standard error of 0.81%. It is a stored format.
  */

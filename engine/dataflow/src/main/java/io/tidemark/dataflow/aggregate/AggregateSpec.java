@@ -50,11 +50,18 @@ public record AggregateSpec(
     }
     aggregate.calls().forEach(call -> outputs.add(indexIn(states, call)));
     return new AggregateSpec(
-        inputTypes, aggregate.keys(), List.copyOf(states), List.copyOf(outputs), retractable, true, List.of());
+        inputTypes,
+        aggregate.keys(),
+        List.copyOf(states),
+        List.copyOf(outputs),
+        retractable,
+        true,
+        List.of());
   }
 
   public AggregateSpec hashingExtremes(boolean hashes) {
-    return new AggregateSpec(inputTypes, keys, states, outputs, retractable, hashes, lastingExtremes);
+    return new AggregateSpec(
+        inputTypes, keys, states, outputs, retractable, hashes, lastingExtremes);
   }
 
   public AggregateSpec withLastingExtremes(List<Integer> places) {

@@ -53,7 +53,7 @@ record RankedGroups(OperatorNode.Grouping node, Pipeline reordered) {
             spec.outputs(),
             spec.retractable(),
             spec.hashesExtremes(),
- spec.lastingExtremes());
+            spec.lastingExtremes());
     List<Integer> columns =
         IntStream.range(0, spec.outputs().size())
             .mapToObj(column -> column < keyCount ? order.indexOf(column) : column)

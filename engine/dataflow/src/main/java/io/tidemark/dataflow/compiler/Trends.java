@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the streams whose rows never go, but are only revised, and which way each column then
- * moves. A maximum of a column that only rises needs none of the values that it has beaten. Whatever
- * this does not know counts as rows that may go.
+ * moves. A maximum of a column that only rises needs none of the values that it has beaten.
+ * Whatever this does not know counts as rows that may go.
  *
  * @param nodes those of the view so far
  */
@@ -147,7 +147,8 @@ record Trends(List<OperatorNode> nodes) {
     boolean keepsRows =
         step.conditions().stream().allMatch(each -> staysTrue(each, columns))
             && step.outputs().stream()
-                .allMatch(each -> of(each, columns) != Trend.UNKNOWN || EagerAggregation.isTotal(each));
+                .allMatch(
+                    each -> of(each, columns) != Trend.UNKNOWN || EagerAggregation.isTotal(each));
     return keepsRows
         ? Optional.of(step.outputs().stream().map(each -> of(each, columns)).toList())
         : Optional.empty();

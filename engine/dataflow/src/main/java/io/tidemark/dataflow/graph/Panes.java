@@ -61,7 +61,7 @@ public record Panes(AggregateSpec spec, List<List<Expr>> windows) {
             spec.outputs(),
             false,
             spec.hashesExtremes(),
- List.of());
+            List.of());
     List<List<Expr>> windows =
         copies.stream()
             .map(copy -> spec.keys().stream().map(key -> over(parts, keyOf(copy, key))).toList())

@@ -1,12 +1,12 @@
 package io.tidemark.dataflow.heap;
 
-import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.ValueEditor;
 import io.tidemark.storage.memory.Budget;
 import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.storage.table.ScanOrder;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;

@@ -1,6 +1,5 @@
 package io.tidemark.dataflow.lane;
 
-import io.tidemark.storage.runs.RunWriter;
 import io.tidemark.dataflow.Dataflow;
 import io.tidemark.dataflow.Operator;
 import io.tidemark.dataflow.aggregate.AggregateSpec;
@@ -66,6 +65,7 @@ import io.tidemark.plan.state.RelationStatus;
 import io.tidemark.plan.state.RelationStatus.Breakage;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.runs.RunWriter;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;

@@ -92,8 +92,7 @@ public final class Combiner implements BlockReceiver.Receiver {
       sampleNumbers = Scratch.atLeast(sampleNumbers, keys.size);
       sample.intern(keys, sampleNumbers);
       sampledRows += keys.size;
-      if (rowsToShip <= 0
-          && blocksAreCheaper(sampledRows, sample.size())) {
+      if (rowsToShip <= 0 && blocksAreCheaper(sampledRows, sample.size())) {
         beginDeclining();
       }
     }

@@ -1,9 +1,5 @@
 package io.tidemark.dataflow.runner;
 
-import java.util.stream.IntStream;
-import java.util.function.LongPredicate;
-import io.tidemark.storage.runs.RunWriter;
-import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.dataflow.bytes.CountedRows;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.graph.OperatorNode;
@@ -11,7 +7,11 @@ import io.tidemark.dataflow.layout.CountedReader;
 import io.tidemark.dataflow.layout.RowReader;
 import io.tidemark.plan.Expr;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.runs.RunWriter;
+import io.tidemark.storage.runs.SortedRuns;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 
 /** Updates the table of a view that is stored as counted rows. */
 public final class StoringRunner implements NodeRunner {

@@ -1,8 +1,8 @@
 package io.tidemark.query.operator;
 
-import io.tidemark.storage.format.RadixSort;
 import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.query.Step;
+import io.tidemark.storage.format.RadixSort;
 import io.tidemark.types.Batch;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;

@@ -4,8 +4,8 @@ import io.tidemark.types.BytesVector;
 import java.util.Arrays;
 
 /**
- * A stable sort of row numbers by their strings. It sorts by the first few bytes,
- * and then each stretch of rows that tie by the next few. It can pause between stretches.
+ * A stable sort of row numbers by their strings. It sorts by the first few bytes, and then each
+ * stretch of rows that tie by the next few. It can pause between stretches.
  */
 public final class RadixSort {
   /** Two words, two row numbers, and a string's place. */
@@ -127,7 +127,8 @@ public final class RadixSort {
               ? (long) length << Integer.SIZE
               : length <= offset
                   ? 0
-                  : Long.reverseBytes(NativeWords.read(data, starts[row] + offset, length - offset));
+                  : Long.reverseBytes(
+                      NativeWords.read(data, starts[row] + offset, length - offset));
       long word = (bytes ^ Long.MIN_VALUE) & ~placeMask;
       least = Math.min(least, length);
       most = Math.max(most, length);

@@ -143,7 +143,8 @@ final class Listing {
 
     Listing build() {
       ByteBuffer all = buffer(Integer.BYTES + slots.position() + fences.position() + Long.BYTES);
-      return new Listing(all.putInt(count).put(slots.flip()).put(fences.flip()).array(), 0, ofNodes);
+      return new Listing(
+          all.putInt(count).put(slots.flip()).put(fences.flip()).array(), 0, ofNodes);
     }
 
     private static ByteBuffer withRoom(ByteBuffer bytes, int room) {

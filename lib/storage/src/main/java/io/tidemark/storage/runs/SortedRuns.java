@@ -160,7 +160,8 @@ public final class SortedRuns {
     int kept = Math.min(limit, count + moreKeys.size);
     for (int mine = 0, more = 0; mine + more < kept; ) {
       if (more == moreKeys.size
-          || (mine < count && (RowOrder.compareBytes(myKeys, mine, moreKeys, more) < 0) != backward)) {
+          || (mine < count
+              && (RowOrder.compareBytes(myKeys, mine, moreKeys, more) < 0) != backward)) {
         keys.addFrom(myKeys, mine);
         values.addFrom(myValues, mine++);
       } else {

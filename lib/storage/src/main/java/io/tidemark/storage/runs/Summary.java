@@ -51,6 +51,10 @@ record Summary(long lastId, long rows, long changedMicros, Debt debt) {
 
   byte[] encode() {
     ByteBuffer out = ByteBuffer.allocate(3 * Long.BYTES + 1);
-    return out.putLong(lastId).putLong(rows).putLong(changedMicros).put((byte) debt.stamp(0)).array();
+    return out.putLong(lastId)
+        .putLong(rows)
+        .putLong(changedMicros)
+        .put((byte) debt.stamp(0))
+        .array();
   }
 }

@@ -136,7 +136,8 @@ final class TreePath {
    *
    * @param other a path in another epoch, whose pages are left out
    */
-  void addCursors(KeyRange range, boolean backward, @Nullable TreePath other, List<PageCursor> out) {
+  void addCursors(
+      KeyRange range, boolean backward, @Nullable TreePath other, List<PageCursor> out) {
     int first = out.size();
     for (int i = 0; i <= depth; i++) {
       Level level = levels.get(i);
@@ -145,7 +146,8 @@ final class TreePath {
         level.cursors.add(new PageCursor(isOther));
       }
       if (level.node.height() == 1) {
-        Listing theirs = other == null || other.node().height() > 1 ? null : other.node().children();
+        Listing theirs =
+            other == null || other.node().height() > 1 ? null : other.node().children();
         if (level.cursors.getFirst().open(level.node.children(), theirs, range, backward)) {
           out.add(level.cursors.getFirst());
         }

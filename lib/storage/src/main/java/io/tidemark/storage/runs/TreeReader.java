@@ -72,7 +72,12 @@ final class TreeReader {
    * and at none in the nodes and pages that both epochs have.
    */
   Stride listChanged(
-      ShardReader one, ShardReader other, TableId table, KeyRange range, int limit, BytesVector keys) {
+      ShardReader one,
+      ShardReader other,
+      TableId table,
+      KeyRange range,
+      int limit,
+      BytesVector keys) {
     path.begin(one, table);
     otherPath.begin(other, table);
     try {
@@ -186,7 +191,9 @@ final class TreeReader {
 
   private static KeyRange restAfter(KeyRange part, KeyRange range) {
     byte[] end = part.to();
-    return end == null ? new KeyRange(Listing.NO_FENCE, Listing.NO_FENCE) : new KeyRange(end, range.to());
+    return end == null
+        ? new KeyRange(Listing.NO_FENCE, Listing.NO_FENCE)
+        : new KeyRange(end, range.to());
   }
 
   private static boolean isEmpty(KeyRange range) {

@@ -39,7 +39,8 @@ final class TreeUpdate {
   /** The least debt that this turn works off. */
   private Debt paid = Debt.DUE;
 
-  TreeUpdate(TreeShape shape, ShardWriter state, TableId table, Workbench bench, BytesVector values) {
+  TreeUpdate(
+      TreeShape shape, ShardWriter state, TableId table, Workbench bench, BytesVector values) {
     this.shape = shape;
     this.state = state;
     this.table = table.pages();
@@ -205,7 +206,8 @@ final class TreeUpdate {
       merged.addFrom(pages, done, slot);
       done = Math.min(slot + end - first, pages.count);
       int mark = bench.used;
-      Span changes = new Span(shares.get(first).entries().from(), shares.get(end - 1).entries().to());
+      Span changes =
+          new Span(shares.get(first).entries().from(), shares.get(end - 1).entries().to());
       Span rows = bench.merge(takePages(pages, slot, done), changes);
       putPages(rows, slot == 0 ? Listing.NO_FENCE : pages.fence(slot), merged, true);
       bench.used = mark;
@@ -250,7 +252,8 @@ final class TreeUpdate {
     values.clear();
     byte[] data = bench.data;
     int pageBytes =
-        Math.ceilDiv(entries.bytes(), Math.max(1, Math.ceilDiv(entries.bytes(), shape.pageBytes())));
+        Math.ceilDiv(
+            entries.bytes(), Math.max(1, Math.ceilDiv(entries.bytes(), shape.pageBytes())));
     for (int at = entries.from(), last = -1; at < entries.to(); ) {
       pages.add(last < 0 ? firstFence : Entry.separator(data, last, at), ++lastId, 0);
       RunNode.addKey(keys, lastId);

@@ -1,9 +1,9 @@
 package io.tidemark.storage.shard;
 
-import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
 import io.tidemark.storage.TableId;
+import io.tidemark.storage.runs.SortedRuns;
 import io.tidemark.storage.table.Row;
 import io.tidemark.storage.table.RowPage;
 import io.tidemark.storage.table.ScanOrder;

@@ -103,7 +103,9 @@ final class RowHeap {
     return (words + step - 1) & -step;
   }
 
-  /** Returns the list of a size of cells, which for those that are not used again does not exist. */
+  /**
+   * Returns the list of a size of cells, which for those that are not used again does not exist.
+   */
   private static int listOf(int words) {
     if (words <= EXACT_WORDS || words > MAX_REUSED_WORDS) {
       return words;
