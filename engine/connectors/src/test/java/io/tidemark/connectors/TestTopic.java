@@ -1,5 +1,6 @@
 package io.tidemark.connectors;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.connectors.SourceMonitor.Found;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -114,11 +114,7 @@ public final class TestTopic implements AutoCloseable {
   }
 
   public static void await(BooleanSupplier condition) {
-    long start = System.nanoTime();
-    while (!condition.getAsBoolean()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(PATIENCE);
-      LockSupport.parkNanos(1_000_000);
-    }
+    eagerly().atMost(PATIENCE).until(condition::getAsBoolean);
   }
 
   @Override

@@ -26,6 +26,11 @@ public final class Waiting {
         .dontCatchUncaughtExceptions();
   }
 
+  /** Begins a wait that looks every millisecond, to catch a moment or because it is often made. */
+  public static ConditionFactory eagerly() {
+    return eventually().pollInterval(Duration.ofMillis(1));
+  }
+
   /** Something that a client asks for. */
   public interface Request<T> {
     T send() throws SQLException;

@@ -1,5 +1,6 @@
 package io.tidemark.bench.check;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bench.load.Answer;
@@ -107,9 +108,7 @@ class CheckerTest {
       assertThat(load.results().misses()).isEmpty();
       answers = load.results().samples();
       long endNanos = System.nanoTime();
-      while (watcher.latest().orElseThrow().lastAskedNanos() < endNanos) {
-        Thread.sleep(1);
-      }
+      eagerly().until(() -> watcher.latest().orElseThrow().lastAskedNanos() >= endNanos);
       sightings = watcher.sightings();
     }
     Verdict verdict =

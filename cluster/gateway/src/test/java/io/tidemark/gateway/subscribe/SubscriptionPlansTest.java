@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class SubscriptionPlansTest {
   @Test
   void onlyThePlansOfShortTextsAreKept() {
-    try (Subscriptions all = new Subscriptions(null, null, 0, Thread::new, System::nanoTime)) {
+    try (Subscriptions all = new Subscriptions(null, null, 0, Thread::new, () -> 0)) {
       SubscriptionRequest small = request("SELECT 'a'");
       SubscriptionRequest large = request("SELECT '" + "a".repeat(10_000) + "'");
 

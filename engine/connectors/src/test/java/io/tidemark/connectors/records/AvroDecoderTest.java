@@ -1,5 +1,6 @@
 package io.tidemark.connectors.records;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -275,8 +276,10 @@ class AvroDecoderTest {
       if (slicer.count > 0) {
         slicer.decode(order, LogHoles.NONE, sink);
         results.add(resultOf(slicer.decoder(), sink));
+      } else {
+        // The schema is on its way.
+        Thread.sleep(1);
       }
-      Thread.sleep(1);
     }
     return results;
   }
@@ -296,11 +299,10 @@ class AvroDecoderTest {
     record.bytes = log.toByteArray();
     record.end = record.bytes.length;
     assertThat(record.next()).isTrue();
-    while (!decoder.isReadyFor(record)) {
-      if (decoder.obstacle().isPresent()) {
-        return decoder.obstacle().orElseThrow();
-      }
-      Thread.sleep(1);
+    if (!eagerly()
+        .until(
+            () -> decoder.isReadyFor(record), ready -> ready || decoder.obstacle().isPresent())) {
+      return decoder.obstacle().orElseThrow();
     }
     Received sink = new Received(TYPES);
     decoder.add(0, record, sink);

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.records;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.CodedOutputStream;
@@ -429,9 +430,7 @@ class ProtobufDecoderTest {
 
   private String resultOf(RecordDecoder decoder, RecordCursor record, boolean asRun)
       throws InterruptedException {
-    while (!decoder.isReadyFor(record)) {
-      Thread.sleep(1);
-    }
+    eagerly().until(() -> decoder.isReadyFor(record));
     assertThat(decoder.spelledBytes(record)).isBetween(0, 33 << 20);
     List<String> results = new ArrayList<>();
     SourceReader.Sink sink =

@@ -1,5 +1,6 @@
 package io.tidemark.connectors.sink;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -398,12 +399,13 @@ class LostMarkersTest extends SliceWriterFixture {
         brokers.admin.createAcls(List.of(onlyWrite)).all().get();
       }
       var partitions = List.of(new TopicPartition(sink.topic, 0));
-      while (SinkBrokers.unless(
-                  brokers.admin.describeProducers(partitions).all(), AuthorizationException.class)
-              .isPresent()
-          != isReadable) {
-        Thread.sleep(10);
-      }
+      eagerly()
+          .until(() ->
+              SinkBrokers.unless(
+                          brokers.admin.describeProducers(partitions).all(),
+                          AuthorizationException.class)
+                      .isPresent()
+                  == isReadable);
     }
   }
 
@@ -425,9 +427,7 @@ class LostMarkersTest extends SliceWriterFixture {
           new ListTransactionsOptions()
               .filterStates(
                   List.of(TransactionState.PREPARE_COMMIT, TransactionState.PREPARE_ABORT));
-      while (!brokers.admin.listTransactions(ending).all().get().isEmpty()) {
-        Thread.sleep(10);
-      }
+      eagerly().until(() -> brokers.admin.listTransactions(ending).all().get().isEmpty());
     }
     kafka.kill();
     for (String topic : topics) {

@@ -270,7 +270,7 @@ class NettyNetworkTest {
 
   @Test
   void dropsMessagesBeyondTheBound() {
-    var outbox = new SendQueue(1000, new MemoryPool(1 << 30), System::nanoTime);
+    var outbox = new SendQueue(1000, new MemoryPool(1 << 30), () -> 0);
 
     assertThat(outbox.offer(new MessageFrame(new Note(1, List.of(new byte[5000]))))).isTrue();
     assertThat(outbox.offer(new MessageFrame(new Note(2)))).isFalse();

@@ -17,11 +17,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A role's loop that reads its own sockets must be as fair as any other. */
+@Tag("timed")
 @Timeout(60)
 class ReadingLoopTest {
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();

@@ -16,11 +16,14 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 
 /**
  * A small cluster with a view that has nothing to do with a test's input. A thread writes to its
- * table all the time, and measures how long each change takes to show.
+ * table all the time, and measures how long each change takes to show. Only timed tests may make
+ * one.
  */
+@Tag("timed")
 final class Bystander implements AutoCloseable {
   /**
    * Far above the promised two seconds, since a busy machine stalls too. The faults last longer.

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.operations;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -148,9 +150,7 @@ final class StoredArchives {
     for (String text : texts) {
       Process up = Commands.tidemark("cluster", "up", "--dir=" + dir.resolve("cluster")).start();
       try {
-        while (!anyContains(logs, text)) {
-          Thread.sleep(5);
-        }
+        eventually().pollInterval(Duration.ofMillis(5)).until(() -> anyContains(logs, text));
       } finally {
         List<ProcessHandle> processes = new ArrayList<>(List.of(up.toHandle()));
         for (Path pid : filesIn(pids)) {

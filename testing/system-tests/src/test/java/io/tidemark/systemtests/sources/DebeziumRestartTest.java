@@ -1,6 +1,7 @@
 package io.tidemark.systemtests.sources;
 
 import static io.tidemark.systemtests.sources.DebeziumTest.run;
+import static io.tidemark.testkit.Waiting.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -267,17 +269,17 @@ class DebeziumRestartTest {
     TopicPartition partition = new TopicPartition(topic, 0);
     try (var consumer = consumer()) {
       consumer.assign(List.of(partition));
-      for (int id = 100; id < 100 + 5 * PATIENCE_SECONDS; id++) {
-        String value = "{\"op\":\"c\",\"after\":{\"id\":%d,\"n\":0}}".formatted(id);
-        producer.send(new ProducerRecord<>(topic, "" + id, value)).get();
-        Thread.sleep(200);
-        consumer.seek(partition, 1);
-        var records = consumer.poll(Duration.ofSeconds(1)).records(partition);
-        if (!records.isEmpty() && records.getFirst().offset() > 1) {
-          return;
-        }
-      }
+      AtomicInteger ids = new AtomicInteger(100);
+      eventually()
+          .pollInterval(Duration.ofMillis(200))
+          .until(() -> {
+            int id = ids.getAndIncrement();
+            String value = "{\"op\":\"c\",\"after\":{\"id\":%d,\"n\":0}}".formatted(id);
+            producer.send(new ProducerRecord<>(topic, "" + id, value)).get();
+            consumer.seek(partition, 1);
+            var records = consumer.poll(Duration.ofSeconds(1)).records(partition);
+            return !records.isEmpty() && records.getFirst().offset() > 1;
+          });
     }
-    throw new AssertionError("the broker did not compact " + topic);
   }
 }

@@ -6,6 +6,7 @@ import static org.hamcrest.Matchers.equalTo;
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.Waiting;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -13,7 +14,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -64,12 +64,8 @@ final class KafkaCluster implements AutoCloseable {
 
   static String query(Connection sql, String query) {
     try {
-      return String.join(",", Rows.of(sql, query));
+      return String.join(",", Waiting.firstAnswer(() -> Rows.of(sql, query), "53000"));
     } catch (SQLException e) {
-      if (e.getSQLState().equals("53000")) {
-        LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
-        return query(sql, query);
-      }
       return "error " + e.getSQLState();
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.sources;
 
+import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -248,12 +249,14 @@ class SourcesInStepTest {
     }
   }
 
-  private static List<String> readUntilSoldOut(String shop) throws InterruptedException {
-    List<String> answers = new ArrayList<>(List.of(stockOf(shop)));
-    while (!answers.getLast().equals("0/" + ITEMS)) {
-      Thread.sleep(20);
-      answers.add(stockOf(shop));
-    }
+  private static List<String> readUntilSoldOut(String shop) {
+    List<String> answers = new ArrayList<>();
+    eventually()
+        .pollInterval(Duration.ofMillis(20))
+        .until(() -> {
+          answers.add(stockOf(shop));
+          return answers.getLast().equals("0/" + ITEMS);
+        });
     return answers;
   }
 

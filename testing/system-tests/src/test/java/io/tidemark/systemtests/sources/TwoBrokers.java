@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -161,7 +162,7 @@ abstract class TwoBrokers {
   static void compactUntilOnlyOneIsLeft(String topic, String key) throws Exception {
     await(
         () -> {
-          put(topic, "filler" + System.nanoTime(), 0);
+          put(topic, "filler" + UUID.randomUUID(), 0);
           return keys(topic).stream().filter(key::equals).count();
         },
         1L);

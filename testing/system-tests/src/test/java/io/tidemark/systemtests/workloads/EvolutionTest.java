@@ -1,11 +1,13 @@
 package io.tidemark.systemtests.workloads;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.systemtests.recovery.Rows;
 import io.tidemark.testkit.KafkaBroker;
 import io.tidemark.testkit.LocalCluster;
+import io.tidemark.testkit.Waiting;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -17,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -155,9 +156,7 @@ class EvolutionTest {
           run(FRAUD_SCORE.formatted(factor + " * o.orders"));
           return true;
         });
-    while (!replace.isDone() && rows("SELECT name FROM tidemark.builds").isEmpty()) {
-      Thread.sleep(2);
-    }
+    eagerly().until(() -> replace.isDone() || !rows("SELECT name FROM tidemark.builds").isEmpty());
     meanwhile.run();
     do {
       assertThat(audit())
@@ -358,15 +357,13 @@ class EvolutionTest {
 
   /** Tries again after the errors that say to, as any client must while a node is down. */
   private static <T> T retried(Work<T> work) throws SQLException {
-    while (true) {
-      try (Connection connection = cluster.connect(0)) {
-        return work.on(connection);
-      } catch (SQLException e) {
-        if (!List.of("57P03", "53000").contains(e.getSQLState()) || Thread.interrupted()) {
-          throw e;
-        }
-        LockSupport.parkNanos(20_000_000);
-      }
-    }
+    return Waiting.firstAnswer(
+        () -> {
+          try (Connection connection = cluster.connect(0)) {
+            return work.on(connection);
+          }
+        },
+        "57P03",
+        "53000");
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.workloads;
 
+import static io.tidemark.testkit.Waiting.eagerly;
 import static io.tidemark.testkit.Waiting.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -174,9 +175,7 @@ class RetentionTest {
     CompletableFuture<@Nullable SQLException> replace =
         CompletableFuture.supplyAsync(() ->
             catchThrowableOfType(SQLException.class, () -> run(total.formatted("sum(amount)"))));
-    while (!replace.isDone() && rows("SELECT name FROM tidemark.builds").isEmpty()) {
-      Thread.sleep(5);
-    }
+    eagerly().until(() -> replace.isDone() || !rows("SELECT name FROM tidemark.builds").isEmpty());
     kafka.expire("long", events - 1);
 
     // The build may also win the race, and then it has read everything.

@@ -1,5 +1,8 @@
 package io.tidemark.testkit.faults;
 
+import java.util.Random;
+import java.util.Arrays;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +42,31 @@ class NetworkTest {
         network.remove(obstacle, false);
         callee.setSoTimeout(0);
         assertThat(callee.getInputStream().read()).isEqualTo(1);
+      }
+    }
+  }
+
+  @Test
+  void aPoorLinkKeepsAllBytesInOrderThroughItsHealingAndItsEnd() throws IOException {
+    InetAddress host = InetAddress.getLoopbackAddress();
+    int advertised = FreePorts.range(1);
+    byte[] bytes = new byte[100_000];
+    new Random(1).nextBytes(bytes);
+    try (Network network = new Network(() -> List.of(0L, ProcessHandle.current().pid()));
+        ServerSocket listener = new ServerSocket(0, 1, host)) {
+      network.forward(0, advertised, listener.getLocalPort());
+      Runnable heal =
+          network.impair(_ -> true, new Network.Quality(Duration.ofMillis(50), 0.2, 1_000_000));
+      try (Socket caller = new Socket(host, advertised);
+          Socket callee = listener.accept()) {
+        caller.getOutputStream().write(bytes, 0, 60_000);
+        assertThat(callee.getInputStream().read()).isEqualTo(Byte.toUnsignedInt(bytes[0]));
+        heal.run();
+        caller.getOutputStream().write(bytes, 60_000, 40_000);
+        caller.shutdownOutput();
+
+        assertThat(callee.getInputStream().readAllBytes())
+            .isEqualTo(Arrays.copyOfRange(bytes, 1, bytes.length));
       }
     }
   }
