@@ -53,6 +53,9 @@ public record Verdict(List<Finding> findings) {
       findings.add(check("Indexes", history, Contents::indexes));
       findings.add(check("Leaderboards", history, Contents::leaderboards));
     }
+    if (history.all(Entry.Archiving.class).findAny().isPresent()) {
+      findings.add(check("Archives", history, Archives::exact));
+    }
     if (history.all(Entry.Restored.class).findAny().isPresent()) {
       findings.add(check("Restore", history, Restores::exact));
     }

@@ -113,6 +113,12 @@ public sealed interface Entry {
   /** The epoch that a restore named, and the reads of the new cluster. */
   record Restored(long epoch, List<Read> reads) implements Entry {}
 
+  /** The sources that append have archives under this URL. */
+  record Archiving(String url) implements Entry {}
+
+  /** Kafka has deleted records that the archives have. */
+  record Trim(long time) implements Entry {}
+
   record Release(Call call, long epoch) implements Request {}
 
   /**

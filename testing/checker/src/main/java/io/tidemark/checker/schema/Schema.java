@@ -128,6 +128,10 @@ public final class Schema {
     return definition(number).equals(BRANCH_TOTALS) ? Query.BRANCHES : Query.GROUPS;
   }
 
+  public static boolean readsKafka(int number) {
+    return definition(number).equals(GROUPS_FROM_EVENTS);
+  }
+
   private static String definition(int number) {
     return NEW_VIEWS.get(number % NEW_VIEWS.size());
   }

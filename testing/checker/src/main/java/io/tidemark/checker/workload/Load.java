@@ -1,5 +1,6 @@
 package io.tidemark.checker.workload;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
 import io.tidemark.checker.schema.TradeView;
@@ -52,6 +53,12 @@ public final class Load {
       description =
           "Adds window functions, as-of joins, indexes and leaderboards. Best with a --rate of a few thousand.")
   boolean ordered;
+
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description = "Archives the sources under this empty file:// folder, and deletes from Kafka what is archived.")
+  @Nullable String archive;
 
   /** Returns the queries for what {@link #behind}, {@link #windows} and {@link #ordered} add. */
   List<Query> furtherViews() {

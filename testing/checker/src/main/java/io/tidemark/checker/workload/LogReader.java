@@ -1,5 +1,6 @@
 package io.tidemark.checker.workload;
 
+import java.util.concurrent.atomic.AtomicLongArray;
 import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -21,6 +22,8 @@ final class LogReader {
   private final Topics topics;
   private final Consumer<Entry> history;
   private final List<TopicPartition> partitions;
+
+  private final AtomicLongArray recorded = new AtomicLongArray(Schema.LOGS);
 
   LogReader(Topics topics, Consumer<Entry> history) {
     this.topics = topics;
@@ -45,6 +48,11 @@ final class LogReader {
     }
   }
 
+  /** Returns the offset before which all of a log's events are in the history. */
+  long recorded(int log) {
+    return recorded.get(log);
+  }
+
   private void poll(KafkaConsumer<byte[], byte[]> consumer) {
     ConsumerRecords<byte[], byte[]> polled = consumer.poll(Duration.ofMillis(100));
     long now = Clock.now();
@@ -55,6 +63,7 @@ final class LogReader {
         if (next == records.size() || !follows(records.get(next - 1), records.get(next))) {
           ConsumerRecord<byte[], byte[]> head = records.get(first);
           history.accept(new Entry.Ingest(now, log, head.offset(), serial(head), next - first));
+          recorded.set(log, head.offset() + next - first);
           first = next;
         }
       }

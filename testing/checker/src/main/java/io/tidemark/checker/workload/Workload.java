@@ -69,11 +69,17 @@ public final class Workload {
       workload.setUp(Rankings.setUp());
       workload.requireIndexes();
     }
+    if (load.archive != null) {
+      workload.setUp(Trimmer.setUp(load.archive, load));
+    }
     SinkReader sinks = new SinkReader(topics, history);
     if (load.sinks) {
       workload.setUp(sinks.setUp());
     }
     history.accept(new Entry.Start(Clock.now(), gateways.size(), load.keys));
+    if (load.archive != null) {
+      history.accept(new Entry.Archiving(load.archive));
+    }
     try {
       workload.startEvents(topics, load);
       workload.startClients(load);
@@ -127,6 +133,9 @@ public final class Workload {
     }
     LogReader reader = new LogReader(topics, history);
     writers.add(spawn(() -> reader.runWhile(() -> !producers.stream().allMatch(Future::isDone))));
+    if (load.archive != null) {
+      writers.add(repeat(new Trimmer(gateways, history, topics, load, reader::recorded), () -> writing));
+    }
   }
 
   private boolean isProducing() {

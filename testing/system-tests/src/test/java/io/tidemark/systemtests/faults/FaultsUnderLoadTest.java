@@ -83,7 +83,8 @@ class FaultsUnderLoadTest {
         "--nodes=4",
         "--rate=1000",
         "--keys=2000",
-        "--ordered");
+        "--ordered",
+        "--archive=file://" + dir.resolve("archive"));
   }
 
   private static void check(Path dir, int faults, String... options) {
