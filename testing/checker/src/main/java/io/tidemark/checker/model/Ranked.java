@@ -1,5 +1,6 @@
 package io.tidemark.checker.model;
 
+import java.util.stream.LongStream;
 import static io.tidemark.checker.schema.Rankings.HIGH;
 import static io.tidemark.checker.schema.Rankings.LOW;
 import static io.tidemark.checker.schema.Rankings.PAGE;
@@ -33,12 +34,12 @@ final class Ranked {
           first(PAGE, RISING.reversed(), upserts.filter(row -> row[AMOUNT] < LOW));
       case LABELS_BETWEEN ->
           withFiller(
-              upserts
+              copies(upserts)
                   .filter(row -> hasLabel(row) && row[AMOUNT] >= LOW && row[AMOUNT] < HIGH)
                   .toList());
-      case LAST_LABELS -> withFiller(first(2 * PAGE, byLabel().reversed(), upserts));
+      case LAST_LABELS -> withFiller(first(2 * PAGE, byLabel().reversed(), copies(upserts)));
       case LAST_OF_GROUP ->
-          withFiller(first(PAGE, BEST_FIRST.reversed(), upserts.filter(row -> group(row) == 1)));
+          withFiller(first(PAGE, BEST_FIRST.reversed(), copies(upserts).filter(row -> group(row) == 1)));
       case LEADERS -> first(Schema.TOP, BEST_FIRST, upserts);
       case GROUP_LEADERS -> groupLeaders(upserts);
       case WINNERS ->
@@ -61,6 +62,14 @@ final class Ranked {
       }
     }
     return leaders;
+  }
+
+  private static Stream<long[]> copies(Stream<long[]> upserts) {
+    return upserts.flatMap(row -> {
+      boolean isCopied = row[KEY] % Rankings.COPIED_EVERY == 0 && row[KEY] < Rankings.COPY_STEP;
+      return LongStream.range(0, isCopied ? Rankings.COPIES : 1)
+          .mapToObj(copy -> new long[] {row[KEY] + Rankings.COPY_STEP * copy, (row[AMOUNT] + copy) % 1000});
+    });
   }
 
   /** NULL comes last. */

@@ -94,7 +94,7 @@ public final class Replay {
           CLOSED,
           BY_TIME,
           BY_ROWS,
-          PREVIOUS,
+          RESCALED, RUNNING, PREVIOUS,
           NEIGHBOURS,
           WITH_LATE,
           CLOSING,

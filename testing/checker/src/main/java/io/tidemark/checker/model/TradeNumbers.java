@@ -23,8 +23,8 @@ final class TradeNumbers {
   static Optional<Object> key(TradeView view, Trade trade) {
     return Optional.ofNullable(
         switch (view) {
-          case BY_TIME, CLOSING, NEIGHBOURS, WITH_LATE, AS_OF_TAG -> trade.tag();
-          case BY_ROWS, PREVIOUS -> trade.account();
+          case BY_TIME, RESCALED, CLOSING, NEIGHBOURS, WITH_LATE, AS_OF_TAG -> trade.tag();
+          case BY_ROWS, RUNNING, PREVIOUS -> trade.account();
           case AS_OF_MARKET -> trade.market();
         });
   }
@@ -34,8 +34,9 @@ final class TradeNumbers {
       TradeView view, List<Trade> trades, int at, NavigableSet<Trade> quotes) {
     Trade trade = trades.get(at);
     return switch (view) {
-      case BY_TIME, CLOSING -> Optional.of(byTime(trades, at));
+      case BY_TIME, RESCALED, CLOSING -> Optional.of(byTime(trades, at));
       case BY_ROWS -> Optional.of(byRows(trades, at));
+      case RUNNING -> Optional.of(running(trades, at));
       case PREVIOUS ->
           Optional.of(
               new long[] {
@@ -82,8 +83,13 @@ final class TradeNumbers {
       orNull(prices, Math.round(60 * prices.getAverage())),
       orNull(prices, prices.getMin()),
       Math.min(at + 1, TradeView.FRAME_ROWS),
-      sum(prices(trades, 0, at))
+      trades.get(Math.max(0, at + 1 - TradeView.FRAME_ROWS)).serial()
     };
+  }
+
+  private static long[] running(List<Trade> trades, int at) {
+    LongSummaryStatistics prices = prices(trades, 0, at);
+    return new long[] {sum(prices), orNull(prices, prices.getMax()), prices.getCount(), at + 1};
   }
 
   /** Quotes of one second go by their serials, since that is their first column. */

@@ -54,6 +54,8 @@ public enum Query {
   CLOSED(Windows.COLUMNS),
   BY_TIME(TradeView.BY_TIME.columns()),
   BY_ROWS(TradeView.BY_ROWS.columns()),
+  RESCALED(TradeView.RESCALED.columns()),
+  RUNNING(TradeView.RUNNING.columns()),
   PREVIOUS(TradeView.PREVIOUS.columns()),
   NEIGHBOURS(TradeView.NEIGHBOURS.columns()),
   WITH_LATE(TradeView.WITH_LATE.columns()),

@@ -13,7 +13,7 @@ public final class Rankings {
   /** The amounts from which pages start, and between which ranges lie. */
   public static final int LOW = 300;
 
-  public static final int HIGH = 340;
+  public static final int HIGH = 310;
 
   /** An amount that this divides has no label, and a key that this divides has a long row. */
   public static final int RARE = 37;
@@ -21,6 +21,12 @@ public final class Rankings {
   public static final int LONG_ROW = 3000;
 
   public static final String INDEX_PREFIX = "check_index_";
+
+  /** Some keys below this have many labels, so that some epochs change many rows of each shard. */
+  public static final int COPY_STEP = 100_003;
+
+  public static final int COPIED_EVERY = 41;
+  public static final int COPIES = 400;
 
   static final String LABEL_COLUMNS = "k, amount, length(filler) FROM check_labels";
 
@@ -40,9 +46,12 @@ public final class Rankings {
             SELECT k, amount, k %% %1$d AS g,
               CASE WHEN amount %% %2$d <> 0 THEN 'amount ' || lpad(amount::text, 4, '0') END AS label,
               repeat('x', CASE WHEN k %% %2$d = 0 THEN %3$d ELSE 1 END) AS filler
-            FROM check_upserts\
+            FROM (
+              SELECT k + %4$d * copy AS k, (amount + copy) %% 1000 AS amount
+              FROM check_upserts, generate_series(0, CASE WHEN k %% %5$d = 0 AND k < %4$d THEN %6$d ELSE 0 END) AS copy
+            ) AS copies\
             """
-                .formatted(Schema.GROUPS, RARE, LONG_ROW)),
+                .formatted(Schema.GROUPS, RARE, LONG_ROW, COPY_STEP, COPIED_EVERY, COPIES - 1)),
         "CREATE INDEX check_index_label ON check_labels (label, k)",
         "CREATE INDEX check_index_group ON check_labels (g, amount DESC, k)",
         Schema.view(

@@ -20,8 +20,19 @@ public enum TradeView {
       Stored.ROWS_AND_GROUPS,
       """
       round(avg(price) OVER six * 6000) AS a, min(price) OVER six * 100 AS b, count(*) OVER six AS c,
-        sum(price) OVER (w ROWS UNBOUNDED PRECEDING) * 100 AS d
+        first_value(serial) OVER six AS d
       FROM check_trades WINDOW w AS (PARTITION BY account ORDER BY t, serial), six AS (w ROWS 5 PRECEDING)\
+      """),
+  /** A few prices have a further digit, so that sums of one scale do not do. */
+  RESCALED(
+      Stored.GROUPS,
+      BY_TIME.select.replace(
+          "sum(price)", "sum(CASE WHEN serial % 4001 = 0 THEN price * 1.0 ELSE price END)")),
+  RUNNING(
+      Stored.GROUPS,
+      """
+      sum(price) OVER w * 100 AS a, max(price) OVER w * 100 AS b, count(price) OVER w AS c, row_number() OVER w AS d
+      FROM check_trades WINDOW w AS (PARTITION BY account ORDER BY t, serial)\
       """),
   PREVIOUS(
       Stored.GROUPS,
