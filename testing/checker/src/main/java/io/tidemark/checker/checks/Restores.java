@@ -44,8 +44,14 @@ final class Restores {
       finding.expect(read.call().succeeded(), "the copy cannot be read", read);
     }
     List<Read> offsets = copy.answers(Query.OFFSETS);
-    offsets.forEach(
-        read -> finding.expect(read.epoch() > lastEpoch, "an epoch is used again", read));
+    for (Read read : offsets) {
+      // Until its first commit, the copy is at the restored epoch itself.
+      if (read.epoch() == restored.epoch() && !read.equals(offsets.getLast())) {
+        expectAsOf(restored.epoch(), read, history, finding);
+      } else {
+        finding.expect(read.epoch() > lastEpoch, "an epoch is used again", read);
+      }
+    }
     finding.expect(
         !offsets.isEmpty() && new KafkaLog(history).oldestMissing(offsets.getLast()).isEmpty(),
         "the copy never showed the last events");
@@ -61,7 +67,7 @@ final class Restores {
     }
   }
 
-  /** Writers' progress and counters only rise, so the original's answers around it bound them. */
+  /** Offsets, writers' progress and counters only rise, so the original's answers around it bound them. */
   private static void expectAsOf(long epoch, Read read, History original, Finding finding) {
     for (Read old : original.answersByEpoch(read.query())) {
       if (old.knownEpoch() <= epoch) {

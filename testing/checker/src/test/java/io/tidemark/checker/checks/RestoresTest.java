@@ -71,6 +71,29 @@ class RestoresTest {
   }
 
   @Test
+  void theRestoredEpochItselfAtFirst() {
+    story.offsets(30, 0);
+    copy.offsets(30, 0);
+    counter(copy, 30, 3);
+    copy.offsets(100, 1);
+    assertThat(restore(30)).doesNotContain("BROKEN");
+  }
+
+  @Test
+  void theRestoredEpochWithOtherEvents() {
+    story.offsets(30, 0);
+    copy.offsets(30, 1);
+    copy.offsets(100, 1);
+    assertThat(restore(30)).contains("of a later epoch");
+  }
+
+  @Test
+  void theRestoredEpochForGood() {
+    copy.offsets(20, 1);
+    assertThat(restore(20)).contains("used again");
+  }
+
+  @Test
   void olderPointThanTheBackupShowed() {
     assertThat(restore(19)).contains("epoch 19 was restored");
   }
