@@ -1,6 +1,5 @@
 package io.tidemark.checker.checks;
 
-import io.tidemark.checker.history.Call;
 import io.tidemark.checker.history.Entry;
 import io.tidemark.checker.history.History;
 import io.tidemark.checker.schema.Query;
@@ -14,11 +13,13 @@ final class Archives {
 
   /** They are what they would be had Kafka kept everything. One that fails is not allowed. */
   static void exact(History history, Finding finding) {
-    long trimmed = history.all(Entry.Trim.class).mapToLong(Entry.Trim::time).min().orElse(Long.MAX_VALUE);
+    long trimmed =
+        history.all(Entry.Trim.class).mapToLong(Entry.Trim::time).min().orElse(Long.MAX_VALUE);
     Set<Integer> views =
         history
             .all(Entry.CreateView.class)
-            .filter(created -> created.call().start() > trimmed && Schema.readsKafka(created.view()))
+            .filter(
+                created -> created.call().start() > trimmed && Schema.readsKafka(created.view()))
             .map(Entry.CreateView::view)
             .collect(Collectors.toSet());
     Contents.compare(history, finding, read -> views.contains(read.argument()), Query.NEW_VIEW);

@@ -67,7 +67,10 @@ final class Restores {
     }
   }
 
-  /** Offsets, writers' progress and counters only rise, so the original's answers around it bound them. */
+  /**
+   * Offsets, writers' progress and counters only rise, so the original's answers around it bound
+   * them.
+   */
   private static void expectAsOf(long epoch, Read read, History original, Finding finding) {
     for (Read old : original.answersByEpoch(read.query())) {
       if (old.knownEpoch() <= epoch) {

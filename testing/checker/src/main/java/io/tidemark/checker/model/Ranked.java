@@ -1,6 +1,5 @@
 package io.tidemark.checker.model;
 
-import java.util.stream.LongStream;
 import static io.tidemark.checker.schema.Rankings.HIGH;
 import static io.tidemark.checker.schema.Rankings.LOW;
 import static io.tidemark.checker.schema.Rankings.PAGE;
@@ -12,6 +11,7 @@ import io.tidemark.checker.schema.Schema;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The answers from {@link Rankings}' indexes and leaderboards, found by sorting all rows. */
@@ -39,7 +39,8 @@ final class Ranked {
                   .toList());
       case LAST_LABELS -> withFiller(first(2 * PAGE, byLabel().reversed(), copies(upserts)));
       case LAST_OF_GROUP ->
-          withFiller(first(PAGE, BEST_FIRST.reversed(), copies(upserts).filter(row -> group(row) == 1)));
+          withFiller(
+              first(PAGE, BEST_FIRST.reversed(), copies(upserts).filter(row -> group(row) == 1)));
       case LEADERS -> first(Schema.TOP, BEST_FIRST, upserts);
       case GROUP_LEADERS -> groupLeaders(upserts);
       case WINNERS ->
@@ -68,7 +69,8 @@ final class Ranked {
     return upserts.flatMap(row -> {
       boolean isCopied = row[KEY] % Rankings.COPIED_EVERY == 0 && row[KEY] < Rankings.COPY_STEP;
       return LongStream.range(0, isCopied ? Rankings.COPIES : 1)
-          .mapToObj(copy -> new long[] {row[KEY] + Rankings.COPY_STEP * copy, (row[AMOUNT] + copy) % 1000});
+          .mapToObj(copy ->
+              new long[] {row[KEY] + Rankings.COPY_STEP * copy, (row[AMOUNT] + copy) % 1000});
     });
   }
 

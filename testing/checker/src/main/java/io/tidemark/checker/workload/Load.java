@@ -1,12 +1,12 @@
 package io.tidemark.checker.workload;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.checker.schema.Query;
 import io.tidemark.checker.schema.Schema;
 import io.tidemark.checker.schema.TradeView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The size of the load. */
@@ -57,7 +57,8 @@ public final class Load {
   @Option(
       names = "--archive",
       paramLabel = "URL",
-      description = "Archives the sources under this empty file:// folder, and deletes from Kafka what is archived.")
+      description =
+          "Archives the sources under this empty file:// folder, and deletes from Kafka what is archived.")
   @Nullable String archive;
 
   /** Returns the queries for what {@link #behind}, {@link #windows} and {@link #ordered} add. */

@@ -1,6 +1,5 @@
 package io.tidemark.checker.workload;
 
-import java.util.concurrent.atomic.AtomicLongArray;
 import com.google.common.primitives.Longs;
 import io.tidemark.checker.history.Clock;
 import io.tidemark.checker.history.Entry;
@@ -8,6 +7,7 @@ import io.tidemark.checker.schema.Schema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

@@ -134,7 +134,8 @@ public final class Workload {
     LogReader reader = new LogReader(topics, history);
     writers.add(spawn(() -> reader.runWhile(() -> !producers.stream().allMatch(Future::isDone))));
     if (load.archive != null) {
-      writers.add(repeat(new Trimmer(gateways, history, topics, load, reader::recorded), () -> writing));
+      writers.add(
+          repeat(new Trimmer(gateways, history, topics, load, reader::recorded), () -> writing));
     }
   }
 
