@@ -28,6 +28,8 @@ class LoggedWindowsTest {
   private static final String LAG = "SELECT id, lag(s) OVER (PARTITION BY k ORDER BY ts) FROM a";
   private static final String AS_OF =
       "SELECT a.id, b.id AS other FROM a ASOF JOIN b ON a.k = b.k AND a.ts >= b.ts";
+  private static final String RUNNING =
+      "SELECT id, sum(m) OVER w, count(*) OVER w FROM a WINDOW w AS (PARTITION BY k ORDER BY ts)";
   private static final long NONE = Long.MIN_VALUE;
   private static final long ROOMY = 1L << 32;
 
@@ -139,7 +141,7 @@ class LoggedWindowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {COUNT, LAG, AS_OF})
+  @ValueSource(strings = {COUNT, LAG, AS_OF, RUNNING})
   void aRollbackReadsNoChunk(String query) {
     WindowShard logged = new WindowShard(query, true);
     for (int now = 0; now < 20; now++) {
@@ -175,7 +177,7 @@ class LoggedWindowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {COUNT, LAG, AS_OF})
+  @ValueSource(strings = {COUNT, LAG, AS_OF, RUNNING})
   void aShardWithoutMemoryUsesTreesAndLaterReturns(String query) {
     WindowShard logged = new WindowShard(query, true);
     WindowShard trees = new WindowShard(query, false);
@@ -213,7 +215,7 @@ class LoggedWindowsTest {
 
   /** One event in a hundred lies years ahead, and must not keep the others' chunks. */
   @ParameterizedTest
-  @ValueSource(strings = {COUNT, LAG, AS_OF})
+  @ValueSource(strings = {COUNT, LAG, AS_OF, RUNNING})
   void theLogAndTheIndexStopGrowing(String query) {
     windows.keys = 50;
     WindowShard logged = new WindowShard(query, true);
@@ -267,6 +269,9 @@ class LoggedWindowsTest {
           """
           avg(m) OVER (PARTITION BY g ORDER BY ts RANGE '1 day' PRECEDING) FROM a | true
           lag(ts) OVER (ORDER BY ts, s DESC) FROM a | true
+          avg(x) OVER (ORDER BY ts, id) FROM a | true
+          max(x) OVER (ORDER BY ts) FROM a | false
+          sum(x) OVER (ORDER BY ts ROWS BETWEEN UNBOUNDED PRECEDING AND 1 FOLLOWING) FROM a | false
           lag(x) OVER (ORDER BY ts DESC) FROM a | false
           lag(x) OVER (ORDER BY id) FROM a | false
           count(*) OVER (ORDER BY ts RANGE '1 month' PRECEDING) FROM a | false

@@ -21,6 +21,8 @@ final class RandomWindows {
 
   private static final List<String> COLUMNS = List.of("id", "ts", "k", "g", "x", "m", "s", "f");
 
+  private static final int UNBOUNDED = Integer.MIN_VALUE;
+
   private final Random random;
   private long lastId;
 
@@ -87,7 +89,11 @@ final class RandomWindows {
 
   private Query window(List<String> partition, boolean hasIds) {
     boolean hasRanges = random.nextBoolean();
-    List<Call> calls = Stream.generate(() -> call(hasRanges)).limit(random.nextInt(1, 4)).toList();
+    boolean isRunning = random.nextInt(3) == 0;
+    List<Call> calls = new ArrayList<>();
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      calls.add(call(hasRanges, isRunning, isRunning && i == 0));
+    }
     // The id is the first column, so it settles ties even where a range keeps it out of the order.
     String sql =
         "SELECT %s, %s FROM a WINDOW w AS (%s ORDER BY ts%s)"
@@ -125,17 +131,26 @@ final class RandomWindows {
     return event -> partition.stream().map(event::get).toList();
   }
 
-  private Call call(boolean hasRanges) {
-    if (random.nextInt(4) == 0) {
-      return neighbour();
+  private Call call(boolean hasRanges, boolean looksBack, boolean runs) {
+    if (!runs && random.nextInt(4) == 0) {
+      return looksBack && random.nextBoolean()
+          ? new Call("row_number() OVER w", (_, row) -> Integer.toString(row + 1))
+          : neighbour(looksBack);
+    }
+    if (runs && !hasRanges && random.nextBoolean()) {
+      // With the id in the order, no row has peers.
+      return new Call(
+          "sum(m) OVER w",
+          (rows, row) ->
+              over("sum", rows.stream().limit(row + 1).map(e -> e.get("m")).toList(), null));
     }
     boolean isRange = hasRanges && random.nextInt(4) > 0;
     int[] limits = {-40, -7, -7, -2, -1, 0, 0, 0, 1, 5};
-    int one = limits[random.nextInt(limits.length)];
-    int other = limits[random.nextInt(limits.length)];
-    int first = Math.min(one, other);
+    int one = limits[random.nextInt(limits.length - (looksBack ? 2 : 0))];
+    int other = limits[random.nextInt(limits.length - (looksBack ? 2 : 0))];
+    int first = runs ? UNBOUNDED : Math.min(one, other);
     int last = Math.max(one, other);
-    String function =
+    String function = runs ? pick("count", "sum") :
         pick(
             "count", "count", "sum", "sum", "min", "max", "first_value", "last_value", "nth_value");
     String column =
@@ -169,6 +184,9 @@ final class RandomWindows {
   }
 
   private static String bound(int offset, boolean isRange) {
+    if (offset == UNBOUNDED) {
+      return "UNBOUNDED PRECEDING";
+    }
     return offset == 0
         ? "CURRENT ROW"
         : (isRange ? "INTERVAL '%d seconds'" : "%d").formatted(Math.abs(offset))
@@ -189,9 +207,9 @@ final class RandomWindows {
     };
   }
 
-  private Call neighbour() {
-    boolean isLag = random.nextInt(3) > 0;
-    int distance = Integer.parseInt(pick("1", "1", "1", "2", "9", "0", "-1"));
+  private Call neighbour(boolean looksBack) {
+    boolean isLag = looksBack || random.nextInt(3) > 0;
+    int distance = Integer.parseInt(pick("1", "1", "1", "2", "9", "0", looksBack ? "3" : "-1"));
     String column = pick("x", "s", "m");
     String otherwise = pick("NULL", "NULL", "'1.25'", column);
     String constant = column.equals("x") ? "7" : "1.25";

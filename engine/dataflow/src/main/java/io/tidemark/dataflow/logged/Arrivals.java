@@ -61,14 +61,14 @@ final class Arrivals {
     reserve(count);
     shape.partition.measure(rows, keyLengths);
     byte[] data = rows.data;
+    boolean fit = true;
     for (int row = 0; row < count; row++) {
       int at = rows.starts[row] + keyLengths[row];
-      if (data[at] == 0 || data[at] == -1 || rows.lengths[row] > RowList.MAX_KEY_BYTES) {
-        return false;
-      }
+      boolean isNull = data[at] == 0 || data[at] == -1;
+      fit &= !isNull && keyLengths[row] <= RowList.MAX_KEY_BYTES;
       hashes[row] = (int) Hashing.hash(data, rows.starts[row], keyLengths[row]);
-      times[row] = Varints.read(data, at);
-      restStarts[row] = Varints.skip(data, at);
+      times[row] = isNull ? Long.MAX_VALUE : Varints.read(data, at);
+      restStarts[row] = isNull ? at + 1 : Varints.skip(data, at);
     }
     if (shape.mark != null) {
       byte mark = shape.mark;
@@ -76,7 +76,34 @@ final class Arrivals {
         marks[row] = data[restStarts[row]] == mark;
       }
     }
-    return true;
+    return fit;
+  }
+
+  /** Returns those of some rows whose time is at least one. They last as the others do. */
+  BytesVector from(BytesVector given, long micros) {
+    var _ = read(given);
+    int count = 0;
+    for (int row = 0; row < given.size; row++) {
+      spare[count] = row;
+      count += times[row] >= micros ? 1 : 0;
+    }
+    BytesVector chosen = new BytesVector();
+    chosen.select(given, spare, count);
+    return chosen;
+  }
+
+  /** Makes groups without rows of the lists that {@link Cells#visit} finds, and returns the same. */
+  long takeLists(Cells cells, long fromHash, int places) {
+    groupCount = 0;
+    return cells.visit(
+        fromHash,
+        places,
+        cell -> {
+          blocks = Scratch.atLeast(blocks, groupCount + 1);
+          groupHashes = Scratch.atLeast(groupHashes, groupCount + 1);
+          blocks[groupCount] = Cells.block(cell);
+          groupHashes[groupCount++] = Cells.hash(cell);
+        });
   }
 
   /** Works out the rows' {@link #terms}, and returns whether all have some. */

@@ -1,14 +1,18 @@
 package io.tidemark.dataflow.logged;
 
+import java.util.function.LongConsumer;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.memory.Native;
 import java.util.function.LongUnaryOperator;
 
 /**
- * A hash table from partitions to their {@link RowList}s, with linear probing. A cell has the
+ * A hash table from partitions to their {@link RowList}s, with linear probing. Its order is
+ * that of the hashes, whatever its size. A cell has the
  * address of a block or zero, a hash, and a number that {@link Arrivals} uses to group rows.
  */
 final class Cells {
+  static final long HASHES = 1L << Integer.SIZE;
+
   private static final int CELL_BYTES = 16;
   private static final int HASH = 8;
   private static final int GROUP = 12;
@@ -17,6 +21,7 @@ final class Cells {
   private final LeaderMemory memory;
   private long table;
   private long mask;
+  private int shift;
   private int size;
 
   Cells(LeaderMemory memory) {
@@ -28,6 +33,7 @@ final class Cells {
     table = memory.allocate(cells * CELL_BYTES);
     Native.fill(table, cells * CELL_BYTES, (byte) 0);
     mask = cells * CELL_BYTES - 1;
+    shift = Integer.SIZE - Long.numberOfTrailingZeros(cells);
   }
 
   private long capacity() {
@@ -36,6 +42,32 @@ final class Cells {
 
   static long block(long cell) {
     return Native.getLong(cell);
+  }
+
+  int size() {
+    return size;
+  }
+
+  static int hash(long cell) {
+    return Native.getInt(cell + HASH);
+  }
+
+  /**
+   * Hands over the cells that belong in so many places from that of a hash on, but for those with a
+   * lower hash. Returns the hash to go on with, which is {@link #HASHES} at the end.
+   */
+  long visit(long from, int places, LongConsumer visitor) {
+    long to = Math.min(HASHES, ((from >>> shift) + places) << shift);
+    long own = ((to - 1) >>> shift) - (from >>> shift) + 1;
+    long cell = home((int) from);
+    for (long seen = 0; seen < capacity() && (seen < own || block(cell) != 0); seen++) {
+      long hash = Integer.toUnsignedLong(hash(cell));
+      if (block(cell) != 0 && hash >= from && hash < to) {
+        visitor.accept(cell);
+      }
+      cell = after(cell);
+    }
+    return to;
   }
 
   static int group(long cell) {
@@ -47,7 +79,7 @@ final class Cells {
   }
 
   long home(int hash) {
-    return table + ((Integer.toUnsignedLong(hash) * CELL_BYTES) & mask);
+    return table + (Integer.toUnsignedLong(hash) >>> shift) * CELL_BYTES;
   }
 
   long after(long cell) {
@@ -94,12 +126,21 @@ final class Cells {
     size--;
   }
 
-  /** Makes room for more partitions, or gives it back. That may move all cells. */
-  void reserve(int more) {
-    long wanted = (long) size + more;
-    if (4 * wanted > 3 * capacity() || 16 * wanted + 1024 < capacity()) {
-      resize(Math.max(MIN_CELLS, 2 * Long.highestOneBit(wanted + wanted / 3 + 1)));
+  /** Makes room for more partitions. That may move all cells. */
+  void reserve(long more) {
+    if (4 * (size + more) > 3 * capacity()) {
+      resize(cellsFor(size + more));
     }
+  }
+
+  void shrink() {
+    if (8 * cellsFor(size) <= capacity()) {
+      resize(2 * cellsFor(size));
+    }
+  }
+
+  private static long cellsFor(long partitions) {
+    return Math.max(MIN_CELLS, 2 * Long.highestOneBit(partitions + partitions / 3 + 1));
   }
 
   private void resize(long cells) {

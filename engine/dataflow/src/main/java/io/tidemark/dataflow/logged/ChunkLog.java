@@ -1,36 +1,29 @@
 package io.tidemark.dataflow.logged;
 
 import io.tidemark.dataflow.exchange.Records;
+import io.tidemark.dataflow.logged.Chunks.Label;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
-import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.codec.Hashing;
-import io.tidemark.types.codec.Varints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * What a logged window stores in one shard: a header, and two queues of numbered chunks.
+ * What a logged window stores in one shard: a header, which the fields here are, and four queues of
+ * {@link Chunks}. One object serves one shard after another.
  *
- * <p>The <i>log</i> has the rows whose results have been given, in no order. It has each one that
- * can still matter exactly once, and some others. The other queue has the input that <i>waits</i>,
- * with its weights. One object serves one shard after another.
- *
- * <pre>
- * chunk: the time at which it is ripe, or LASTING | strings
- * </pre>
+ * <p>Of the rows whose results have been given, those from the {@link #horizon} on are in the
+ * {@link #recent} chunks, as they came. Any earlier ones there do not count. The {@link #base} has
+ * what still matters of the time before, such as the last row of each partition.
  */
 final class ChunkLog {
-  /** Marks a chunk whose rows no near watermark makes useless, such as the last of each key. */
-  static final long LASTING = Long.MIN_VALUE;
+  static final long NO_ROUND = -1;
 
-  private static final int CHUNK_BYTES = 16 << 10;
-  private static final int CHUNK_HEAD_BYTES = Long.BYTES;
-  private static final int HEADER_WORDS = 11;
   private static final byte HEADER = 0;
-  private static final byte LOGGED = 1;
-  private static final byte WAITING = 2;
+  private static final int HEADER_BYTES = 2 + 12 * Long.BYTES + Label.BYTES + 4 * Chunks.Queue.BYTES;
+  private static final List<Home> HOMES = List.of(Home.values());
 
   /** Where a shard's rows are. Input waits while they are on their way. */
   enum Home {
@@ -45,12 +38,34 @@ final class ChunkLog {
   /** A hash of all rows that were ever given, which tells whether an index goes with this log. */
   long token;
 
-  long first;
-  long end;
-  long lastingRows;
-  long otherRows;
-  private long firstWaiting;
-  private long endOfWaiting;
+  long horizon;
+  final Chunks.Queue recent;
+
+  /** That of the first recent chunk, if there is one. */
+  Label firstLabel = Label.PLAIN;
+
+  /** When all recent chunks are ripe. */
+  long lastRipeMicros;
+
+  Chunks.Queue base;
+  long baseKeys;
+  long baseRows;
+
+  /** During a {@linkplain LogCleaner round} the base to be, and otherwise chunks to delete. */
+  Chunks.Queue spare;
+
+  long spareKeys;
+  long spareRows;
+
+  /** The hash up to which the round has come, and the horizon that it leads to. */
+  long roundHash;
+
+  long roundHorizon;
+  long rowsSinceRound;
+
+  /** The input whose results are owed, as each row and then its weight. */
+  private final Chunks.Queue waiting;
+
   boolean treesAreBehind;
 
   /** When the shard last chose its home, and how long it was to stay in the trees. */
@@ -58,213 +73,144 @@ final class ChunkLog {
 
   long stayMicros;
 
-  /** How far the trees have been emptied. */
+  /** How far a move has come. */
   byte[] cursor = {};
 
-  private final TableId table;
-  private final Records gets = new Records();
-  private final Records puts = new Records();
-  private final StringList waiting = new StringList();
-  private byte[] stored = {};
-  private ShardWriter state;
+  private final Chunks chunks;
+  private final BytesVector stored = new BytesVector();
+  private final StringList pairs = new StringList();
 
-  @SuppressWarnings("NullAway.Init") // No method is called before open.
   ChunkLog(TableId table) {
-    this.table = table;
+    chunks = new Chunks(table);
+    recent = chunks.new Queue();
+    base = chunks.new Queue();
+    spare = chunks.new Queue();
+    waiting = chunks.new Queue();
   }
 
   /** Turns to a shard, and returns whether anything is stored there. */
   boolean open(ShardWriter shard) {
-    state = shard;
-    puts.clear();
-    gets.clear();
-    addKey(gets.keys, HEADER, 0);
-    state.get(table, gets.keys, gets.values);
-    stored = gets.values.isNull(0) ? new byte[0] : gets.values.bytes(0);
-    ByteBuffer header =
-        ByteBuffer.wrap(stored.length > 0 ? stored : new byte[HEADER_WORDS * Long.BYTES]);
-    home = Home.values()[(int) header.getLong()];
-    token = header.getLong();
-    first = header.getLong();
-    end = header.getLong();
-    lastingRows = header.getLong();
-    otherRows = header.getLong();
-    firstWaiting = header.getLong();
-    endOfWaiting = header.getLong();
-    treesAreBehind = header.getLong() != 0;
-    movedMicros = header.getLong();
-    stayMicros = header.getLong();
-    cursor = Arrays.copyOfRange(header.array(), header.position(), header.limit());
-    return stored.length > 0;
+    chunks.open(shard);
+    stored.clear();
+    chunks.get(HEADER, 0, stored);
+    boolean exists = !stored.isNull(0);
+    ByteBuffer in = ByteBuffer.wrap(exists ? stored.bytes(0) : new byte[HEADER_BYTES]);
+    token = in.getLong();
+    horizon = in.getLong() ^ Long.MIN_VALUE;
+    lastRipeMicros = in.getLong() ^ Long.MIN_VALUE;
+    rowsSinceRound = in.getLong();
+    roundHash = in.getLong() + NO_ROUND;
+    roundHorizon = in.getLong();
+    baseKeys = in.getLong();
+    baseRows = in.getLong();
+    spareKeys = in.getLong();
+    spareRows = in.getLong();
+    movedMicros = in.getLong();
+    stayMicros = in.getLong();
+    firstLabel = Label.read(in);
+    recent.load(in, 1);
+    base.load(in, 2);
+    spare.load(in, 3);
+    waiting.load(in, 4);
+    home = HOMES.get(in.get());
+    treesAreBehind = in.get() != 0;
+    cursor = Arrays.copyOfRange(in.array(), in.position(), in.limit());
+    return exists;
+  }
+
+  /** Zeros stand for a shard without rows. */
+  private byte[] header() {
+    ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + cursor.length);
+    out.putLong(token).putLong(horizon ^ Long.MIN_VALUE).putLong(lastRipeMicros ^ Long.MIN_VALUE);
+    out.putLong(rowsSinceRound).putLong(roundHash - NO_ROUND).putLong(roundHorizon);
+    out.putLong(baseKeys).putLong(baseRows).putLong(spareKeys).putLong(spareRows);
+    out.putLong(movedMicros).putLong(stayMicros);
+    firstLabel.write(out);
+    recent.save(out);
+    base.save(out);
+    spare.save(out);
+    waiting.save(out);
+    out.put((byte) HOMES.indexOf(home)).put((byte) (treesAreBehind ? 1 : 0));
+    return out.put(cursor).array();
+  }
+
+  boolean hasChunks() {
+    return !(recent.isEmpty() && base.isEmpty() && spare.isEmpty());
   }
 
   /** Returns whether nothing need be stored. */
   boolean isEmpty() {
-    return home == Home.LOG && first == end && !hasWaiting();
+    return home == Home.LOG && !hasChunks() && !hasWaiting();
   }
 
   /** Stores the turn's changes. */
   void close() {
-    byte[] header = isEmpty() ? new byte[0] : header();
-    if (!Arrays.equals(header, stored)) {
-      addKey(puts.keys, HEADER, 0);
-      if (isEmpty()) {
-        puts.values.addNull();
-      } else {
-        puts.values.add(header);
-      }
+    byte[] header = isEmpty() ? null : header();
+    if (!Arrays.equals(header, stored.isNull(0) ? null : stored.bytes(0))) {
+      chunks.put(HEADER, 0, header);
     }
-    flush();
+    chunks.flush();
   }
 
-  private byte[] header() {
-    return ByteBuffer.allocate(HEADER_WORDS * Long.BYTES + cursor.length)
-        .putLong(Arrays.asList(Home.values()).indexOf(home))
-        .putLong(token)
-        .putLong(first)
-        .putLong(end)
-        .putLong(lastingRows)
-        .putLong(otherRows)
-        .putLong(firstWaiting)
-        .putLong(endOfWaiting)
-        .putLong(treesAreBehind ? 1 : 0)
-        .putLong(movedMicros)
-        .putLong(stayMicros)
-        .put(cursor)
-        .array();
-  }
-
-  private void flush() {
-    if (puts.size() > 0) {
-      state.put(table, puts.keys, puts.values);
-      puts.clear();
-    }
-  }
-
-  private static void addKey(BytesVector keys, byte kind, long number) {
-    keys.reserveBytes(1 + Varints.MAX_BYTES);
-    keys.data[keys.used] = kind;
-    keys.addWritten(Varints.write(keys.data, keys.used + 1, number) - keys.used);
-  }
-
-  /** Logs rows that are new to the log, and so changes the token. */
-  void add(StringList rows, long ripeMicros) {
+  /** Takes note of strings that are new to the log. */
+  void count(StringList strings) {
     token =
-        0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29) + Hashing.hash(rows.data, 0, rows.used);
-    addAgain(rows, Math.max(ripeMicros, LASTING + 1));
+        0x9e3779b97f4a7c15L * Long.rotateLeft(token, 29)
+            + Hashing.hash(strings.data, 0, strings.used);
+    rowsSinceRound += strings.count;
   }
 
-  /** Logs rows of chunks that have been dropped. */
-  void addAgain(StringList rows, long ripeMicros) {
-    for (int from = 0, to; from < rows.used; from = to) {
-      to = rows.used - from <= CHUNK_BYTES ? rows.used : from;
-      while (to < rows.used && to - from < CHUNK_BYTES) {
-        to = rows.skip(to);
-      }
-      put(LOGGED, end++, rows.data, from, to, ripeMicros);
-    }
-    count(ripeMicros, rows.count);
-  }
-
-  private void count(long ripeMicros, long rows) {
-    lastingRows += ripeMicros == LASTING ? rows : 0;
-    otherRows += ripeMicros == LASTING ? 0 : rows;
-  }
-
-  private void put(byte kind, long number, byte[] data, int from, int to, long ripe) {
-    addKey(puts.keys, kind, number);
-    BytesVector values = puts.values;
-    values.reserveBytes(CHUNK_HEAD_BYTES);
-    ByteBuffer.wrap(values.data, values.used, CHUNK_HEAD_BYTES).putLong(ripe);
-    values.addWritten(values.append(CHUNK_HEAD_BYTES, data, from, to - from));
-    if (values.used > ShardWriter.PAGE_BYTES / 8) {
-      flush();
+  void addRecent(StringList rows, Label label) {
+    if (rows.count > 0) {
+      firstLabel = recent.isEmpty() ? label : firstLabel;
+      lastRipeMicros = Math.max(lastRipeMicros, label.ripeMicros());
+      recent.add(rows, label);
     }
   }
 
-  /** Some chunks that have been read, and their strings. */
-  static final class Page {
-    private final BytesVector chunks = new BytesVector();
-    final BytesVector strings = new BytesVector();
-    private int stringsBefore;
-
-    void clear() {
-      chunks.clear();
-      strings.clear();
-    }
-
-    boolean isFull() {
-      return strings.size >= 2048 || chunks.used >= 8 * CHUNK_BYTES;
-    }
-
-    /** Returns when the chunk that was read last is ripe. */
-    long ripeMicros() {
-      return ByteBuffer.wrap(chunks.data).getLong(chunks.starts[chunks.size - 1]);
-    }
-
-    /** Adds the strings of the chunk that was read last. */
-    void accept() {
-      int start = chunks.starts[chunks.size - 1];
-      stringsBefore = strings.size;
-      StringList.split(
-          chunks.data, start + CHUNK_HEAD_BYTES, start + chunks.lengths[chunks.size - 1], strings);
-    }
+  /** Deletes the first recent chunk, and uses a page to look at the next. */
+  void dropRecent(Chunks.Page page) {
+    recent.dropFirst();
+    page.clear();
+    firstLabel = recent.isEmpty() ? Label.PLAIN : recent.read(recent.first, page);
   }
 
-  /** Reads a chunk of the log into a page, which has yet to accept it. */
-  void read(long number, Page page) {
-    read(LOGGED, number, page);
-  }
-
-  private void read(byte kind, long number, Page page) {
-    // A chunk of this turn may not have been stored yet, but deletions can wait.
-    if (puts.values.used > 0) {
-      flush();
-    }
-    gets.clear();
-    addKey(gets.keys, kind, number);
-    state.get(table, gets.keys, page.chunks);
-    if (page.chunks.isNull(page.chunks.size - 1)) {
-      throw new InvariantViolation("%s lacks chunk %d".formatted(table, number));
-    }
-  }
-
-  /** Deletes the first chunk, which a page has just accepted. */
-  void dropFirst(Page page) {
-    count(page.ripeMicros(), page.stringsBefore - page.strings.size);
-    delete(LOGGED, first++);
-  }
-
-  private void delete(byte kind, long number) {
-    addKey(puts.keys, kind, number);
-    puts.values.addNull();
+  /** Makes the spare chunks the base. */
+  void endRound() {
+    Chunks.Queue old = base;
+    base = spare;
+    spare = old;
+    baseKeys = spareKeys;
+    baseRows = spareRows;
+    horizon = Math.max(horizon, roundHorizon);
+    roundHash = NO_ROUND;
   }
 
   boolean hasWaiting() {
-    return firstWaiting < endOfWaiting;
+    return !waiting.isEmpty();
   }
 
   /** Has some rows wait, with their weights. */
-  void addWaiting(Records input, int[] rows, int count) {
-    waiting.clear();
-    for (int i = 0; i < count; i++) {
-      waiting.add(input.keys, rows[i]);
-      waiting.add(input.values, rows[i]);
-      if (waiting.used >= CHUNK_BYTES || i == count - 1) {
-        put(WAITING, endOfWaiting++, waiting.data, 0, waiting.used, 0);
-        waiting.clear();
+  void addWaiting(Records input, int[] rows) {
+    pairs.clear();
+    for (int i = 0; i < rows.length; i++) {
+      pairs.add(input.keys, rows[i]);
+      pairs.add(input.values, rows[i]);
+      if (pairs.used >= Chunks.CHUNK_BYTES || i == rows.length - 1) {
+        waiting.addChunk(pairs.data, 0, pairs.used, Label.PLAIN);
+        pairs.clear();
       }
     }
   }
 
   /** Removes the first rows that wait, about so many bytes of them. They last as the page does. */
-  Records takeWaiting(Page page, long bytes) {
+  Records takeWaiting(Chunks.Page page, long bytes) {
     page.clear();
     do {
-      read(WAITING, firstWaiting, page);
+      waiting.read(waiting.first, page);
       page.accept();
-      delete(WAITING, firstWaiting++);
-    } while (hasWaiting() && page.chunks.used < bytes);
+      waiting.dropFirst();
+    } while (hasWaiting() && page.bytes() < bytes);
     int[] rows = new int[page.strings.size / 2];
     Records taken = new Records();
     Arrays.setAll(rows, row -> 2 * row);

@@ -64,7 +64,8 @@ abstract sealed class Finding {
     void find(RowList list, int row, long[] into, int at) {
       span.find(list, row);
       for (int i = 0, word = measure; i < words; i++, word += Long.BYTES) {
-        into[at + i] = list.get(span.end - 1, word) - list.get(span.start - 1, word);
+        long before = span.isRunning ? 0 : list.get(span.start - 1, word);
+        into[at + i] = list.get(span.end - 1, word) - before;
       }
     }
   }

@@ -101,7 +101,7 @@ final class Indexer {
     }
     list.open(arrivals.blocks[group]);
     if (!list.hasRoom(count, restBytes)) {
-      shape.reach.trim(list, index.watermark);
+      shape.reach.trim(list, index.keptMicros());
       if (!move(index, group, count, restBytes)) {
         return false;
       }
@@ -121,6 +121,7 @@ final class Indexer {
     boolean fits = list.move(index.blocks, moreRows, moreRestBytes);
     if (fits) {
       shape.measures.rank(list, 0);
+      fits = shape.measures.rebase(list);
     }
     if (list.block != old) {
       index.cells.replace(arrivals.groupHashes[group], old, list.block);
@@ -271,10 +272,10 @@ final class Indexer {
     list.close();
   }
 
-  /** Frees a group's list if it has no rows, and returns whether it did. */
+  /** Frees a group's list if it has no rows and no carry, and returns whether it did. */
   boolean dropIfEmpty(WindowIndex index, int group) {
     list.open(arrivals.blocks[group]);
-    if (list.head < list.end) {
+    if (list.head < list.end || shape.measures.hasCarry(list)) {
       return false;
     }
     index.cells.remove(arrivals.groupHashes[group], list.block);
@@ -282,17 +283,17 @@ final class Indexer {
     return true;
   }
 
-  /** Drops the useless rows of a group's list, and returns the time of the first that stays. */
-  long trim(WindowIndex index, int group) {
+  /** Drops the useless rows of a group's list, and returns whether the list is left. */
+  boolean trim(WindowIndex index, int group) {
     list.open(arrivals.blocks[group]);
-    shape.reach.trim(list, index.watermark);
+    shape.reach.trim(list, index.keptMicros());
     list.close();
     if (dropIfEmpty(index, group)) {
-      return Long.MAX_VALUE;
+      return false;
     }
     if (list.head > 2 * (list.end - list.head) + 2) {
       var _ = move(index, group, 0, 0);
     }
-    return list.time(list.head);
+    return true;
   }
 }

@@ -2,109 +2,172 @@ package io.tidemark.dataflow.logged;
 
 import com.google.common.math.LongMath;
 import io.tidemark.dataflow.budget.TurnBudget;
-import io.tidemark.dataflow.bytes.Scratch;
+import io.tidemark.dataflow.logged.Chunks.Label;
+import io.tidemark.types.BytesVector;
 import io.tidemark.types.Timestamps;
 
 /**
- * Frees a log and its index. It takes the oldest chunks once the watermark has passed them, trims
- * the lists of their rows, and logs again the rows that are still in those.
+ * Frees a log and its index.
  *
- * <p>Some rows may stay for ever, or lie far ahead, so it works only while they are at most a third
- * of the log. Then it logs at most half a row again for each new one.
+ * <p>A <i>round</i> goes through the partitions in the order of their hashes, trims their lists,
+ * and writes what they still have from before a new horizon. That becomes the base, and the recent
+ * chunks before the horizon go unread. A round begins once about twice its cost has come in new
+ * rows. Where rows matter only for a time there is no base, and the horizon waits for no round.
  */
 final class LogCleaner {
-  /** A chunk holds up those behind it, so it waits for no row further beyond the watermark. */
+  /** A chunk holds up those behind it, so it waits for no row further ahead of the others. */
   private static final long PATIENCE_MICROS = 600 * Timestamps.MICROS_PER_SECOND;
 
-  /** So many rows for each new one need no budget, which keeps up with any input. */
-  private static final int FREE_ROWS_PER_ROW = 3;
+  /** So many partitions and rows of a round need no budget for each new row. */
+  private static final int FREE_WORK_PER_ROW = 3;
+
+  private static final int STEP_CELLS = 256;
+  private static final int FREE_CHUNKS = 4;
+  private static final int ROWS_PER_FREE_CHUNK = 64;
 
   private final Shape shape;
   private final Arrivals arrivals;
   private final Indexer indexer;
-  private final ChunkLog.Page page = new ChunkLog.Page();
-  private final StringList lasting = new StringList();
-  private final StringList unripe = new StringList();
-  private long[] firstTimes = {};
+  private final Carries carries;
+  private final RowList list;
+  private final Chunks.Page page = new Chunks.Page();
+  private final BytesVector row = new BytesVector();
+  private final StringList kept = new StringList();
 
-  LogCleaner(Shape shape, Arrivals arrivals, Indexer indexer) {
+  LogCleaner(Shape shape, Arrivals arrivals, Indexer indexer, Carries carries) {
     this.shape = shape;
     this.arrivals = arrivals;
     this.indexer = indexer;
+    this.carries = carries;
+    list = shape.newList();
   }
 
-  /** Returns when a chunk is ripe, given the time of its latest row. */
-  static long ripeMicros(long latest, long watermark) {
-    return Math.min(latest, LongMath.saturatedAdd(watermark, PATIENCE_MICROS));
+  /** Returns the label of rows, given their latest time and one that is known to be no outlier. */
+  static Label labelOf(long latest, long usual) {
+    long ripe = Math.min(latest, LongMath.saturatedAdd(usual, PATIENCE_MICROS));
+    return new Label(ripe, latest, false);
   }
 
   void clean(ChunkLog log, WindowIndex index, int newRows, TurnBudget budget) {
     long horizon = LongMath.saturatedSubtract(index.watermark, shape.reach.spanMicros());
-    long end = log.end;
-    long freeRows = (long) FREE_ROWS_PER_ROW * newRows;
-    if (!isDue(log, index, end, horizon)) {
+    if (log.roundHash != ChunkLog.NO_ROUND && index.foldedMicros > log.roundHorizon) {
+      // A lost epoch has begun a later round, whose carries this one would count twice.
+      log.roundHash = ChunkLog.NO_ROUND;
+    }
+    if (hasRipe(log, horizon)) {
+      if (isRoundDue(log, index, horizon)) {
+        beginRound(log, index, horizon);
+      }
+      log.horizon = shape.reach.keepsRowsByTime() ? Math.max(log.horizon, horizon) : log.horizon;
+    }
+    if (log.roundHash == ChunkLog.NO_ROUND && log.spare.isEmpty() && !hasRipe(log, log.horizon)) {
       return;
     }
     budget.beginTurn();
-    while (isDue(log, index, end, horizon) && (freeRows > 0 || budget.isLeft())) {
-      takeRipe(log, index, end, horizon);
-      if (page.strings.size > 0) {
-        keepUseful(log, index, horizon);
-        freeRows -= page.strings.size;
-        if (freeRows < 0) {
-          budget.pay((long) Long.BYTES * page.strings.size);
-        }
+    // Under load a round is spread out, since it competes with the rows that pay for it.
+    for (long free = (long) FREE_WORK_PER_ROW * newRows;
+        log.roundHash != ChunkLog.NO_ROUND && (newRows > 0 ? free > 0 : budget.isLeft()); ) {
+      long work = step(log, index);
+      free -= work;
+      if (newRows == 0) {
+        budget.pay(TurnBudget.ROW_OVERHEAD_BYTES * work);
       }
     }
-    index.repack();
+    dropChunks(log, index, FREE_CHUNKS + newRows / ROWS_PER_FREE_CHUNK, budget);
   }
 
-  private static boolean isDue(ChunkLog log, WindowIndex index, long end, long horizon) {
-    return log.first < end
-        && index.firstRipeMicros < horizon
-        && log.otherRows >= 2 * log.lastingRows;
+  private static boolean hasRipe(ChunkLog log, long horizon) {
+    return !log.recent.isEmpty() && log.firstLabel.ripeMicros() < horizon;
   }
 
-  /** Moves chunks from the log to the page. */
-  private void takeRipe(ChunkLog log, WindowIndex index, long end, long horizon) {
-    page.clear();
-    while (log.first < end && !page.isFull()) {
-      log.read(log.first, page);
-      if (page.ripeMicros() >= horizon) {
-        index.firstRipeMicros = page.ripeMicros();
-        break;
-      }
-      page.accept();
-      log.dropFirst(page);
+  private boolean isRoundDue(ChunkLog log, WindowIndex index, long horizon) {
+    if (log.roundHash != ChunkLog.NO_ROUND || !log.spare.isEmpty() || horizon <= log.horizon) {
+      return false;
     }
+    if (log.lastRipeMicros < horizon) {
+      // The input has paused, and may never pay for more than a small round.
+      return log.rowsSinceRound + STEP_CELLS >= log.baseRows;
+    }
+    // A little chance keeps the shards from having their rounds together.
+    long quarters = shape.reach.keepsRowsByTime() ? 4 : 6 + log.baseRows % 5;
+    return log.rowsSinceRound >= quarters * Math.max(log.baseRows, index.cells.size()) / 4;
   }
 
-  private void keepUseful(ChunkLog log, WindowIndex index, long horizon) {
-    var _ = arrivals.read(page.strings);
-    arrivals.locate(index, false);
-    firstTimes = Scratch.atLeast(firstTimes, arrivals.groupCount);
+  private void beginRound(ChunkLog log, WindowIndex index, long horizon) {
+    log.roundHash = 0;
+    log.roundHorizon = Math.max(horizon, index.foldedMicros);
+    log.spareKeys = 0;
+    log.spareRows = 0;
+    log.rowsSinceRound = 0;
+    index.foldUpTo(log);
+  }
+
+  /** Visits the next partitions, and returns how many those and their kept rows are. */
+  private long step(ChunkLog log, WindowIndex index) {
+    log.roundHash = arrivals.takeLists(index.cells, log.roundHash, STEP_CELLS);
+    long rowsBefore = log.spareRows;
+    kept.clear();
     for (int group = 0; group < arrivals.groupCount; group++) {
       indexer.fetch(group);
-      firstTimes[group] = indexer.trim(index, group);
-    }
-    // A join that looks back keeps its last marked row, but not the others that follow that.
-    boolean keepsUnseen = !(shape.reach instanceof Reach.Matched matched && matched.looksBack());
-    long latest = Long.MIN_VALUE;
-    lasting.clear();
-    unripe.clear();
-    for (int row = 0; row < page.strings.size; row++) {
-      int group = arrivals.groups[row];
-      long time = arrivals.times[row];
-      if (time > ripeMicros(time, index.watermark)) {
-        lasting.add(page.strings, row);
-      } else if (time >= horizon) {
-        unripe.add(page.strings, row);
-        latest = Math.max(latest, time);
-      } else if (group >= 0 && time >= firstTimes[group] && (keepsUnseen || arrivals.isSeen(row))) {
-        lasting.add(page.strings, row);
+      if (indexer.trim(index, group) && !shape.reach.keepsRowsByTime()) {
+        list.open(arrivals.blocks[group]);
+        keepEarlyRows(log, index);
       }
     }
-    log.addAgain(lasting, ChunkLog.LASTING);
-    log.addAgain(unripe, latest);
+    log.spare.add(kept, Label.PLAIN);
+    log.spare.add(carries.take(), Label.CARRIES);
+    if (log.roundHash == Cells.HASHES) {
+      log.endRound();
+      index.repack();
+    }
+    return 1 + arrivals.groupCount + (log.spareRows - rowsBefore) / 2;
+  }
+
+  private void keepEarlyRows(ChunkLog log, WindowIndex index) {
+    int end = list.seek(RowList.TIME, log.roundHorizon, list.head);
+    for (int each = list.head; each < end; each++) {
+      row.clear();
+      list.appendTo(row, list.time(each), list.place(each));
+      kept.add(row, 0);
+      if (kept.used >= Chunks.CHUNK_BYTES) {
+        log.spare.add(kept, Label.PLAIN);
+        kept.clear();
+      }
+    }
+    int rows = end - list.head + (carries.add(list, index.scales) ? 1 : 0);
+    log.spareKeys += rows > 0 ? 1 : 0;
+    log.spareRows += rows;
+  }
+
+  private void dropChunks(ChunkLog log, WindowIndex index, int freeChunks, TurnBudget budget) {
+    for (int free = freeChunks; free > 0 || budget.isLeft(); free--) {
+      if (log.roundHash == ChunkLog.NO_ROUND && !log.spare.isEmpty()) {
+        log.spare.dropFirst();
+      } else if (hasRipe(log, log.horizon)) {
+        if (log.firstLabel.latestMicros() >= log.horizon) {
+          keepRowsAhead(log, index);
+        }
+        log.dropRecent(page);
+      } else {
+        return;
+      }
+      if (free <= 0) {
+        budget.pay(Chunks.CHUNK_BYTES);
+      }
+    }
+  }
+
+  /** Logs again those rows of the first recent chunk that it has not waited for. */
+  private void keepRowsAhead(ChunkLog log, WindowIndex index) {
+    page.clear();
+    log.recent.read(log.recent.first, page);
+    page.accept();
+    BytesVector rows = arrivals.from(page.strings, log.horizon);
+    kept.clear();
+    for (int each = 0; each < rows.size; each++) {
+      kept.add(rows, each);
+    }
+    long usual = Math.max(index.watermark, log.horizon);
+    log.addRecent(kept, labelOf(log.firstLabel.latestMicros(), usual));
   }
 }

@@ -23,12 +23,12 @@ public record LoggedPlan(List<Limits> limits) {
   /** About a thousand years. */
   private static final long MAX_MICROS = 1L << 55;
 
-  /** How far a frame's first and last row lie after the current one, in time or in rows. */
-  public record Limits(boolean isOfTime, long first, long last) {
-    Span newSpan() {
-      return new Span(isOfTime, first, last);
-    }
-  }
+  /**
+   * How far a frame's first and last row lie after the current one, in time or in rows.
+   *
+   * @param isRunning whether it starts at the partition's first row. Both limits are then its last.
+   */
+  public record Limits(boolean isOfTime, boolean isRunning, long first, long last) {}
 
   /**
    * Returns the plan of a window, unless it has a call that only the trees can compute. Its input
@@ -46,7 +46,11 @@ public record LoggedPlan(List<Limits> limits) {
       }
       limits.add(own.get());
     }
-    return Optional.of(new LoggedPlan(List.copyOf(limits)));
+    // The rows of a carry must be final, and so must those just after it.
+    Reach.Framed reach = Reach.Framed.of(limits);
+    return reach.isRunning() && reach.looksAhead()
+        ? Optional.empty()
+        : Optional.of(new LoggedPlan(List.copyOf(limits)));
   }
 
   private static Optional<Limits> limitsOf(
@@ -61,23 +65,28 @@ public record LoggedPlan(List<Limits> limits) {
           default -> false;
         };
     if (hasFrame) {
-      return limitsOf(window, call.frame(), micros);
+      boolean addsUp =
+          call.function() == WindowCall.Function.COUNT || call.function() == WindowCall.Function.SUM;
+      return limitsOf(window, call.frame(), micros).filter(own -> addsUp || !own.isRunning);
     }
     return switch (call.function()) {
       case LAG, LEAD ->
           countOf(arguments.get(1)).stream()
               .map(rows -> call.function() == WindowCall.Function.LAG ? -rows : rows)
-              .mapToObj(rows -> new Limits(false, rows, rows))
+              .mapToObj(rows -> new Limits(false, false, rows, rows))
               .findAny();
+      case ROW_NUMBER -> Optional.of(new Limits(false, true, 0, 0));
       case PREVIOUS_MARKED, NEXT_MARKED ->
-          Optional.of(new Limits(false, 0, 0)).filter(_ -> window.peerKeys() == 2);
+          Optional.of(new Limits(false, false, 0, 0)).filter(_ -> window.peerKeys() == 2);
       default -> Optional.empty();
     };
   }
 
   private static Optional<Limits> limitsOf(
       Rel.Window window, WindowCall.Frame frame, Function<Bound, OptionalLong> micros) {
-    boolean isOfTime = frame.unit() == WindowCall.Unit.RANGE && window.peerKeys() == 1;
+    boolean isRunning = frame.start().side() == WindowCall.Side.UNBOUNDED_PRECEDING;
+    boolean isOfTime =
+        frame.unit() == WindowCall.Unit.RANGE && (window.peerKeys() == 1 || isRunning);
     if (frame.exclusion() != WindowCall.Exclusion.NO_OTHERS
         || !(isOfTime || frame.unit() == WindowCall.Unit.ROWS)) {
       return Optional.empty();
@@ -87,10 +96,10 @@ public record LoggedPlan(List<Limits> limits) {
             isOfTime
                 ? micros.apply(bound).stream().filter(own -> own <= MAX_MICROS).findAny()
                 : countOf(bound.values().getFirst());
-    OptionalLong first = offsetOf(frame.start(), distance);
     OptionalLong last = offsetOf(frame.end(), distance);
+    OptionalLong first = isRunning ? last : offsetOf(frame.start(), distance);
     return first.isPresent() && last.isPresent()
-        ? Optional.of(new Limits(isOfTime, first.getAsLong(), last.getAsLong()))
+        ? Optional.of(new Limits(isOfTime, isRunning, first.getAsLong(), last.getAsLong()))
         : Optional.empty();
   }
 

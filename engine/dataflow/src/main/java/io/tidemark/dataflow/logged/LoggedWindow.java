@@ -25,8 +25,7 @@ import java.util.function.Consumer;
  * nothing for each row, and finds them through a {@link WindowIndex} that only the leader has.
  *
  * <p>No result is stored. What must be retracted is computed from a partition's rows before a
- * change. If the log's token is not the index's, epochs were lost and are undone, or else the index
- * is built from the log while the input waits. What an index cannot do makes the shard {@linkplain
+ * change. Input waits while an index is being built. What an index cannot do makes the shard {@linkplain
  * Moves move} to the trees of a {@link WindowOperator}. It belongs to one lane.
  */
 public final class LoggedWindow {
@@ -42,7 +41,6 @@ public final class LoggedWindow {
   /** Paying reads the clock, so small amounts add up first. */
   private static final int UNPAID_BYTES = 32 << 10;
 
-  private final Shape shape;
   private final TableId table;
   private final long maxRevisedBytes;
   private final ChunkLog log;
@@ -50,11 +48,13 @@ public final class LoggedWindow {
   private final Results results;
   private final Indexer indexer;
   private final LogCleaner cleaner;
+  private final IndexKeeper keeper;
+  private final Carries carries;
   private final Moves moves;
   private final TurnBudget budget;
   private final TurnBudget building;
   private final TurnBudget cleaning;
-  private final ChunkLog.Page page = new ChunkLog.Page();
+  private final Chunks.Page page = new Chunks.Page();
   private final Records step = new Records();
   private final StringList added = new StringList();
   private int[] chosen = {};
@@ -86,16 +86,18 @@ public final class LoggedWindow {
       long maxRevisedBytes) {
     this.table = table;
     this.maxRevisedBytes = maxRevisedBytes;
-    shape = new Shape(window, key, plan);
+    Shape shape = new Shape(window, key, plan);
     log = new ChunkLog(table);
     arrivals = new Arrivals(shape);
     results = new Results(shape);
     indexer = new Indexer(shape, arrivals, results);
-    cleaner = new LogCleaner(shape, arrivals, indexer);
+    carries = new Carries(shape, arrivals);
+    cleaner = new LogCleaner(shape, arrivals, indexer, carries);
+    keeper = new IndexKeeper(shape, log, arrivals, indexer, carries);
     budget = new TurnBudget(scheduler, view);
     building = new TurnBudget(scheduler, view, Priority.PACED);
     cleaning = new TurnBudget(scheduler, view, Priority.PACED_LAST);
-    moves = new Moves(log, trees, building);
+    moves = new Moves(shape, log, arrivals, carries, trees, building);
   }
 
   /** Takes some new rows, and returns whether results are still owed. */
@@ -103,6 +105,7 @@ public final class LoggedWindow {
     if (!log.open(turn.state) && input.size() == 0) {
       return false;
     }
+    carries.clear();
     try (LeaderMemory memory = turn.state.openLeaderMemory(table)) {
       if (log.home == Home.TREES) {
         runTrees(input, turn);
@@ -138,11 +141,11 @@ public final class LoggedWindow {
   }
 
   private void runLog(Records input, Turn turn, LeaderMemory memory) {
-    WindowIndex index = indexIn(memory);
+    WindowIndex index = keeper.indexIn(memory);
     index.isChanging = true;
     index.enter(turn.epoch);
     index.watermark = Math.max(index.watermark, turn.watermark);
-    if (!build(index, memory) || (input.size() > 0 && memory.roomBytes() < 0)) {
+    if (!keeper.build(index, memory, building) || (input.size() > 0 && memory.roomBytes() < 0)) {
       moves.leaveLog(turn);
     }
     if (log.home != Home.LOG || !index.isComplete()) {
@@ -162,52 +165,6 @@ public final class LoggedWindow {
       cleaner.clean(log, index, rows, cleaning);
     }
     index.isChanging = false;
-  }
-
-  /** Returns an index that goes with the log, but may not be complete. */
-  private WindowIndex indexIn(LeaderMemory memory) {
-    if (memory.content instanceof WindowIndex index && !index.isChanging && catchUp(index)) {
-      return index;
-    }
-    memory.clear();
-    WindowIndex index = new WindowIndex(memory, shape.types().size(), log);
-    memory.content = index;
-    return index;
-  }
-
-  private boolean catchUp(WindowIndex index) {
-    if (index.token == log.token) {
-      return index.isComplete() || (index.firstChunk == log.first && index.endChunk == log.end);
-    }
-    index.isChanging = true;
-    boolean isSound = index.canGoBackTo(log.token);
-    while (isSound && index.token != log.token) {
-      byte[] lost = index.takeLastStep();
-      BytesVector rows = new BytesVector();
-      StringList.split(lost, 0, lost.length, rows);
-      isSound = indexer.remove(index, rows);
-    }
-    return isSound;
-  }
-
-  /** Reads chunks into an index while there is time, and returns false if it cannot take them. */
-  private boolean build(WindowIndex index, LeaderMemory memory) {
-    if (index.isComplete()) {
-      return true;
-    }
-    building.beginTurn();
-    while (!index.isComplete() && building.isLeft()) {
-      page.clear();
-      while (!index.isComplete() && !page.isFull()) {
-        log.read(index.nextChunk++, page);
-        page.accept();
-      }
-      if (memory.roomBytes() < 0 || !indexer.restore(index, page.strings)) {
-        return false;
-      }
-      building.pay((long) Long.BYTES * page.strings.size);
-    }
-    return true;
   }
 
   /** Takes rows in the order in which they came, and returns about how many. */
@@ -282,7 +239,7 @@ public final class LoggedWindow {
       }
       goesOn = results.unpaidBytes() + indexer.workedSlots < UNPAID_BYTES || pay();
     }
-    logGroups(index, done);
+    logGroups(turn, index, done);
     for (int group = done; group < arrivals.groupCount; group++) {
       indexer.dropIfEmpty(index, group);
     }
@@ -290,16 +247,19 @@ public final class LoggedWindow {
   }
 
   /** Logs the rows of the first groups, and has the others wait. */
-  private void logGroups(WindowIndex index, int groups) {
+  private void logGroups(Turn turn, WindowIndex index, int groups) {
     int count = arrivals.firsts[groups];
     long latest = Long.MIN_VALUE;
+    long earliest = turn.timeMicros;
     added.clear();
     for (int i = 0; i < count; i++) {
       added.add(step.keys, arrivals.order[i]);
       latest = Math.max(latest, arrivals.times[arrivals.order[i]]);
+      earliest = Math.min(earliest, arrivals.times[arrivals.order[i]]);
     }
     if (count > 0) {
-      log.add(added, LogCleaner.ripeMicros(latest, index.watermark));
+      log.count(added);
+      log.addRecent(added, LogCleaner.labelOf(latest, Math.max(earliest, index.watermark)));
       index.remember(added, log.token);
     }
     if (count < step.size()) {
@@ -308,7 +268,7 @@ public final class LoggedWindow {
         Counts.append(step.values, 1);
       }
       int[] left = Arrays.copyOfRange(arrivals.order, count, step.size());
-      log.addWaiting(step, left, left.length);
+      log.addWaiting(step, left);
     }
   }
 
@@ -322,6 +282,6 @@ public final class LoggedWindow {
   private void putOff(Records input, int from) {
     int[] rows = new int[input.size() - from];
     Arrays.setAll(rows, i -> from + i);
-    log.addWaiting(input, rows, rows.length);
+    log.addWaiting(input, rows);
   }
 }

@@ -3,11 +3,16 @@ package io.tidemark.dataflow.logged;
 import io.tidemark.dataflow.budget.TurnBudget;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.dataflow.logged.ChunkLog.Home;
+import io.tidemark.dataflow.logged.Chunks.Label;
+import io.tidemark.dataflow.window.Prefix;
 import io.tidemark.dataflow.window.WindowOperator;
 import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.Timestamps;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Moves a shard's rows from its log to trees and back, bit by bit and without output.
@@ -16,25 +21,22 @@ import io.tidemark.types.Timestamps;
  * shard goes there when memory runs out or an index meets what it cannot do. It tries the log again
  * after a while, which doubles each time that the log does not last.
  */
-final class Moves {
+record Moves(
+    Shape shape,
+    ChunkLog log,
+    Arrivals arrivals,
+    Carries carries,
+    WindowOperator trees,
+    TurnBudget budget) {
   private static final long LEAST_STAY_MICROS = 60 * Timestamps.MICROS_PER_SECOND;
   private static final long MAX_STAY_MICROS = Timestamps.MICROS_PER_DAY;
 
   /** About how much larger an index is than the stored trees with its rows. */
   private static final int INDEX_GROWTH = 3;
 
-  private final ChunkLog log;
-  private final WindowOperator trees;
-  private final TurnBudget budget;
-  private final ChunkLog.Page page = new ChunkLog.Page();
-
-  Moves(ChunkLog log, WindowOperator trees, TurnBudget budget) {
-    this.log = log;
-    this.trees = trees;
-    this.budget = budget;
-  }
-
   void feedTrees(Records rows, LoggedWindow.Turn turn) {
+    // The rows before this may rest on carries, and can never be computed again.
+    log.horizon = shape.isRunning ? Math.max(log.horizon, turn.watermark()) : Long.MIN_VALUE;
     log.treesAreBehind =
         trees.process(rows, log.treesAreBehind, turn.watermark(), turn.state(), turn.output());
   }
@@ -46,6 +48,12 @@ final class Moves {
     log.stayMicros = hasLasted ? least : Math.clamp(2 * log.stayMicros, least, MAX_STAY_MICROS);
     log.movedMicros = turn.timeMicros();
     log.home = Home.TO_TREES;
+    log.roundHash = ChunkLog.NO_ROUND;
+    log.cursor = cursorAt(shape.isRunning ? log.base.first : log.base.end);
+  }
+
+  private static byte[] cursorAt(long chunk) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(chunk).array();
   }
 
   void considerReturn(LoggedWindow.Turn turn, LeaderMemory memory) {
@@ -56,8 +64,11 @@ final class Moves {
     }
     log.movedMicros = turn.timeMicros();
     long roomBytes = memory.roomBytes() - memory.limitBytes() / 4;
-    if (trees.approximateBytes(turn.state()) < roomBytes / INDEX_GROWTH) {
+    if (trees.contents().approximateBytes(turn.state()) < roomBytes / INDEX_GROWTH) {
       log.home = Home.TO_LOG;
+      log.cursor = new byte[0];
+      log.baseKeys = 0;
+      log.baseRows = 0;
     }
   }
 
@@ -66,54 +77,91 @@ final class Moves {
     if (log.home == Home.TO_TREES || log.home == Home.TO_LOG) {
       budget.beginTurn();
     }
-    while (log.home == Home.TO_TREES && budget.isLeft()) {
-      boolean wasLast = log.first == log.end;
-      stepToTrees(turn);
-      if (wasLast) {
-        // The trees have used up their own budget, or are done.
-        break;
-      }
+    while (log.home == Home.TO_TREES && log.hasChunks() && budget.isLeft()) {
+      Chunks.Page page = new Chunks.Page();
+      stepToTrees(page, turn);
+      budget.pay(TurnBudget.ROW_OVERHEAD_BYTES + TurnBudget.bytesOf(page.strings));
+    }
+    if (log.home == Home.TO_TREES && !log.hasChunks()) {
+      addSilently(new BytesVector(), turn);
+      log.home = log.treesAreBehind ? Home.TO_TREES : Home.TREES;
+      log.movedMicros = turn.timeMicros();
     }
     while (log.home == Home.TO_LOG && budget.isLeft()) {
       stepToLog(turn);
     }
   }
 
-  /** The log has its rows in no order, so the trees may free none until they have them all. */
-  private void stepToTrees(LoggedWindow.Turn turn) {
-    Records rows = new Records();
-    if (log.first < log.end) {
-      page.clear();
-      log.read(log.first, page);
+  /** A first pass through the base takes only its carries, since a tree starts with its own. */
+  private void stepToTrees(Chunks.Page page, LoggedWindow.Turn turn) {
+    long unseen = ByteBuffer.wrap(log.cursor).getLong();
+    if (!log.spare.isEmpty()) {
+      log.spare.dropFirst();
+    } else if (unseen < log.base.end) {
+      log.cursor = cursorAt(unseen + 1);
+      if (log.base.read(unseen, page).hasCarries()) {
+        page.accept();
+        trees.contents().begin(carries.toPrefixes(page.strings), turn.state());
+      }
+    } else if (log.base.isEmpty()) {
+      log.recent.read(log.recent.first, page);
       page.accept();
-      log.dropFirst(page);
-      for (int row = 0; row < page.strings.size; row++) {
-        rows.keys.addFrom(page.strings, row);
-        Counts.append(rows.values, 1);
+      log.recent.dropFirst();
+      addSilently(arrivals.from(page.strings, log.horizon), turn);
+    } else {
+      if (!log.base.read(log.base.first, page).hasCarries()) {
+        page.accept();
+      }
+      log.base.dropFirst();
+      if (shape.isRunning) {
+        trees.contents().addFinal(page.strings, turn.state());
+      } else {
+        addSilently(page.strings, turn);
       }
     }
-    log.treesAreBehind =
-        trees.process(rows, log.treesAreBehind, Long.MIN_VALUE, turn.state(), _ -> {});
-    budget.pay(TurnBudget.bytesOf(rows.keys));
-    if (log.first == log.end && !log.treesAreBehind) {
-      log.home = Home.TREES;
-      log.movedMicros = turn.timeMicros();
+  }
+
+  /** The log has its rows in no order, so the trees may free none until they have them all. */
+  private void addSilently(BytesVector rows, LoggedWindow.Turn turn) {
+    Records records = new Records();
+    for (int row = 0; row < rows.size; row++) {
+      records.keys.addFrom(rows, row);
+      Counts.append(records.values, 1);
     }
+    log.treesAreBehind =
+        trees.process(records, log.treesAreBehind, Long.MIN_VALUE, turn.state(), _ -> {});
   }
 
   private void stepToLog(LoggedWindow.Turn turn) {
     BytesVector rows = new BytesVector();
-    byte[] cursor = trees.takeRows(log.cursor, turn.state(), rows);
-    StringList strings = new StringList();
-    for (int row = 0; row < rows.size; row++) {
-      strings.add(rows, row);
+    List<Prefix> prefixes = new ArrayList<>();
+    byte[] cursor = trees.contents().take(log.cursor, turn.state(), rows, prefixes);
+    if (shape.isRunning) {
+      prefixes.forEach(carries::add);
+      addToBase(carries.take(), Label.CARRIES);
     }
-    log.add(strings, Long.MIN_VALUE);
+    StringList early = new StringList();
+    StringList recent = new StringList();
+    var _ = arrivals.read(rows);
+    long latest = Long.MIN_VALUE;
+    for (int row = 0; row < rows.size; row++) {
+      (arrivals.times[row] < log.horizon ? early : recent).add(rows, row);
+      latest = Math.max(latest, arrivals.times[row]);
+    }
+    addToBase(early, Label.PLAIN);
+    log.count(recent);
+    log.addRecent(recent, LogCleaner.labelOf(latest, turn.watermark()));
     budget.pay(TurnBudget.ROW_OVERHEAD_BYTES + TurnBudget.bytesOf(rows));
     log.cursor = cursor == null ? new byte[0] : cursor;
     if (cursor == null) {
       log.home = Home.LOG;
       log.movedMicros = turn.timeMicros();
     }
+  }
+
+  private void addToBase(StringList strings, Label label) {
+    log.count(strings);
+    log.base.add(strings, label);
+    log.baseRows += strings.count;
   }
 }

@@ -20,23 +20,42 @@ sealed interface Reach {
   /** Returns for how long after the watermark has passed it any row is kept. */
   long spanMicros();
 
+  /** Returns whether no row is kept any longer. */
+  default boolean keepsRowsByTime() {
+    return false;
+  }
+
   /** The frames of all calls together, which may look both ways, by rows and by time. */
-  record Framed(boolean isOfTime, long rowsBack, long rowsAhead, long microsBack, long microsAhead)
+  record Framed(
+      boolean isOfTime,
+      boolean isRunning,
+      long rowsBack,
+      long rowsAhead,
+      long microsBack,
+      long microsAhead)
       implements Reach {
-    static Framed of(List<Span> spans) {
+    static Framed of(List<LoggedPlan.Limits> frames) {
+      boolean isRunning = frames.stream().anyMatch(LoggedPlan.Limits::isRunning);
       return new Framed(
-          spans.stream().anyMatch(span -> span.isOfTime),
-          furthest(spans, false, -1),
-          furthest(spans, false, 1),
-          furthest(spans, true, -1),
-          furthest(spans, true, 1));
+          frames.stream().anyMatch(LoggedPlan.Limits::isOfTime),
+          isRunning,
+          // Trees look one row further, and could not do so among the rows of a carry.
+          furthest(frames, false, -1) + (isRunning ? 1 : 0),
+          furthest(frames, false, 1),
+          furthest(frames, true, -1),
+          furthest(frames, true, 1));
     }
 
-    private static long furthest(List<Span> spans, boolean ofTime, int sign) {
-      return spans.stream()
-          .filter(span -> span.isOfTime == ofTime)
-          .mapToLong(span -> Math.max(sign * span.first, sign * span.last))
+    private static long furthest(List<LoggedPlan.Limits> frames, boolean ofTime, int sign) {
+      return frames.stream()
+          .filter(frame -> frame.isOfTime() == ofTime)
+          .mapToLong(frame -> Math.max(sign * frame.first(), sign * frame.last()))
           .reduce(0, Math::max);
+    }
+
+    @Override
+    public boolean keepsRowsByTime() {
+      return rowsBack == 0 && rowsAhead == 0;
     }
 
     @Override
@@ -49,13 +68,13 @@ sealed interface Reach {
 
     @Override
     public int endOfChanged(RowList list, int before, long time) {
-      int end = list.clamp(before + rowsBack);
+      int end = isRunning ? list.end : list.clamp(before + rowsBack);
       return isOfTime ? Math.max(end, list.after(Span.shifted(time, microsBack), list.end)) : end;
     }
 
     @Override
     public void trim(RowList list, long watermark) {
-      if (rowsBack == 0 && rowsAhead == 0) {
+      if (keepsRowsByTime()) {
         list.head =
             list.seek(RowList.TIME, LongMath.saturatedSubtract(watermark, spanMicros()), list.head);
         return;

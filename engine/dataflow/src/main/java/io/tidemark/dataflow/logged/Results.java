@@ -97,12 +97,11 @@ final class Results {
 
   /** Returns what a call gives if it finds no row, or null for NULL. */
   private static @Nullable Expr defaultOf(WindowCall call) {
+    if (call.function() != WindowCall.Function.LAG && call.function() != WindowCall.Function.LEAD) {
+      return null;
+    }
     Expr last = call.arguments().getLast();
-    return (call.function() == WindowCall.Function.LAG
-                || call.function() == WindowCall.Function.LEAD)
-            && !(last instanceof Expr.Literal constant && constant.text() == null)
-        ? last
-        : null;
+    return last instanceof Expr.Literal constant && constant.text() == null ? null : last;
   }
 
   /** Begins on one shard, given the scales of its numerics. */
@@ -226,7 +225,7 @@ final class Results {
     out.reset(count);
     int at = offsets[shape.findingOf[number]];
     if (call.function() == WindowCall.Function.SUM) {
-      writeSums(at, Math.max(0, scales[Shape.columnOf(call)]), out);
+      writeSums(at, scales[Shape.columnOf(call)], out);
     } else {
       for (int row = 0; row < count; row++) {
         ((LongVector) out).values[row] = words[row * width + at];
@@ -261,21 +260,15 @@ final class Results {
     return out;
   }
 
-  /** A sum that is a bigint is one of integers, and always fits. */
+  /** A sum that is a bigint is one of integers, and leaves the log before it would overflow. */
   private void writeSums(int first, int scale, Vector out) {
     for (int row = 0, at = first; row < out.size; row++, at += width) {
-      long low = words[at + 1] & 0xffffffffL;
-      long high = words[at + 2] + (words[at + 1] >>> Integer.SIZE);
       if (words[at] == 0) {
         out.setNull(row);
       } else if (out instanceof LongVector longs) {
-        longs.values[row] = high << Integer.SIZE | low;
-      } else if (high == (int) high) {
-        ((DecimalVector) out).set(row, high << Integer.SIZE | low, scale);
+        longs.values[row] = Measures.sumOf(words[at + 1], words[at + 2]);
       } else {
-        BigInteger sum =
-            BigInteger.valueOf(high).shiftLeft(Integer.SIZE).or(BigInteger.valueOf(low));
-        ((DecimalVector) out).set(row, new BigDecimal(sum, scale));
+        Measures.setSum((DecimalVector) out, row, words[at + 1], words[at + 2], scale);
       }
     }
   }

@@ -33,6 +33,9 @@ final class RowList {
   /** Marks a place that has the rest itself in its low bytes, and the length in its highest. */
   private static final long INLINE = Long.MIN_VALUE;
 
+  /** The place of an empty rest. */
+  static final long NO_REST = INLINE;
+
   private static final int INLINE_BITS = Long.SIZE - Byte.SIZE;
 
   private static final int END = 4;

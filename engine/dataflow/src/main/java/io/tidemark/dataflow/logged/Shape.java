@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The parts that one window's calls need, for one lane. Calls share those that they can. */
 final class Shape {
+  private static final int NO_COLUMN = -1;
+
+  // What a running sum may reach. One of integers is a bigint.
+  private static final int BIGINT_BITS = 62;
+  private static final int NUMERIC_BITS = 93;
+
   final Rel.Window window;
   final KeyCodec partition;
   final Measures measures = new Measures();
@@ -32,6 +38,10 @@ final class Shape {
   /** In an as-of join, the byte that follows the time of a marked row. */
   final @Nullable Byte mark;
 
+  /** Whether any call adds up all earlier rows. */
+  final boolean isRunning;
+
+  private final @Nullable Peers peers;
   private final List<SortKey> key;
   private final Map<List<Object>, Integer> findingsByMeaning = new HashMap<>();
 
@@ -41,7 +51,10 @@ final class Shape {
     partition = KeyCodec.of(types(), window.partition());
     List<WindowCall> calls = window.calls();
     findingOf = new int[calls.size()];
-    seesTies = calls.stream().anyMatch(WindowCall::seesTies);
+    seesTies = window.peerKeys() > 1 || calls.stream().anyMatch(WindowCall::seesTies);
+    isRunning = plan.limits().stream().anyMatch(LoggedPlan.Limits::isRunning);
+    List<SortKey> peerKey = key.subList(0, window.partition().size() + window.peerKeys());
+    peers = window.peerKeys() > 1 ? new Peers(new KeyCodec(SortKey.fields(peerKey, types()))) : null;
     if (calls.getFirst().mark().isPresent()) {
       SortKey marks = window.order().get(1);
       Reach.Matched matched =
@@ -54,7 +67,10 @@ final class Shape {
       return;
     }
     mark = null;
-    reach = Reach.Framed.of(plan.limits().stream().map(LoggedPlan.Limits::newSpan).toList());
+    reach = Reach.Framed.of(plan.limits());
+    if (isRunning) {
+      measures.addRunning(Measures.Kind.ROWS, NO_COLUMN, 0);
+    }
     for (int call = 0; call < calls.size(); call++) {
       findingOf[call] = findingFor(calls.get(call), plan.limits().get(call));
     }
@@ -82,10 +98,11 @@ final class Shape {
       case LAST_VALUE -> numbered(limits, 0);
       case NTH_VALUE ->
           numbered(limits, LoggedPlan.countOf(call.arguments().getLast()).orElseThrow());
+      case ROW_NUMBER -> allRows(limits);
       case COUNT ->
           call.arguments().getFirst() instanceof Expr.ColumnRef
               ? measured(call, limits, Measures.Kind.COUNT)
-              : shared(List.of(limits), () -> new Finding.Size(limits.newSpan()));
+              : allRows(limits);
       case SUM -> measured(call, limits, Measures.Kind.SUM);
       case MIN -> measured(call, limits, Measures.Kind.MIN);
       case MAX -> measured(call, limits, Measures.Kind.MAX);
@@ -93,19 +110,33 @@ final class Shape {
     };
   }
 
+  private int allRows(LoggedPlan.Limits limits) {
+    Span span = new Span(limits, peers);
+    return shared(
+        List.of(limits),
+        () ->
+            limits.isRunning()
+                ? new Finding.Totals(span, measures.add(Measures.Kind.ROWS, NO_COLUMN), 1)
+                : new Finding.Size(span));
+  }
+
   private int numbered(LoggedPlan.Limits limits, long number) {
-    return shared(List.of(limits, number), () -> new Finding.Numbered(limits.newSpan(), number));
+    return shared(List.of(limits, number), () -> new Finding.Numbered(new Span(limits, peers), number));
   }
 
   private int measured(WindowCall call, LoggedPlan.Limits limits, Measures.Kind kind) {
-    int measure = measures.add(kind, columnOf(call));
+    int bits = call.type().kind() == SqlType.Kind.BIGINT ? BIGINT_BITS : NUMERIC_BITS;
+    int measure =
+        limits.isRunning()
+            ? measures.addRunning(kind, columnOf(call), bits)
+            : measures.add(kind, columnOf(call));
     return shared(
         List.of(limits, kind, measure),
         () ->
             switch (kind) {
-              case MIN, MAX -> new Finding.Best(limits.newSpan(), measure);
-              case SUM -> new Finding.Totals(limits.newSpan(), measure, 3);
-              case COUNT, MARKS -> new Finding.Totals(limits.newSpan(), measure, 1);
+              case MIN, MAX -> new Finding.Best(new Span(limits, peers), measure);
+              case SUM -> new Finding.Totals(new Span(limits, peers), measure, 3);
+              case ROWS, COUNT, MARKS -> new Finding.Totals(new Span(limits, peers), measure, 1);
             });
   }
 

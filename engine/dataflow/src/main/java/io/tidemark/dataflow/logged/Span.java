@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.logged;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import io.tidemark.types.Timestamps;
 
@@ -8,19 +9,26 @@ import io.tidemark.types.Timestamps;
  * frame from that of the row before.
  */
 final class Span {
-  final boolean isOfTime;
-  final long first;
-  final long last;
+  /** Whether the frame in fact starts at the partition's first row. */
+  final boolean isRunning;
+
+  private final boolean isOfTime;
+  private final long first;
+  private final long last;
+  private final @Nullable Peers peers;
 
   /** The rows of the frame that was {@linkplain #find found} last. It is never negative in size. */
   int start;
 
   int end;
 
-  Span(boolean isOfTime, long first, long last) {
-    this.isOfTime = isOfTime;
-    this.first = first;
-    this.last = last;
+  /** Takes the peers, if the order has more than the time to tell them apart. */
+  Span(LoggedPlan.Limits limits, @Nullable Peers peers) {
+    isRunning = limits.isRunning();
+    isOfTime = limits.isOfTime();
+    first = limits.first();
+    last = limits.last();
+    this.peers = isOfTime ? peers : null;
   }
 
   static long shifted(long time, long micros) {
@@ -33,7 +41,10 @@ final class Span {
   }
 
   void find(RowList list, int row) {
-    if (isOfTime) {
+    if (peers != null) {
+      end = start >= 0 && end > row ? end : peers.endOf(list, row);
+      start = row;
+    } else if (isOfTime) {
       long time = list.time(row);
       int likelyEnd = start < 0 ? row : Math.max(end, row);
       long from = shifted(time, first);

@@ -18,6 +18,14 @@ final class WindowIndex {
   /** The rows of one step, as a {@link StringList} wrote them, and the token before it. */
   private record Step(long turn, long tokenBefore, long address, int bytes) {}
 
+  /** Which chunks a log has. */
+  record Origin(int base, long baseFirst, long baseEnd, long first, long end, long horizon) {
+    static Origin of(ChunkLog log) {
+      return new Origin(
+          log.base.name, log.base.first, log.base.end, log.recent.first, log.recent.end, log.horizon);
+    }
+  }
+
   final Cells cells;
   Blocks blocks;
 
@@ -30,35 +38,52 @@ final class WindowIndex {
   /** Set during a turn. It stays set if that fails halfway. */
   boolean isChanging;
 
-  // The chunks that the log had when the index was begun, and the first that it still lacks.
-  final long firstChunk;
-  final long endChunk;
-  long nextChunk;
+  /** The chunks from which it is built, and the first of each queue that it still lacks. */
+  final Origin origin;
+
+  long nextBase;
+  long nextRecent;
 
   long watermark = Long.MIN_VALUE;
 
-  /** Until the log's first chunk changes, it is no use reading that before this is reached. */
-  long firstRipeMicros = Long.MIN_VALUE;
+  /** In a window with running totals, only rows before this have been dropped. */
+  long foldedMicros = Long.MIN_VALUE;
 
+  private final boolean isRunning;
   private final LeaderMemory memory;
   private final Deque<Step> steps = new ArrayDeque<>();
   private long lastEpoch;
   private long turns;
 
-  WindowIndex(LeaderMemory memory, int columns, ChunkLog log) {
+  WindowIndex(LeaderMemory memory, Shape shape, ChunkLog log) {
     this.memory = memory;
     cells = new Cells(memory);
     blocks = new Blocks(memory);
-    scales = new int[columns];
+    scales = new int[shape.types().size()];
     Arrays.fill(scales, Measures.NO_SCALE);
     token = log.token;
-    firstChunk = log.first;
-    nextChunk = log.first;
-    endChunk = log.end;
+    origin = Origin.of(log);
+    nextBase = log.base.first;
+    nextRecent = log.recent.first;
+    isRunning = shape.isRunning;
+    foldUpTo(log);
   }
 
   boolean isComplete() {
-    return nextChunk == endChunk;
+    return nextBase == origin.baseEnd && nextRecent == origin.end;
+  }
+
+  /** Lets lists drop the rows that a log's next base will stand for. */
+  void foldUpTo(ChunkLog log) {
+    if (isRunning) {
+      long horizon = log.roundHash == ChunkLog.NO_ROUND ? log.horizon : log.roundHorizon;
+      foldedMicros = Math.max(foldedMicros, horizon);
+    }
+  }
+
+  /** Returns the time from which on a list must be able to compute its rows. */
+  long keptMicros() {
+    return isRunning ? foldedMicros : watermark;
   }
 
   /** Forgets how to undo the steps that are committed by the time that an epoch runs. */
@@ -89,12 +114,12 @@ final class WindowIndex {
     Native.load(step.address, rows, 0, step.bytes);
     memory.free(step.address);
     token = step.tokenBefore;
-    firstRipeMicros = Long.MIN_VALUE;
     return rows;
   }
 
-  /** Gives back the slabs' memory if little of it is in use. */
+  /** Gives back memory if little of it is in use. */
   void repack() {
+    cells.shrink();
     if (blocks.isWasteful()) {
       Blocks packed = new Blocks(memory);
       cells.replaceAll(block -> packed.adopt(block, RowList.sizeOf(block)));

@@ -5,7 +5,6 @@ import io.tidemark.plan.WindowCall;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import java.math.BigDecimal;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@code count} and {@code sum}. */
@@ -25,7 +24,7 @@ final class FrameSum extends FrameSummary<Total> {
         call.arguments().getFirst() instanceof Expr.ColumnRef value
             ? tree.measureBy(
                 new Measure(
-                    List.of(call.function(), value.index()),
+                    new Prefix.Meaning(call.function(), value.index()),
                     row -> termOf(tree.columns.column(row, value.index())),
                     Total::read))
             : NO_MEASURE;

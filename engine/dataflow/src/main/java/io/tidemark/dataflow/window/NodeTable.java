@@ -48,13 +48,18 @@ final class NodeTable {
 
   /** Adds a measure before any tree is read, and returns its number. */
   int add(Measure measure) {
-    int number = Lists.transform(measures, Measure::meaning).indexOf(measure.meaning());
+    int number = meanings().indexOf(measure.meaning());
     if (number < 0) {
       number = measures.size();
       measures.add(measure);
     }
     storedMeasures.add(number);
     return number;
+  }
+
+  /** Returns those of the measures, by their numbers. */
+  List<Object> meanings() {
+    return Lists.transform(measures, Measure::meaning);
   }
 
   /** Reads a node's items. */

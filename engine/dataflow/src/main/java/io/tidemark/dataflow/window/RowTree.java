@@ -383,6 +383,21 @@ final class RowTree {
     return position;
   }
 
+  /** Makes freed rows all that an empty partition has. */
+  void beginWith(Item freed) {
+    edit(root).add(freed);
+    root.hold(read(root));
+    finalRows = size();
+  }
+
+  /** Adds a final row, to a partition that has only such. */
+  void insertFinal(byte[] key) {
+    finalRows = 0;
+    insert(key);
+    takeStale();
+    finalRows = size();
+  }
+
   /** Returns where a key goes in the path's leaf, or -1 if it may belong in another. */
   private int placeInLeaf(byte[] key) {
     Item.Node leaf = path[depth - 1];

@@ -110,17 +110,8 @@ public final class WindowOperator {
     return isBehind;
   }
 
-  /** Returns about how much a shard's trees take, or the most if that cannot be told. */
-  public long approximateBytes(ShardWriter state) {
-    return new TreeDrain(tables, store, partitions).approximateBytes(state);
-  }
-
-  /**
-   * Takes some rows out of a shard's trees, without output, and returns where to go on, or null
-   * once nothing is left. The first cursor is empty.
-   */
-  public byte @Nullable [] takeRows(byte[] cursor, ShardWriter state, BytesVector rows) {
-    return new TreeDrain(tables, store, partitions).take(cursor, state, rows);
+  public TreeContents contents() {
+    return new TreeContents(tables, store, tree, partitions);
   }
 
   private List<List<Change>> changesOf(BytesVector rows, IntToLongFunction weights) {

@@ -1,0 +1,74 @@
+package io.tidemark.dataflow.logged;
+
+import io.tidemark.dataflow.budget.TurnBudget;
+import io.tidemark.storage.memory.LeaderMemory;
+import io.tidemark.types.BytesVector;
+
+/**
+ * Gives a log its index. If their tokens differ, epochs were lost and are undone, or else a new
+ * index is built from the chunks. It belongs to one lane.
+ */
+record IndexKeeper(
+    Shape shape, ChunkLog log, Arrivals arrivals, Indexer indexer, Carries carries) {
+  private static final int STEP_BYTES = 4 * Chunks.CHUNK_BYTES;
+
+  /** Returns an index that goes with the log, but may not be complete. */
+  WindowIndex indexIn(LeaderMemory memory) {
+    if (memory.content instanceof WindowIndex index && !index.isChanging && catchUp(index)) {
+      return index;
+    }
+    memory.clear();
+    WindowIndex index = new WindowIndex(memory, shape, log);
+    memory.content = index;
+    return index;
+  }
+
+  private boolean catchUp(WindowIndex index) {
+    if (index.token == log.token) {
+      return index.isComplete() || index.origin.equals(WindowIndex.Origin.of(log));
+    }
+    index.isChanging = true;
+    boolean isSound = index.canGoBackTo(log.token);
+    while (isSound && index.token != log.token) {
+      byte[] lost = index.takeLastStep();
+      BytesVector rows = new BytesVector();
+      StringList.split(lost, 0, lost.length, rows);
+      isSound = indexer.remove(index, rows);
+    }
+    return isSound;
+  }
+
+  /** Reads chunks into an index while there is time, and returns false if it cannot take them. */
+  boolean build(WindowIndex index, LeaderMemory memory, TurnBudget budget) {
+    if (index.isComplete()) {
+      return true;
+    }
+    Chunks.Page page = new Chunks.Page();
+    for (budget.beginTurn(); !index.isComplete() && budget.isLeft(); ) {
+      page.clear();
+      if (memory.roomBytes() < 0 || !readSome(index, page)) {
+        return false;
+      }
+      budget.pay((long) Long.BYTES * page.strings.size);
+    }
+    return true;
+  }
+
+  private boolean readSome(WindowIndex index, Chunks.Page page) {
+    if (index.nextBase < log.base.end) {
+      // The base is in the order of the hashes, which would crowd one end of a growing table.
+      index.cells.reserve(Math.max(0, log.baseKeys - index.cells.size()));
+      boolean hasCarries = log.base.read(index.nextBase++, page).hasCarries();
+      page.accept();
+      return hasCarries
+          ? carries.restore(index, page.strings)
+          : indexer.restore(index, page.strings);
+    }
+    while (!index.isComplete() && page.bytes() < STEP_BYTES) {
+      if (log.recent.read(index.nextRecent++, page).latestMicros() >= log.horizon) {
+        page.accept();
+      }
+    }
+    return indexer.restore(index, arrivals.from(page.strings, log.horizon));
+  }
+}
