@@ -150,9 +150,19 @@ final class RandomWindows {
     int other = limits[random.nextInt(limits.length - (looksBack ? 2 : 0))];
     int first = runs ? UNBOUNDED : Math.min(one, other);
     int last = Math.max(one, other);
-    String function = runs ? pick("count", "sum") :
-        pick(
-            "count", "count", "sum", "sum", "min", "max", "first_value", "last_value", "nth_value");
+    String function =
+        runs
+            ? pick("count", "sum")
+            : pick(
+                "count",
+                "count",
+                "sum",
+                "sum",
+                "min",
+                "max",
+                "first_value",
+                "last_value",
+                "nth_value");
     String column =
         switch (function) {
           case "count" -> pick("*", "*", "s");
@@ -173,7 +183,8 @@ final class RandomWindows {
                 function,
                 IntStream.range(0, rows.size())
                     .filter(i -> {
-                      long distance = isRange ? rows.get(i).second - rows.get(row).second : i - row;
+                      long distance =
+                          isRange ? rows.get(i).second - rows.get(row).second : (long) i - row;
                       return distance >= first && distance <= last;
                     })
                     .mapToObj(i -> column.equals("*") ? "" : rows.get(i).get(column))

@@ -92,7 +92,9 @@ final class Arrivals {
     return chosen;
   }
 
-  /** Makes groups without rows of the lists that {@link Cells#visit} finds, and returns the same. */
+  /**
+   * Makes groups without rows of the lists that {@link Cells#visit} finds, and returns the same.
+   */
   long takeLists(Cells cells, long fromHash, int places) {
     groupCount = 0;
     return cells.visit(

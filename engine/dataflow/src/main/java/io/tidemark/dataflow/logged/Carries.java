@@ -59,7 +59,8 @@ final class Carries {
 
   void add(Prefix prefix) {
     keys.addWritten(
-        keys.append(keys.append(0, prefix.partition(), 0, prefix.partition().length), NO_TIME, 0, 1));
+        keys.append(
+            keys.append(0, prefix.partition(), 0, prefix.partition().length), NO_TIME, 0, 1));
     ((DecimalVector) values[0]).add(prefix.rows(), 0);
     for (int i = 1; i < values.length; i++) {
       BigDecimal total = prefix.totals().get(meaningOf(totals.get(i)));

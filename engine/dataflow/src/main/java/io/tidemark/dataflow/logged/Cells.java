@@ -1,14 +1,14 @@
 package io.tidemark.dataflow.logged;
 
-import java.util.function.LongConsumer;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.memory.Native;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 
 /**
- * A hash table from partitions to their {@link RowList}s, with linear probing. Its order is
- * that of the hashes, whatever its size. A cell has the
- * address of a block or zero, a hash, and a number that {@link Arrivals} uses to group rows.
+ * A hash table from partitions to their {@link RowList}s, with linear probing. Its order is that of
+ * the hashes, whatever its size. A cell has the address of a block or zero, a hash, and a number
+ * that {@link Arrivals} uses to group rows.
  */
 final class Cells {
   static final long HASHES = 1L << Integer.SIZE;

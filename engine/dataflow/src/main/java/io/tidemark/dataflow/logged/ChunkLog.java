@@ -22,7 +22,8 @@ final class ChunkLog {
   static final long NO_ROUND = -1;
 
   private static final byte HEADER = 0;
-  private static final int HEADER_BYTES = 2 + 12 * Long.BYTES + Label.BYTES + 4 * Chunks.Queue.BYTES;
+  private static final int HEADER_BYTES =
+      2 + 12 * Long.BYTES + Label.BYTES + 4 * Chunks.Queue.BYTES;
   private static final List<Home> HOMES = List.of(Home.values());
 
   /** Where a shard's rows are. Input waits while they are on their way. */

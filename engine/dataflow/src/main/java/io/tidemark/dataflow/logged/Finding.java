@@ -34,7 +34,7 @@ abstract sealed class Finding {
     @Override
     void find(RowList list, int row, long[] into, int at) {
       span.find(list, row);
-      into[at] = span.end - span.start;
+      into[at] = (long) span.end - span.start;
     }
   }
 

@@ -8,8 +8,7 @@ import io.tidemark.types.BytesVector;
  * Gives a log its index. If their tokens differ, epochs were lost and are undone, or else a new
  * index is built from the chunks. It belongs to one lane.
  */
-record IndexKeeper(
-    Shape shape, ChunkLog log, Arrivals arrivals, Indexer indexer, Carries carries) {
+record IndexKeeper(Shape shape, ChunkLog log, Arrivals arrivals, Indexer indexer, Carries carries) {
   private static final int STEP_BYTES = 4 * Chunks.CHUNK_BYTES;
 
   /** Returns an index that goes with the log, but may not be complete. */

@@ -66,7 +66,8 @@ public record LoggedPlan(List<Limits> limits) {
         };
     if (hasFrame) {
       boolean addsUp =
-          call.function() == WindowCall.Function.COUNT || call.function() == WindowCall.Function.SUM;
+          call.function() == WindowCall.Function.COUNT
+              || call.function() == WindowCall.Function.SUM;
       return limitsOf(window, call.frame(), micros).filter(own -> addsUp || !own.isRunning);
     }
     return switch (call.function()) {

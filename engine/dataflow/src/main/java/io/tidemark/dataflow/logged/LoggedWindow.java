@@ -14,7 +14,6 @@ import io.tidemark.storage.TableId;
 import io.tidemark.storage.format.Counts;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.types.Batch;
-import io.tidemark.types.BytesVector;
 import io.tidemark.types.RelationId;
 import java.util.Arrays;
 import java.util.List;
@@ -25,8 +24,8 @@ import java.util.function.Consumer;
  * nothing for each row, and finds them through a {@link WindowIndex} that only the leader has.
  *
  * <p>No result is stored. What must be retracted is computed from a partition's rows before a
- * change. Input waits while an index is being built. What an index cannot do makes the shard {@linkplain
- * Moves move} to the trees of a {@link WindowOperator}. It belongs to one lane.
+ * change. Input waits while an index is being built. What an index cannot do makes the shard
+ * {@linkplain Moves move} to the trees of a {@link WindowOperator}. It belongs to one lane.
  */
 public final class LoggedWindow {
   private static final int STEP_ROWS = 32 << 10;

@@ -1,13 +1,13 @@
 package io.tidemark.dataflow.logged;
 
-import java.math.BigInteger;
-import java.math.BigDecimal;
 import io.tidemark.dataflow.bytes.RowFormat;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.DecimalVector;
 import io.tidemark.types.DoubleVector;
 import io.tidemark.types.LongVector;
 import io.tidemark.types.Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -75,7 +75,9 @@ final class Measures {
       }
       BigDecimal sum = totals.getOrStandIn(row);
       BigInteger digits = sum.unscaledValue();
-      if (!totals.isFinite(row) || !fitsScale(scales, column, sum.scale()) || digits.bitLength() > bits) {
+      if (!totals.isFinite(row)
+          || !fitsScale(scales, column, sum.scale())
+          || digits.bitLength() > bits) {
         return false;
       }
       addToAll(list, offset(), 1);

@@ -54,7 +54,8 @@ final class Shape {
     seesTies = window.peerKeys() > 1 || calls.stream().anyMatch(WindowCall::seesTies);
     isRunning = plan.limits().stream().anyMatch(LoggedPlan.Limits::isRunning);
     List<SortKey> peerKey = key.subList(0, window.partition().size() + window.peerKeys());
-    peers = window.peerKeys() > 1 ? new Peers(new KeyCodec(SortKey.fields(peerKey, types()))) : null;
+    peers =
+        window.peerKeys() > 1 ? new Peers(new KeyCodec(SortKey.fields(peerKey, types()))) : null;
     if (calls.getFirst().mark().isPresent()) {
       SortKey marks = window.order().get(1);
       Reach.Matched matched =
@@ -121,7 +122,8 @@ final class Shape {
   }
 
   private int numbered(LoggedPlan.Limits limits, long number) {
-    return shared(List.of(limits, number), () -> new Finding.Numbered(new Span(limits, peers), number));
+    return shared(
+        List.of(limits, number), () -> new Finding.Numbered(new Span(limits, peers), number));
   }
 
   private int measured(WindowCall call, LoggedPlan.Limits limits, Measures.Kind kind) {

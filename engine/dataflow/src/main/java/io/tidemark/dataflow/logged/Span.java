@@ -1,8 +1,8 @@
 package io.tidemark.dataflow.logged;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import io.tidemark.types.Timestamps;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A frame with two limits, in rows or in microseconds after the current row. It finds one row's

@@ -22,7 +22,12 @@ final class WindowIndex {
   record Origin(int base, long baseFirst, long baseEnd, long first, long end, long horizon) {
     static Origin of(ChunkLog log) {
       return new Origin(
-          log.base.name, log.base.first, log.base.end, log.recent.first, log.recent.end, log.horizon);
+          log.base.name,
+          log.base.first,
+          log.base.end,
+          log.recent.first,
+          log.recent.end,
+          log.horizon);
     }
   }
 

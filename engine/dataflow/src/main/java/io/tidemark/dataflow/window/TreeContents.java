@@ -1,9 +1,5 @@
 package io.tidemark.dataflow.window;
 
-import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
 import io.tidemark.dataflow.exchange.Records;
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
@@ -11,7 +7,11 @@ import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.codec.KeyCodec;
+import java.math.BigDecimal;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
