@@ -190,7 +190,7 @@ final class RandomWindows {
                     .mapToObj(i -> column.equals("*") ? "" : rows.get(i).get(column))
                     .toList(),
                 column.equals("f")
-                    ? Comparator.comparing(value -> Double.parseDouble(value) + 0.0)
+                    ? Comparator.comparingDouble(value -> Double.parseDouble(value) + 0.0)
                     : Comparator.comparing(BigDecimal::new)));
   }
 
