@@ -4,6 +4,7 @@ import io.tidemark.plan.progress.ReaderReport;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.SourceFailure;
 import io.tidemark.plan.state.RelationStatus;
+import io.tidemark.plan.state.ReviewNeed;
 import io.tidemark.plan.state.ViewCost;
 import io.tidemark.types.RelationId;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ public record EpochResult(
     SortedMap<RelationId, RejectedOffsets> storedRejections,
     List<RelationId> written,
     SortedMap<RelationId, ViewCost> costs,
+    ReviewNeed reviewNeed,
     EpochTimes times) {
   /** Each heartbeat repeats the result, so it leaves out what has cost less. */
   public static final long LEAST_REPORTED_NANOS = 1_000_000;

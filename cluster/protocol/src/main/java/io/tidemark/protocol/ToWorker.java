@@ -98,6 +98,7 @@ public sealed interface ToWorker {
    *     member, the plan has its catalog.
    * @param resting whether the next epoch may stay open for seconds, unless a worker reports input
    * @param length how long it stays open otherwise, unless somebody waits for it
+   * @param reviews whether the next epoch reviews the rankings' shared thresholds
    * @param sinks as of the last commit
    */
   record Barrier(
@@ -107,6 +108,7 @@ public sealed interface ToWorker {
       @Nullable Assignment assignment,
       boolean resting,
       Duration length,
+      boolean reviews,
       List<SinkProgress> sinks)
       implements ToWorker {}
 

@@ -114,9 +114,18 @@ public interface Dataflow {
       Backfill backfill,
       ThrottledViews caution,
       List<SinkProgress> sinks,
-      Watermarks watermarks) {
+      Watermarks watermarks,
+      ThresholdReview review) {
     public EpochContext(long number, long timeMicros, Backfill backfill, ThrottledViews caution) {
-      this(number, number - 1, timeMicros, backfill, caution, List.of(), (_, _) -> Watermark.NONE);
+      this(
+          number,
+          number - 1,
+          timeMicros,
+          backfill,
+          caution,
+          List.of(),
+          (_, _) -> Watermark.NONE,
+          new ThresholdReview(true));
     }
 
     public EpochContext(long number, long timeMicros, Backfill backfill) {

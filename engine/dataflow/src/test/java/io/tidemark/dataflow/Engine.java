@@ -111,6 +111,7 @@ final class Engine {
   private long timeMicros;
   private long parcelBytes;
   private long minLoadBytes;
+  private ThresholdReview review = new ThresholdReview(true);
   private ThrottledViews caution = ThrottledViews.NONE;
 
   Engine(int shardCount, long seed) {
@@ -167,6 +168,12 @@ final class Engine {
   /** Has every epoch be past its deadline. */
   Engine hurry() {
     deadlineNanos = 0;
+    return this;
+  }
+
+  /** Gives the next epochs this review of shared thresholds. */
+  Engine review(ThresholdReview next) {
+    review = next;
     return this;
   }
 
@@ -425,7 +432,7 @@ final class Engine {
     writes.forEach(Runnable::run);
     writes.clear();
     Dataflow.EpochContext context = context();
-    List<StageReach> reaches = plan.reaches();
+    List<StageReach> reaches = plan.reaches(review);
     lanes.forEach(this::flush);
     BitSet busy = plan.pendingStages(IntStream.range(0, shards.size()).toArray(), context);
     busy.set(1);
@@ -482,7 +489,8 @@ final class Engine {
         this::phase,
         caution.resumingInTurn(catalog, counted),
         List.of(),
-        (view, source) -> proven.getOrDefault(view, Map.of()).getOrDefault(source, Watermark.NONE));
+        (view, source) -> proven.getOrDefault(view, Map.of()).getOrDefault(source, Watermark.NONE),
+        review);
   }
 
   private Dataflow.Phase phase(RelationId view, int shard) {

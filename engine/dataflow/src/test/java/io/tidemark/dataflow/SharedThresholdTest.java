@@ -2,6 +2,7 @@ package io.tidemark.dataflow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.state.ReviewNeed;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +59,47 @@ class SharedThresholdTest {
                     "CREATE MATERIALIZED VIEW again AS SELECT total / 500 FROM totals ORDER BY 1 DESC LIMIT 10 OFFSET 3")
                 .commit()
                 .read("again"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void reviewsThatComeOnlyWhenAskedForKeepUpWithASlowFall(int seed) {
+    Random random = new Random(seed);
+    Engine engine = ranked(random);
+    int reviews = 0;
+    ReviewNeed need = ReviewNeed.NONE;
+    for (int epoch = 0; epoch < 80; epoch++) {
+      ThresholdReview review = new ThresholdReview(need == ReviewNeed.SOON);
+      reviews += review.isHeld() ? 1 : 0;
+      sell(
+          engine.review(review),
+          first(epoch % 20 < 2 ? 1000 : 3),
+          random,
+          epoch % 20 < 2 ? 9 : -5000);
+      need = review.need();
+      assertThat(need).isNotEqualTo(ReviewNeed.MISSED);
+      assertThat(engine.readColumn("best", 0))
+          .containsExactlyInAnyOrderElementsOf(first(10).stream().map(String::valueOf).toList());
+    }
+    assertThat(reviews).isBetween(2, 10);
+  }
+
+  @Test
+  void aSuddenFallWithoutAReviewKeepsItsEpochFromCommitting() {
+    Random random = new Random(1);
+    Engine engine = ranked(random);
+    sell(engine, first(SELLERS), random, 9);
+
+    ThresholdReview none = new ThresholdReview(false);
+    sell(engine.review(none), first(100), random, -1_000_000);
+
+    assertThat(none.need()).isEqualTo(ReviewNeed.MISSED);
+  }
+
+  private Engine ranked(Random random) {
+    Engine engine = new Engine(64, random.nextLong()).create(TOTALS).commit();
+    sell(engine, LongStream.range(0, SELLERS).boxed().toList(), random, 999);
+    return engine.create(TOPS.substring(0, TOPS.indexOf(';'))).commit();
   }
 
   @Test

@@ -73,6 +73,7 @@ public final class EpochDriver {
   private final EpochPlanner planner;
   private final PartitionAssigner readers;
   private final EpochTrace trace;
+  private final ThresholdReviews reviews;
   private final EpochLength cadence;
   private final PriorVersions priorVersions;
   private final long generation;
@@ -130,6 +131,7 @@ public final class EpochDriver {
     firstVersion = assignment.version();
     this.readers = readers;
     this.trace = trace;
+    reviews = new ThresholdReviews(clock);
     this.state = state;
     this.workers = workers;
     this.watch = watch;
@@ -400,6 +402,7 @@ public final class EpochDriver {
             reassigns ? assignment : null,
             cadence.isQuiet() && !lastClosed,
             Duration.ofNanos(cadence.lengthNanos(timings(), pacing)),
+            reviews.takeNext(cadence.isQuiet()),
             state.history().latest().sinks());
     epochs.add(
         new UncommittedEpoch(
@@ -462,7 +465,8 @@ public final class EpochDriver {
               epoch.planned.plan(),
               timings().overhead());
     }
-    if (!allHaveStored() || commits.areHeldBack()) {
+    whyRollBack = reviews.judge(epoch.results);
+    if (whyRollBack.isPresent() || !allHaveStored() || commits.areHeldBack()) {
       return false;
     }
     EpochSummary summary =

@@ -2,6 +2,7 @@ package io.tidemark.coordinator.pacing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.state.ReviewNeed;
 import io.tidemark.protocol.EpochPlan;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.EpochTimes;
@@ -95,6 +96,7 @@ class EpochSizerTest {
                 new TreeMap<>(),
                 List.of(),
                 new TreeMap<>(),
+                ReviewNeed.NONE,
                 EpochTimes.NONE)),
         new EpochPlan(new Stamp(1, 1), null, 1000, List.of(), List.of()),
         Duration.ZERO);
@@ -120,6 +122,7 @@ class EpochSizerTest {
               new TreeMap<>(),
               List.of(),
               new TreeMap<>(),
+              ReviewNeed.NONE,
               EpochTimes.NONE);
       sizer.observe(0, 0, List.of(result), plan, Duration.ZERO);
       sizer.trailing(60_000, Timings.DIRECT, 0);

@@ -10,6 +10,7 @@ import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.ThrottledViews;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.state.CatchUp;
+import io.tidemark.plan.state.ReviewNeed;
 import io.tidemark.plan.state.ViewCost;
 import io.tidemark.plan.state.WorkLeft;
 import io.tidemark.protocol.CommittedEpoch;
@@ -169,6 +170,7 @@ class PacedSharesTest {
               new TreeMap<>(),
               List.of(),
               costs,
+              ReviewNeed.NONE,
               EpochTimes.NONE);
       sizer
           .paced()

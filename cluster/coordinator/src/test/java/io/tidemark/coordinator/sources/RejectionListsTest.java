@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.plan.source.RejectedOffsets;
 import io.tidemark.plan.source.RejectedOffsets.Tally;
 import io.tidemark.plan.source.RejectedOffsets.Verdict;
+import io.tidemark.plan.state.ReviewNeed;
 import io.tidemark.plan.state.ViewError;
 import io.tidemark.protocol.EpochResult;
 import io.tidemark.protocol.EpochTimes;
@@ -45,6 +46,7 @@ class RejectionListsTest {
                     new TreeMap<>(Map.of(SOURCE, list)),
                     List.of(),
                     new TreeMap<>(),
+                    ReviewNeed.NONE,
                     EpochTimes.NONE))
             .toList(),
         List.of(

@@ -3,6 +3,7 @@ package io.tidemark.worker.epochs;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ThresholdReview;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.protocol.EpochPlan;
@@ -246,15 +247,19 @@ public final class EpochPipeline {
     MemberDuties duties =
         assignment == null ? requireNonNull(closing).duties : MemberDuties.of(assignment, member);
     CompiledCatalog program = program(plan);
+    ThresholdReview review = new ThresholdReview(barrier.reviews());
     Routes routes =
-        assignment == null && requireNonNull(closing).program.equals(program)
+        assignment == null
+                && requireNonNull(closing).program.equals(program)
+                && closing.review.isHeld() == review.isHeld()
             ? closing.exchange.routes()
-            : new Routes(duties.assignment(), context.self(), program.plan().reaches());
+            : new Routes(duties.assignment(), context.self(), program.plan().reaches(review));
     WorkerEpoch epoch =
         new WorkerEpoch(
             plan,
             program,
             duties,
+            review,
             new Exchange(context.network(), routes, plan.stamp(), plan.readers()),
             pumps.size(),
             context.clock());
@@ -323,10 +328,11 @@ public final class EpochPipeline {
             context,
             epoch,
             firstStage,
-            epoch.duties.shards(),
+            epoch.unsealed,
             parcels,
             epoch.stage == 1 ? writesFor(epoch) : null);
     epoch.run = run;
+    epoch.unsealed = run.shardsLeftOpen();
     if (epoch.stage == 1) {
       epoch.exchange.addBusyStages(run.pendingStages());
     }

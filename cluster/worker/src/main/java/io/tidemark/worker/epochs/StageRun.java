@@ -18,12 +18,14 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One stage of one epoch over all shards that this node leads. Lanes take shards one by one, so a
- * hot shard delays one lane and the others share the rest. The stages around it in which this node
- * has no part run along with it. The last stage also seals each shard.
+ * One stage of one epoch over the shards that this node leads and has yet to seal. Lanes take
+ * shards one by one, so a hot shard delays one lane and the others share the rest. The stages
+ * around it in which this node has no part run along with it. A shard that no later stage involves
+ * is sealed at once.
  */
 final class StageRun {
   private final WorkerContext context;
@@ -31,6 +33,7 @@ final class StageRun {
   private final int firstStage;
   private final int stage;
   private final int lastStage;
+  private final BitSet neededLater;
   private final int[] shards;
   private final Map<Integer, List<byte[]>> parcels;
   private final WriteSequencer.@Nullable Turn writes;
@@ -59,6 +62,7 @@ final class StageRun {
     this.firstStage = firstStage;
     this.stage = epoch.stage;
     lastStage = epoch.exchange.routes().lastStageWith(stage);
+    neededLater = epoch.exchange.routes().workingAfter(stage);
     this.shards = shards;
     this.parcels = parcels;
     this.writes = writes;
@@ -70,7 +74,8 @@ final class StageRun {
             epoch.program.backfill(epoch.plan),
             epoch.plan.caution().slowing(context.lanes().getFirst().overruns().recent()),
             epoch.sinks,
-            epoch.plan::watermarkOf);
+            epoch.plan::watermarkOf,
+            epoch.review);
   }
 
   /** Describes the shard that has been running longest. Safe from any thread. */
@@ -84,6 +89,10 @@ final class StageRun {
 
   BitSet pendingStages() {
     return epoch.program.plan().pendingStages(shards, epochContext);
+  }
+
+  int[] shardsLeftOpen() {
+    return IntStream.of(shards).filter(neededLater::get).toArray();
   }
 
   int shardCount() {
@@ -144,11 +153,13 @@ final class StageRun {
             dataflow,
             epochContext);
       }
-      for (int each = firstStage; each <= lastStage; each++) {
+      boolean seals = !neededLater.get(shards[i]);
+      int last = seals ? epoch.program.plan().lastStage() : lastStage;
+      for (int each = firstStage; each <= last; each++) {
         List<byte[]> input = each == stage ? parcels.getOrDefault(shards[i], List.of()) : List.of();
         dataflow.runStage(each, shards[i], input, shard.writer(), epochContext);
       }
-      if (lastStage == epoch.program.plan().lastStage()) {
+      if (seals) {
         if (epoch.listsStoredRejections) {
           storedRejections.add(dataflow.storedRejections(shard.writer()));
         }

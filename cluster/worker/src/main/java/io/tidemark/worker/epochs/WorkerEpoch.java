@@ -1,5 +1,6 @@
 package io.tidemark.worker.epochs;
 
+import io.tidemark.dataflow.ThresholdReview;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SinkProgress;
 import io.tidemark.plan.source.RejectedOffsets;
@@ -31,6 +32,7 @@ final class WorkerEpoch {
   final EpochPlan plan;
   final CompiledCatalog program;
   final MemberDuties duties;
+  final ThresholdReview review;
   final Exchange exchange;
   final EpochStopwatch stopwatch;
   final boolean listsStoredRejections;
@@ -39,6 +41,9 @@ final class WorkerEpoch {
 
   /** The shards that another worker led in the epoch before. */
   int[] inherited = {};
+
+  /** The shards that no run has been asked to seal yet. */
+  int[] unsealed;
 
   final List<EpochResult.Reading> readings = new ArrayList<>();
   final List<RelationStatus> errors = new ArrayList<>();
@@ -86,6 +91,7 @@ final class WorkerEpoch {
       EpochPlan plan,
       CompiledCatalog program,
       MemberDuties duties,
+      ThresholdReview review,
       Exchange exchange,
       int lanes,
       Clock clock) {
@@ -93,6 +99,8 @@ final class WorkerEpoch {
     this.plan = plan;
     this.program = program;
     this.duties = duties;
+    this.review = review;
+    unsealed = duties.shards();
     this.exchange = exchange;
     this.partsLeft = lanes;
     plan.caution().paced().forEach(paced -> longestNanos.put(paced.view(), new HashMap<>()));
@@ -160,6 +168,7 @@ final class WorkerEpoch {
         storedRejections,
         writes == null ? List.of() : writes.written(),
         costs(),
+        review.need(),
         stopwatch.sealed());
   }
 }

@@ -102,6 +102,13 @@ public final class Routes {
     return stage;
   }
 
+  /** Returns the shards that have rows or state in some stage after a given one. */
+  public BitSet workingAfter(int stage) {
+    BitSet shards = new BitSet();
+    stages.subList(stage + 1, stages.size()).forEach(later -> shards.or(later.reach.working()));
+    return shards;
+  }
+
   int lastStage() {
     return stages.size() - 1;
   }

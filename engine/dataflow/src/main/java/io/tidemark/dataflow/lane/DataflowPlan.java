@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.lane;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ThresholdReview;
 import io.tidemark.dataflow.budget.EpochScheduler;
 import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.dataflow.schedule.StageSchedule;
@@ -80,8 +81,8 @@ public final class DataflowPlan {
   }
 
   /** Returns the shards that each stage involves, from stage 0 on. */
-  public List<StageReach> reaches() {
-    return StageReach.of(schedule, shardCount);
+  public List<StageReach> reaches(ThresholdReview review) {
+    return StageReach.of(schedule, shardCount, review.isHeld());
   }
 
   /**

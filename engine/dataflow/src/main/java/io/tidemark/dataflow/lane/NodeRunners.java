@@ -44,6 +44,7 @@ import io.tidemark.dataflow.runner.SmallTopNRunner;
 import io.tidemark.dataflow.runner.StoredRows;
 import io.tidemark.dataflow.runner.StoringRunner;
 import io.tidemark.dataflow.runner.WindowRunner;
+import io.tidemark.dataflow.runner.ThresholdRunner;
 import io.tidemark.dataflow.schedule.StageSchedule;
 import io.tidemark.dataflow.scratch.Lag;
 import io.tidemark.dataflow.topn.AppendedTopN;
@@ -54,7 +55,6 @@ import io.tidemark.dataflow.topn.ListReader;
 import io.tidemark.dataflow.topn.LongLists;
 import io.tidemark.dataflow.topn.PartitionRows;
 import io.tidemark.dataflow.topn.Refilling;
-import io.tidemark.dataflow.topn.SharedThreshold;
 import io.tidemark.dataflow.topn.Shortlists;
 import io.tidemark.dataflow.topn.TopNOperator;
 import io.tidemark.dataflow.upsert.UpsertRunner;
@@ -124,9 +124,7 @@ record NodeRunners(
       case OperatorNode.Joining node -> join(task.view(), node);
       case OperatorNode.PartialTopN node -> sifting(task, node);
       case OperatorNode.Thresholding node ->
-          new OperatorRunner(
-              node,
-              new SharedThreshold(node.topN(), node.table(), !task.graph().relation().building()));
+          new ThresholdRunner(node, !task.graph().relation().building());
       case OperatorNode.TopNRefill node ->
           withFilter(task, node.sifting(), filter -> new OperatorRunner(node, filter::obey));
       case OperatorNode.SmallTopN node ->

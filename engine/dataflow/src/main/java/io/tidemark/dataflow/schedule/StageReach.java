@@ -1,6 +1,7 @@
 package io.tidemark.dataflow.schedule;
 
 import io.tidemark.dataflow.Dataflow;
+import io.tidemark.dataflow.ThresholdReview;
 import io.tidemark.dataflow.exchange.Distribution;
 import io.tidemark.dataflow.graph.Edge;
 import io.tidemark.dataflow.graph.NodeInput;
@@ -20,8 +21,11 @@ import java.util.stream.Stream;
  * @param fed those that it can send rows to
  */
 public record StageReach(BitSet working, BitSet fed) {
-  /** Returns the reach of each stage, from 0 on. */
-  public static List<StageReach> of(StageSchedule schedule, int shardCount) {
+  /**
+   * Returns the reach of each stage, from 0 on, in an epoch with or without a {@link
+   * ThresholdReview}.
+   */
+  public static List<StageReach> of(StageSchedule schedule, int shardCount, boolean reviews) {
     List<StageReach> stages =
         Stream.generate(() -> new StageReach(new BitSet(), new BitSet()))
             .limit(schedule.lastStage() + 1)
@@ -32,7 +36,8 @@ public record StageReach(BitSet working, BitSet fed) {
     List<BitSet> byTask = new ArrayList<>();
     for (StageSchedule.Task task : schedule.tasks()) {
       BitSet shards = new BitSet();
-      for (NodeInput input : task.node().inputs()) {
+      boolean isIdle = !reviews && task.node() instanceof OperatorNode.TopNRefill;
+      for (NodeInput input : isIdle ? List.<NodeInput>of() : task.node().inputs()) {
         for (Edge edge : input.edges()) {
           Optional<StageSchedule.Task> producer = schedule.producer(task.view(), edge);
           BitSet reached =

@@ -1,7 +1,8 @@
 package io.tidemark.dataflow.topn;
 
-import io.tidemark.dataflow.Operator;
+import io.tidemark.dataflow.ThresholdReview;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.state.ReviewNeed;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.Batch;
@@ -11,7 +12,6 @@ import io.tidemark.types.codec.RowCodec;
 import io.tidemark.types.codec.RowOrder;
 import io.tidemark.types.codec.Varints;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -22,12 +22,15 @@ import java.util.stream.IntStream;
  *
  * <p>It sees what the filters pass on, and counts rows that are known to lie at or before the
  * threshold. While there are enough, no later row can matter. Its output is the threshold, with
- * weight 1 to impose it, and with -1 to lift it, in the same epoch in which the count falls short.
+ * weight 1 to impose it, and with -1 to lift it once half of the spare rows are gone.
+ *
+ * <p>Shards wait for that output only in an epoch with a {@link ThresholdReview}. In any other it
+ * asks for one. If the count falls short before that comes, it keeps the epoch from committing.
  *
  * <p>The stored value is the number of spare rows, the count, for how many epochs too many rows
  * have come, and the threshold if there is one.
  */
-public final class SharedThreshold implements Operator {
+public final class SharedThreshold {
   /** Lifting has every shard read its input again, so each time the next comes much later. */
   private static final int SPARE_GROWTH = 8;
 
@@ -65,9 +68,9 @@ public final class SharedThreshold implements Operator {
     key.add(new byte[] {1});
   }
 
-  @Override
-  public void process(List<Batch> inputs, ShardWriter state, Consumer<Batch> output) {
-    Batch input = inputs.getFirst();
+  /** Takes all that the filters have passed on in an epoch. */
+  public void process(
+      Batch input, ThresholdReview review, ShardWriter state, Consumer<Batch> output) {
     load(state);
     int[] rows = new int[input.size()];
     int size = 0;
@@ -81,9 +84,16 @@ public final class SharedThreshold implements Operator {
     }
     crowdedEpochs = imposes && arrivals > 2 * (wanted + spare) ? crowdedEpochs + 1 : 0;
     // New leaders in every epoch, as by time, pass any threshold. So it is tried ever more rarely.
-    if (Long.bitCount(crowdedEpochs) == 1 && tighten(input, rows, size)) {
+    boolean isTryDue = Long.bitCount(crowdedEpochs) == 1;
+    boolean runsShort = hasThreshold() && count < wanted + spare / 2;
+    if (!review.isHeld()) {
+      crowdedEpochs -= isTryDue ? 1 : 0;
+      if (isTryDue || runsShort) {
+        review.ask(hasThreshold() && count < wanted ? ReviewNeed.MISSED : ReviewNeed.SOON);
+      }
+    } else if (isTryDue && tighten(input, rows, size)) {
       output.accept(new Batch(threshold, 1));
-    } else if (hasThreshold() && count < wanted) {
+    } else if (runsShort) {
       output.accept(new Batch(threshold, 1, new long[] {-1}));
       thresholdBytes.clear();
       spare = Math.min(SPARE_GROWTH * spare, MAX_SPARE);
