@@ -25,6 +25,7 @@ import io.tidemark.worker.exchange.Exchange;
 import io.tidemark.worker.exchange.Routes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
@@ -248,19 +249,22 @@ public final class EpochPipeline {
         assignment == null ? requireNonNull(closing).duties : MemberDuties.of(assignment, member);
     CompiledCatalog program = program(plan);
     ThresholdReview review = new ThresholdReview(barrier.reviews());
+    BitSet readers = plan.readers();
     Routes routes =
         assignment == null
                 && requireNonNull(closing).program.equals(program)
                 && closing.review.isHeld() == review.isHeld()
+                && closing.exchange.routes().readers().equals(readers)
             ? closing.exchange.routes()
-            : new Routes(duties.assignment(), context.self(), program.plan().reaches(review));
+            : new Routes(
+                duties.assignment(), context.self(), program.plan().reaches(review), readers);
     WorkerEpoch epoch =
         new WorkerEpoch(
             plan,
             program,
             duties,
             review,
-            new Exchange(context.network(), routes, plan.stamp(), plan.readers()),
+            new Exchange(context.network(), routes, plan.stamp()),
             pumps.size(),
             context.clock());
     if (assignment != null) {
@@ -314,15 +318,17 @@ public final class EpochPipeline {
       return;
     }
     int firstStage = epoch.stage + 1;
-    epoch.stage = epoch.exchange.stageAfter(epoch.stage);
+    int due = epoch.exchange.stageAfter(epoch.stage);
+    epoch.stage = due == 1 ? 1 : epoch.exchange.routes().nextExchange(due);
     epoch.stopwatch.began(epoch.stage);
     if (epoch.stage == 1) {
       epoch.program.plan().scheduler().beginEpoch(epoch.plan.deadlineNanos());
       epoch.program.plan().scheduler().setFreeDiskBytes(epoch.plan.freeDiskBytes());
     }
 
-    Map<Integer, List<byte[]>> parcels = epoch.exchange.take(epoch.stage);
-    epoch.duties.heat().observe(parcels);
+    List<Map<Integer, List<byte[]>>> parcels =
+        IntStream.rangeClosed(firstStage, epoch.stage).mapToObj(epoch.exchange::take).toList();
+    parcels.subList(due - firstStage, parcels.size()).forEach(epoch.duties.heat()::observe);
     StageRun run =
         new StageRun(
             context,

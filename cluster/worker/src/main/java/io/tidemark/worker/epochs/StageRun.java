@@ -35,7 +35,10 @@ final class StageRun {
   private final int lastStage;
   private final BitSet neededLater;
   private final int[] shards;
-  private final Map<Integer, List<byte[]>> parcels;
+
+  /** By stage, from the first up to its own, and by shard. */
+  private final List<Map<Integer, List<byte[]>>> parcels;
+
   private final WriteSequencer.@Nullable Turn writes;
   private final Dataflow.EpochContext epochContext;
   private final AtomicInteger next = new AtomicInteger();
@@ -55,7 +58,7 @@ final class StageRun {
       WorkerEpoch epoch,
       int firstStage,
       int[] shards,
-      Map<Integer, List<byte[]>> parcels,
+      List<Map<Integer, List<byte[]>>> parcels,
       WriteSequencer.@Nullable Turn writes) {
     this.context = context;
     this.epoch = epoch;
@@ -156,7 +159,10 @@ final class StageRun {
       boolean seals = !neededLater.get(shards[i]);
       int last = seals ? epoch.program.plan().lastStage() : lastStage;
       for (int each = firstStage; each <= last; each++) {
-        List<byte[]> input = each == stage ? parcels.getOrDefault(shards[i], List.of()) : List.of();
+        List<byte[]> input =
+            each <= stage
+                ? parcels.get(each - firstStage).getOrDefault(shards[i], List.of())
+                : List.of();
         dataflow.runStage(each, shards[i], input, shard.writer(), epochContext);
       }
       if (seals) {

@@ -28,7 +28,6 @@ public final class Exchange {
   private final Network network;
   private final Routes routes;
   private final Stamp stamp;
-  private final BitSet readers;
   private final BitSet busyStages = new BitSet();
   private final Map<Integer, Traffic> trafficByStage = new HashMap<>();
   private final Map<Integer, Map<Integer, List<byte[]>>> parcelsByStage = new HashMap<>();
@@ -45,7 +44,7 @@ public final class Exchange {
 
     Traffic(int stage) {
       this.stage = stage;
-      roomBytes = routes.firstRoundBytes(stage, readers);
+      roomBytes = routes.firstRoundBytes(stage);
       addRound(routes.hops(stage));
     }
 
@@ -68,12 +67,10 @@ public final class Exchange {
     }
   }
 
-  /** Takes the positions of the members that read partitions in this epoch. */
-  public Exchange(Network network, Routes routes, Stamp stamp, BitSet readers) {
+  public Exchange(Network network, Routes routes, Stamp stamp) {
     this.network = network;
     this.routes = routes;
     this.stamp = stamp;
-    this.readers = readers;
   }
 
   public Routes routes() {

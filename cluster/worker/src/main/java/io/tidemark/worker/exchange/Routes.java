@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.dataflow.schedule.StageReach;
 import io.tidemark.protocol.Assignment;
 import io.tidemark.types.NodeId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -15,10 +16,11 @@ import java.util.function.IntFunction;
 
 /**
  * One member's part in moving each stage's output, under one assignment and one catalog. A stage
- * involves only the leaders of the shards that it works in or feeds. In a small cluster they are
- * one hop apart. With groups there are three: to the relay of the sender's group, to that of the
- * receiver's, and to the receiver. Rows take no other way, however many they are, so two groups
- * need at most two connections in each direction.
+ * involves only the leaders of the shards that it works in or feeds, and only the members that read
+ * partitions send in stage 0. In a small cluster they are one hop apart. With groups there are
+ * three: to the relay of the sender's group, to that of the receiver's, and to the receiver. Rows
+ * take no other way, however many they are, so two groups need at most two connections in each
+ * direction.
  */
 public final class Routes {
   static final int NOBODY = -1;
@@ -33,13 +35,14 @@ public final class Routes {
   private final NodeId self;
   private final int position;
   private final long relayedBytes;
+  private final BitSet readers;
 
   /** By position among the members, as all sets of members here. Empty without groups. */
   private final RelayGroup[] groups;
 
   private final BitSet ownGroup = new BitSet();
-  private final Map<StageReach, List<Hop>> overflows = new HashMap<>();
-  private final List<StageRoute> stages;
+  private final Map<Ends, List<Hop>> overflows = new HashMap<>();
+  private final List<StageRoute> stages = new ArrayList<>();
   private final BitSet informingAll = new BitSet();
 
   /**
@@ -52,13 +55,23 @@ public final class Routes {
    */
   record Hop(List<NodeId> senders, List<NodeId> receivers, int[] leaders, int[] receiverByLeader) {}
 
-  private record StageRoute(boolean works, StageReach reach, int groupSenders, List<Hop> hops) {}
+  /** The members that send a stage's output, and those that get it. */
+  private record Ends(BitSet senders, BitSet receivers) {}
 
-  public Routes(Assignment assignment, NodeId self, List<StageReach> reaches) {
-    this(assignment, self, reaches, RELAYED_BYTES);
+  private record StageRoute(boolean works, StageReach reach, Ends ends, List<Hop> hops) {}
+
+  /** Takes the positions of the members that read partitions. */
+  public Routes(Assignment assignment, NodeId self, List<StageReach> reaches, BitSet readers) {
+    this(assignment, self, reaches, readers, RELAYED_BYTES);
   }
 
-  Routes(Assignment assignment, NodeId self, List<StageReach> reaches, long relayedBytes) {
+  Routes(
+      Assignment assignment,
+      NodeId self,
+      List<StageReach> reaches,
+      BitSet readers,
+      long relayedBytes) {
+    this.readers = readers;
     this.assignment = assignment;
     this.relayedBytes = relayedBytes;
     this.self = self;
@@ -77,8 +90,14 @@ public final class Routes {
         ownGroup.or(present);
       }
     }
-    Map<StageReach, StageRoute> found = new HashMap<>();
-    stages = reaches.stream().map(reach -> found.computeIfAbsent(reach, this::route)).toList();
+    Map<Ends, List<Hop>> found = new HashMap<>();
+    for (StageReach reach : reaches) {
+      BitSet senders = stages.isEmpty() ? readers : leadersOf(reach.working());
+      Ends ends = new Ends(senders, leadersOf(reach.fed()));
+      stages.add(
+          new StageRoute(
+              senders.get(position), reach, ends, found.computeIfAbsent(ends, this::firstHops)));
+    }
     BitSet informed = reaches.getFirst().fed();
     for (int stage = 1;
         stage < reaches.size() && reaches.get(stage).working().intersects(informed);
@@ -86,6 +105,23 @@ public final class Routes {
       informed = reaches.get(stage).fed();
       informingAll.set(stage, informed.cardinality() == assignment.leaders().length);
     }
+  }
+
+  public BitSet readers() {
+    return readers;
+  }
+
+  /**
+   * Returns the first stage from a given one on after which this member sends or waits for
+   * anything, or else the last. Once the given one has its input here, so have all up to that.
+   */
+  public int nextExchange(int first) {
+    int stage = first;
+    while (stage + 1 < stages.size()
+        && hops(stage).stream().allMatch(hop -> hop.senders.isEmpty() && hop.receivers.isEmpty())) {
+      stage++;
+    }
+    return stage;
   }
 
   /**
@@ -127,25 +163,22 @@ public final class Routes {
 
   /** Returns the hops of a stage's {@link Round#OVERFLOW}. */
   List<Hop> overflowHops(int stage) {
-    return overflows.computeIfAbsent(
-        stages.get(stage).reach,
-        reach -> relayed(leadersOf(reach.working()), leadersOf(reach.fed()), Round.OVERFLOW));
+    return overflows.computeIfAbsent(stages.get(stage).ends, ends -> relayed(ends, Round.OVERFLOW));
   }
 
   /**
    * Returns how many bytes this member may send in a stage's first round. Only a stage that feeds
    * all members can tell them of another. In any other, no relay carries more than the few
    * receivers get.
-   *
-   * @param readers the positions of the members that read partitions, which alone send in stage 0
    */
-  long firstRoundBytes(int stage, BitSet readers) {
+  long firstRoundBytes(int stage) {
     StageRoute route = stages.get(stage);
     if (groups.length == 0 || route.reach.fed().cardinality() < assignment.leaders().length) {
       return Long.MAX_VALUE;
     }
-    int senders = stage == 0 ? inOwnGroup(readers).size() : route.groupSenders;
-    return relayedBytes / Math.max(1, senders);
+    BitSet senders = (BitSet) ownGroup.clone();
+    senders.and(route.ends.senders);
+    return relayedBytes / Math.max(1, senders.cardinality());
   }
 
   /** Returns whether a shard's leader waits for this member's output of a stage. */
@@ -153,19 +186,15 @@ public final class Routes {
     return stages.get(stage).works && stages.get(stage).reach.fed().get(shard);
   }
 
-  private StageRoute route(StageReach reach) {
-    BitSet senders = leadersOf(reach.working());
-    BitSet receivers = leadersOf(reach.fed());
-    return new StageRoute(
-        senders.get(position),
-        reach,
-        inOwnGroup(senders).size(),
-        groups.length == 0 || senders.isEmpty() || receivers.isEmpty()
-            ? List.of(allToAll(nodesAt(senders), nodesAt(receivers), this::nodeAt))
-            : relayed(senders, receivers, Round.FIRST));
+  private List<Hop> firstHops(Ends ends) {
+    return groups.length == 0 || ends.senders.isEmpty() || ends.receivers.isEmpty()
+        ? List.of(allToAll(nodesAt(ends.senders), nodesAt(ends.receivers), this::nodeAt))
+        : relayed(ends, Round.FIRST);
   }
 
-  private List<Hop> relayed(BitSet senders, BitSet receivers, Round round) {
+  private List<Hop> relayed(Ends ends, Round round) {
+    BitSet senders = ends.senders;
+    BitSet receivers = ends.receivers;
     RelayGroup own = groups[position];
     List<RelayGroup> origins = receivers.intersects(ownGroup) ? groupsOf(senders) : List.of();
     List<RelayGroup> targets = senders.intersects(ownGroup) ? groupsOf(receivers) : List.of();

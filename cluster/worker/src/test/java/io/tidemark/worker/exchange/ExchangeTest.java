@@ -92,7 +92,25 @@ class ExchangeTest {
   void fewReadersShareTheWholeOfTheFirstRound() {
     Members members = new Members(new Random(1), 1000, 0, true, 1, 1, 0);
     members.read(192, 600);
-    assertThat(members.messages).isEqualTo(2 * 1000 + 32 * 32);
+    assertThat(members.messages).isEqualTo(192 + 32 * 32 + 1000);
+  }
+
+  @Test
+  void withoutReadersTheFirstStageWaitsForNobody() {
+    for (boolean grouped : List.of(false, true)) {
+      Members members = new Members(new Random(1), 30, 0, grouped, 1, 1, 0);
+      members.read(0, 0);
+      assertThat(members.messages).isZero();
+    }
+  }
+
+  @Test
+  void rowsOfAMemberThatReadsNothingAreRefused() {
+    Members members = new Members(new Random(1), 4, 0, false, 1, 1, 0);
+    members.read(2, 1);
+    Exchange idle = members.exchanges.get(members.nodes.get(1));
+    List<Dataflow.Parcel> stray = List.of(new Dataflow.Parcel(1, 0, new byte[1]));
+    assertThatThrownBy(() -> idle.add(0, stray)).isInstanceOf(InvariantViolation.class);
   }
 
   @Test
@@ -134,6 +152,7 @@ class ExchangeTest {
     final Map<NodeId, Set<NodeId>> peers = new HashMap<>();
     final Map<NodeId, Long> bytesSent = new HashMap<>();
     private final BitSet readers = new BitSet();
+    private final Assignment assignment;
     private final StageReach reach;
     private final Random random;
     private final Map<NodeId, Exchange> exchanges = new HashMap<>();
@@ -188,15 +207,16 @@ class ExchangeTest {
               nodes.stream().map(node -> new ShardPlacement(node, List.of(), List.of())).toList(),
               WorkerGroups.DIRECT.next(seated, grouped ? 1 : Integer.MAX_VALUE));
       reach = new StageReach(someShards(working), someShards(fed));
+      assignment = Assignment.of(placement);
+      readers.or(reach.working());
+      connect();
+    }
+
+    private void connect() {
       long relayedBytes = large > 0 ? LARGE.length - 1 : Routes.RELAYED_BYTES;
       for (NodeId node : nodes) {
-        exchanges.put(
-            node,
-            new Exchange(
-                new Wire(node),
-                new Routes(Assignment.of(placement), node, List.of(reach), relayedBytes),
-                new Stamp(1, 1),
-                readers));
+        Routes routes = new Routes(assignment, node, List.of(reach), readers, relayedBytes);
+        exchanges.put(node, new Exchange(new Wire(node), routes, new Stamp(1, 1)));
       }
     }
 
@@ -210,7 +230,6 @@ class ExchangeTest {
 
     void run(int lostMessage) {
       lost = lostMessage;
-      readers.set(0, nodes.size());
       for (NodeId node : nodes) {
         Exchange exchange = exchanges.get(node);
         List<Dataflow.Parcel> early = parcels(node);
@@ -228,7 +247,9 @@ class ExchangeTest {
 
     /** Has some members, which sit evenly apart, send as many bytes to each shard. */
     void read(int count, int bytes) {
+      readers.clear();
       IntStream.range(0, count).forEach(i -> readers.set(i * nodes.size() / count));
+      connect();
       byte[] rows = new byte[bytes];
       for (int i = 0; i < nodes.size(); i++) {
         Exchange exchange = exchanges.get(nodes.get(i));
@@ -236,6 +257,7 @@ class ExchangeTest {
           exchange.add(0, reach.fed().stream().mapToObj(shard -> parcel(shard, rows)).toList());
         }
         exchange.finish(0);
+        check(nodes.get(i));
       }
       deliverAll();
       assertThat(complete).hasSameSizeAs(nodes);
