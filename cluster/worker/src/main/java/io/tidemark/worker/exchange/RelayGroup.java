@@ -31,6 +31,11 @@ final class RelayGroup {
             .toList();
   }
 
+  /** Returns the member that carries all of the group's rows in a stage's first round. */
+  NodeId firstRelay() {
+    return relays.getFirst();
+  }
+
   /** Returns the member through which this group's rows for another leave. */
   NodeId relayTo(RelayGroup other, Round round) {
     return relays.get(round == Round.FIRST ? 0 : 2 * (other.number % width) + 1);

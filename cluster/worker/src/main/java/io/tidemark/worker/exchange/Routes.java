@@ -18,9 +18,8 @@ import java.util.function.IntFunction;
  * One member's part in moving each stage's output, under one assignment and one catalog. A stage
  * involves only the leaders of the shards that it works in or feeds, and only the members that read
  * partitions send in stage 0. In a small cluster they are one hop apart. With groups there are
- * three: to the relay of the sender's group, to that of the receiver's, and to the receiver. Rows
- * take no other way, however many they are, so two groups need at most two connections in each
- * direction.
+ * three: to the relay of the sender's group, to that of the receiver's, and to the receiver. Rows for a few receivers, such as a ranking's, skip the second relay, and
+ * the first too if they come from few senders.
  */
 public final class Routes {
   static final int NOBODY = -1;
@@ -187,9 +186,27 @@ public final class Routes {
   }
 
   private List<Hop> firstHops(Ends ends) {
-    return groups.length == 0 || ends.senders.isEmpty() || ends.receivers.isEmpty()
-        ? List.of(allToAll(nodesAt(ends.senders), nodesAt(ends.receivers), this::nodeAt))
-        : relayed(ends, Round.FIRST);
+    List<NodeId> receivers = nodesAt(ends.receivers);
+    if (groups.length == 0
+        || ends.senders.isEmpty()
+        || receivers.isEmpty()
+        || (areFew(ends.senders) && areFew(ends.receivers))) {
+      return List.of(allToAll(nodesAt(ends.senders), receivers, this::nodeAt));
+    }
+    if (!areFew(ends.receivers)) {
+      return relayed(ends, Round.FIRST);
+    }
+    NodeId ownRelay = groups[position].firstRelay();
+    List<NodeId> relays = groupsOf(ends.senders).stream().map(RelayGroup::firstRelay).toList();
+    return List.of(
+        allToAll(inOwnGroup(ends.senders), List.of(ownRelay), _ -> ownRelay),
+        allToAll(relays, receivers, this::nodeAt));
+  }
+
+  /** Returns whether connections to these members cost little more than one to each group. */
+  private boolean areFew(BitSet members) {
+    int count = members.cardinality();
+    return count < groups.length && count <= 2 * assignment.grid().groups().size();
   }
 
   private List<Hop> relayed(Ends ends, Round round) {

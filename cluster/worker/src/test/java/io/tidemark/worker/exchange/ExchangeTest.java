@@ -78,6 +78,18 @@ class ExchangeTest {
   }
 
   @Test
+  void rowsForFewReceiversTakeTwoHopsOrFromFewSendersOne() {
+    Members fromAll = new Members(new Random(1), 1000, 0, true, 1, 0.03, 0);
+    fromAll.run(-1);
+    assertThat(fromAll.hops).containsExactlyInAnyOrder(0, 1);
+    assertThat(fromAll.peers.values()).allMatch(peers -> peers.size() <= 3 * 32);
+
+    Members fromFew = new Members(new Random(1), 1000, 0, true, 0.03, 0, 0);
+    fromFew.run(-1);
+    assertThat(fromFew.hops).containsExactly(0);
+  }
+
+  @Test
   void aBacklogBringsFewPeersAndSpreadsOverSeveralRelays() {
     Members members = new Members(new Random(1), 1000, 0, true, 1, 1, 0);
     members.read(192, 1600);
@@ -149,6 +161,7 @@ class ExchangeTest {
     final List<NodeId> complete = new ArrayList<>();
     int messages;
     int barriers;
+    final Set<Integer> hops = new HashSet<>();
     final Map<NodeId, Set<NodeId>> peers = new HashMap<>();
     final Map<NodeId, Long> bytesSent = new HashMap<>();
     private final BitSet readers = new BitSet();
@@ -287,6 +300,7 @@ class ExchangeTest {
     /** A member forgets an epoch once it is complete, so nothing may come after that. */
     private void deliver(NodeId from, NodeId to, DataMessage.Rows message) {
       assertThat(complete.contains(to)).isFalse();
+      hops.add(message.leg().hop());
       barriers += Integer.signum(message.total());
       peers.computeIfAbsent(from, _ -> new HashSet<>()).add(to);
       peers.computeIfAbsent(to, _ -> new HashSet<>()).add(from);
