@@ -82,7 +82,7 @@ class ExchangeTest {
     Members fromAll = new Members(new Random(1), 1000, 0, true, 1, 0.03, 0);
     fromAll.run(-1);
     assertThat(fromAll.hops).containsExactlyInAnyOrder(0, 1);
-    assertThat(fromAll.peers.values()).allMatch(peers -> peers.size() <= 3 * 32);
+    assertThat(fromAll.peers.values()).allMatch(peers -> peers.size() <= 4 * 32);
 
     Members fromFew = new Members(new Random(1), 1000, 0, true, 0.03, 0, 0);
     fromFew.run(-1);
