@@ -49,7 +49,12 @@ class ClusterSimulationTest {
 
   @Test
   void pinsHoldBesideAViewThatFallsBehind() {
-    assertThat(check(Math.ceilDiv(SEEDS, 32), Run::besideALaggard))
+    check(Math.ceilDiv(SEEDS, 32), seed -> Run.besideALaggard(seed, 0));
+  }
+
+  @Test
+  void pinsHoldBesideAViewThatIsDrivenBehind() {
+    assertThat(check(3, seed -> Run.besideALaggard(seed, 30)))
         .anyMatch(run -> run.pinsReadWhileBehind() > 0);
   }
 

@@ -41,10 +41,16 @@ final class Laggard {
   private final EventLog cheques;
   private final RandomGenerator random;
   private final List<Pin> pins = new ArrayList<>();
+  private int hastyTurnsLeft;
   private boolean isRefused;
   private int readsWhileBehind;
 
-  Laggard(Clients clients, Referee referee, Bank bank, RandomGenerator random) {
+  /**
+   * Takes how many turns of the dials at most follow each other quickly, until the view is behind.
+   * Without those, it falls behind only if a fault strikes during a turn.
+   */
+  Laggard(Clients clients, Referee referee, Bank bank, RandomGenerator random, int hastyTurns) {
+    hastyTurnsLeft = hastyTurns;
     this.clients = clients;
     this.referee = referee;
     this.random = random;
@@ -55,6 +61,9 @@ final class Laggard {
     clients.withSession(7000, this::turn);
     clients.withSession(1000, this::pin);
     clients.withSession(500, this::readSomePin);
+    if (hastyTurnsLeft > 0) {
+      clients.withSession(200, this::turnHastily);
+    }
   }
 
   List<Pin> pins() {
@@ -80,6 +89,13 @@ final class Laggard {
         clients.excusingFullDisk(session.write("UPDATE dials SET turns = turns + $1", 1)),
         CANNOT_CONNECT_NOW,
         STATEMENT_COMPLETION_UNKNOWN);
+  }
+
+  private void turnHastily(Session session) {
+    if (!pins.isEmpty() && !isRefused && readsWhileBehind == 0 && hastyTurnsLeft > 0) {
+      hastyTurnsLeft--;
+      turn(session);
+    }
   }
 
   private void pin(Session session) {

@@ -113,10 +113,10 @@ final class Run {
   }
 
   /** Adds a view that falls behind again and again, and pins beside it. */
-  static Summary besideALaggard(long seed) {
+  static Summary besideALaggard(long seed, int hastyTurns) {
     Run run = new Run(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
     run.laggard =
-        Optional.of(new Laggard(run.clients, run.referee, run.bank, run.simulation.random()));
+        Optional.of(new Laggard(run.clients, run.referee, run.bank, run.simulation.random(), hastyTurns));
     return play(run);
   }
 
