@@ -116,7 +116,8 @@ final class Run {
   static Summary besideALaggard(long seed, int hastyTurns) {
     Run run = new Run(seed, SimulatedCluster.Shape.small(3 + (int) (seed % 3)));
     run.laggard =
-        Optional.of(new Laggard(run.clients, run.referee, run.bank, run.simulation.random(), hastyTurns));
+        Optional.of(
+            new Laggard(run.clients, run.referee, run.bank, run.simulation.random(), hastyTurns));
     return play(run);
   }
 

@@ -18,8 +18,9 @@ import java.util.function.IntFunction;
  * One member's part in moving each stage's output, under one assignment and one catalog. A stage
  * involves only the leaders of the shards that it works in or feeds, and only the members that read
  * partitions send in stage 0. In a small cluster they are one hop apart. With groups there are
- * three: to the relay of the sender's group, to that of the receiver's, and to the receiver. Rows for a few receivers, such as a ranking's, skip the second relay, and
- * the first too if they come from few senders.
+ * three: to the relay of the sender's group, to that of the receiver's, and to the receiver. Rows
+ * for a few receivers, such as a ranking's, skip the second relay, and the first too if they come
+ * from few senders.
  */
 public final class Routes {
   static final int NOBODY = -1;
