@@ -24,6 +24,12 @@ class ShippedRowsTest {
           ) AS both_ways GROUP BY name, k;
           CREATE MATERIALIZED VIEW retracted AS
           SELECT id / 2 + names AS k, count(*), max(low), sum(shares) FROM by_id GROUP BY 1;
+          CREATE MATERIALIZED VIEW sketches AS
+          SELECT 4000 / (abs(n) + 1) AS k, approx_count_distinct(id) FROM sales GROUP BY 1;
+          CREATE MATERIALIZED VIEW retracted_sketches AS
+          SELECT k, approx_count_distinct(id) FROM (
+            SELECT 4000 / (abs(n) + 1) AS k, id FROM sales GROUP BY 1, 2 HAVING count(*) > 0
+          ) AS each_once GROUP BY k;
           """;
 
   private final Random random = new Random(1);
@@ -48,6 +54,9 @@ class ShippedRowsTest {
     assertThat(large.read("by_id")).isEqualTo(small.read("by_id"));
     assertThat(large.read("by_name")).isEqualTo(small.read("by_name"));
     assertThat(large.read("retracted")).isEqualTo(small.read("retracted"));
+    assertThat(large.read("sketches"))
+        .isEqualTo(small.read("sketches"))
+        .isEqualTo(large.read("retracted_sketches"));
   }
 
   /** Batches differ in their NULLs and lengths, and the last ones have what no block can hold. */

@@ -14,6 +14,7 @@ import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.Stamp;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Compares a table in runs with a sorted map. Each character of a row stands for one byte. */
 class SortedRunsTest {
   private static final TableId INDEX = new TableId(new RelationId(7), 0, true).asRuns();
+  private static final long QUIET_MICROS = Duration.ofDays(2).toNanos() / 1000;
 
   private final Simulation simulation = new Simulation(1);
   private final NavigableMap<Stamp, NavigableMap<String, Long>> history =
@@ -39,6 +41,7 @@ class SortedRunsTest {
   private Random random = new Random(0);
   private TestNode leader;
   private long nowMicros;
+  private boolean hasRoom = true;
   private long generation = 1;
   private long[] pins = {};
 
@@ -74,6 +77,7 @@ class SortedRunsTest {
     int style = random.nextInt(4);
     for (int round = 0; round < 120; round++) {
       style = random.nextInt(10) == 0 ? random.nextInt(4) : style;
+      hasRoom = round % 30 < 20;
       if (random.nextInt(12) == 0) {
         NavigableMap<String, Long> committed = new TreeMap<>(expected);
         Stamp head = shard().head();
@@ -85,7 +89,7 @@ class SortedRunsTest {
       for (int turn = random.nextInt(3); turn > 0; turn--) {
         change(style, round);
       }
-      nowMicros += random.nextInt(4) == 0 ? TestShapes.QUIET_MICROS : 1;
+      nowMicros += random.nextInt(4) == 0 ? QUIET_MICROS : 1;
       writer.settle(shard().writer(), INDEX, nowMicros, _ -> random.nextInt(3) == 0);
       compare(shard().writer(), expected);
       follower.store.shard(0).apply(seal());
@@ -171,6 +175,26 @@ class SortedRunsTest {
   }
 
   @Test
+  void aNearlyFullDiskAndAPauseBetweenBurstsSeeNoMerges() {
+    leader = start("leader", 1 << 30);
+    fill(100_000);
+    settle();
+    seal();
+    List<String> rows = new ArrayList<>(expected.keySet());
+
+    hasRoom = false;
+    add(20_000, i -> rows.get(5 * i), -1);
+    assertThat(seal().changes().length).isLessThan(20_000 * 20);
+    hasRoom = true;
+    settle();
+    add(1000, i -> rows.get(100 * i + 1), -1);
+    writer.settle(shard().writer(), INDEX, nowMicros + 1_000_000, _ -> true);
+
+    assertThat(RunWriter.hasRuns(shard().writer(), INDEX)).isTrue();
+    compareAll(shard().writer());
+  }
+
+  @Test
   void aSingleChangeIsCheapToWriteAndToFind() {
     leader = start("leader", 1 << 30);
     fill(100_000);
@@ -210,7 +234,7 @@ class SortedRunsTest {
   }
 
   private void settle() {
-    nowMicros += TestShapes.QUIET_MICROS;
+    nowMicros += QUIET_MICROS;
     for (int turn = 0; RunWriter.hasRuns(shard().writer(), INDEX); turn++) {
       assertThat(turn).isLessThan(50);
       writer.settle(shard().writer(), INDEX, nowMicros, _ -> true);
@@ -281,7 +305,7 @@ class SortedRunsTest {
           vectors[isLong ? 3 : 1],
           isLong ? expected.getOrDefault(change.getKey(), 0L) : change.getValue());
     }
-    writer.add(shard().writer(), INDEX, vectors[0], vectors[1], nowMicros);
+    writer.add(shard().writer(), INDEX, vectors[0], vectors[1], nowMicros, _ -> hasRoom);
     shard().writer().put(INDEX.longRows(), vectors[2], vectors[3]);
   }
 

@@ -70,7 +70,7 @@ public final class StoringRunner implements NodeRunner {
     }
     return changed
         + RunWriter.USUAL.add(
-            turn.state(), table, shortRows.keys, shortRows.values, turn.timeMicros());
+            turn.state(), table, shortRows.keys, shortRows.values, turn.timeMicros(), mayTidy);
   }
 
   private int addOneByOne(Records records, Turn turn, TableId target) {

@@ -12,7 +12,10 @@ public final class RunWriter {
   public static final RunWriter USUAL = new RunWriter(TreeShape.USUAL);
 
   /** A table that has not changed for this long has its runs merged, so that reads meet none. */
-  static final long QUIET_MICROS = 400_000;
+  private static final long QUIET_MICROS = 400_000;
+
+  /** That may rewrite all of it, so a large one waits longer, or bursts would each cost as much. */
+  private static final long QUIET_MICROS_PER_ROW = 50;
 
   private static final int SETTLED_PAGES_PER_TURN = 256;
 
@@ -37,15 +40,17 @@ public final class RunWriter {
   /**
    * Adds signed counts to rows, of which none is {@linkplain SortedRuns#isLong long}, and returns
    * how many rows change. That a row is taken back too often shows only once its changes meet.
+   *
+   * @param mayWrite says whether there is room for merges of about so many bytes
    */
   public int add(
-      ShardWriter state, TableId table, BytesVector rows, BytesVector counts, long nowMicros) {
+      ShardWriter state, TableId table, BytesVector rows, BytesVector counts, long nowMicros, LongPredicate mayWrite) {
     Tools tools = TOOLS.get();
     try {
       Workbench.Span changes = tools.bench.addSorted(rows, counts);
       return changes.isEmpty()
           ? 0
-          : new TreeUpdate(shape, state, table, tools.bench, tools.values).add(changes, nowMicros);
+          : new TreeUpdate(shape, state, table, tools.bench, tools.values).add(changes, nowMicros, mayWrite);
     } finally {
       tools.clear();
     }
@@ -63,7 +68,8 @@ public final class RunWriter {
    */
   public void settle(ShardWriter state, TableId table, long nowMicros, LongPredicate mayWrite) {
     Summary summary = Summary.read(state, table);
-    Debt paid = Math.abs(nowMicros - summary.changedMicros()) < QUIET_MICROS ? Debt.DUE : Debt.RUNS;
+    long patienceMicros = QUIET_MICROS + QUIET_MICROS_PER_ROW * Math.min(summary.rows(), Integer.MAX_VALUE);
+    Debt paid = Math.abs(nowMicros - summary.changedMicros()) < patienceMicros ? Debt.DUE : Debt.RUNS;
     long bytes = (long) SETTLED_PAGES_PER_TURN * shape.pageBytes();
     if (summary.debt().compareTo(paid) >= 0 && mayWrite.test(bytes)) {
       Tools tools = TOOLS.get();

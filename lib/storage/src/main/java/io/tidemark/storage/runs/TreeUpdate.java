@@ -1,5 +1,6 @@
 package io.tidemark.storage.runs;
 
+import java.util.function.LongPredicate;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.runs.RunNode.Run;
@@ -19,8 +20,8 @@ import java.util.List;
  * large the table is.
  */
 final class TreeUpdate {
-  /** So few changes go straight to their pages, so that reads of a calm table meet no runs. */
-  private static final int FEW_BYTES = 256;
+  /** One row's update goes straight to its pages, so that reads of a calm table meet no runs. */
+  private static final int FEW_CHANGES = 2;
 
   /** A node that has this many times its share merges, whatever the budget says. */
   private static final int OVERDUE = 3;
@@ -52,16 +53,17 @@ final class TreeUpdate {
   }
 
   /** Adds changes, and returns how many they were. */
-  int add(Span changes, long nowMicros) {
+  int add(Span changes, long nowMicros, LongPredicate mayWrite) {
     long rows = before.rows();
     int count = 0;
     for (int at = changes.from(); at < changes.to(); at += Entry.size(bench.data, at), count++) {
       rows += Entry.weight(bench.data, at);
     }
     RunNode root = load(RunNode.ROOT_ID);
-    isFew = changes.bytes() <= FEW_BYTES;
+    isFew = count <= FEW_CHANGES;
     // Each level writes an entry about twice, and the pages at the bottom take it twice more.
     budgetBytes = shape.pageBytes() + (2L + 3L * root.height()) * changes.bytes();
+    budgetBytes = mayWrite.test(budgetBytes) ? budgetBytes : 0;
     finish(update(root, changes), rows, nowMicros);
     return count;
   }

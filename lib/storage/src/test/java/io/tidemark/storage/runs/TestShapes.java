@@ -2,8 +2,6 @@ package io.tidemark.storage.runs;
 
 /** Writers whose trees grow deep with few rows. */
 public final class TestShapes {
-  public static final long QUIET_MICROS = RunWriter.QUIET_MICROS;
-
   private TestShapes() {}
 
   public static RunWriter writer(int pageBytes, int pages, int nodes, int runs) {
