@@ -110,8 +110,8 @@ final class Listing {
   /** Takes slots in their order. */
   static final class Builder {
     private final boolean ofNodes;
-    private ByteBuffer slots = buffer(256);
-    private ByteBuffer fences = buffer(128);
+    private ByteBuffer slots = writing(new byte[256]);
+    private ByteBuffer fences = writing(new byte[128]);
     private int count;
 
     Builder(boolean ofNodes) {
@@ -142,19 +142,19 @@ final class Listing {
     }
 
     Listing build() {
-      ByteBuffer all = buffer(Integer.BYTES + slots.position() + fences.position() + Long.BYTES);
-      return new Listing(
-          all.putInt(count).put(slots.flip()).put(fences.flip()).array(), 0, ofNodes);
+      byte[] all = new byte[Integer.BYTES + slots.position() + fences.position() + Long.BYTES];
+      writing(all).putInt(count).put(slots.flip()).put(fences.flip());
+      return new Listing(all, 0, ofNodes);
     }
 
     private static ByteBuffer withRoom(ByteBuffer bytes, int room) {
       return bytes.remaining() >= room
           ? bytes
-          : buffer(4 * bytes.capacity() + room).put(bytes.flip());
+          : writing(new byte[4 * bytes.capacity() + room]).put(bytes.flip());
     }
   }
 
-  static ByteBuffer buffer(int capacity) {
-    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  static ByteBuffer writing(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
   }
 }

@@ -57,12 +57,13 @@ record RunNode(int height, Listing children, List<Run> runs) {
     for (Run run : runs) {
       size += Long.BYTES + run.pages.sizeBytes();
     }
-    ByteBuffer out = Listing.buffer(size).put((byte) height).put((byte) runs.size());
+    byte[] bytes = new byte[size];
+    ByteBuffer out = Listing.writing(bytes).put((byte) height).put((byte) runs.size());
     children.writeTo(out);
     for (Run run : runs) {
       run.pages.writeTo(out.putInt(run.bytes).putInt(run.reach));
     }
-    return out.array();
+    return bytes;
   }
 
   boolean isEmpty() {

@@ -44,13 +44,19 @@ public final class RunWriter {
    * @param mayWrite says whether there is room for merges of about so many bytes
    */
   public int add(
-      ShardWriter state, TableId table, BytesVector rows, BytesVector counts, long nowMicros, LongPredicate mayWrite) {
+      ShardWriter state,
+      TableId table,
+      BytesVector rows,
+      BytesVector counts,
+      long nowMicros,
+      LongPredicate mayWrite) {
     Tools tools = TOOLS.get();
     try {
       Workbench.Span changes = tools.bench.addSorted(rows, counts);
       return changes.isEmpty()
           ? 0
-          : new TreeUpdate(shape, state, table, tools.bench, tools.values).add(changes, nowMicros, mayWrite);
+          : new TreeUpdate(shape, state, table, tools.bench, tools.values)
+              .add(changes, nowMicros, mayWrite);
     } finally {
       tools.clear();
     }
@@ -68,8 +74,10 @@ public final class RunWriter {
    */
   public void settle(ShardWriter state, TableId table, long nowMicros, LongPredicate mayWrite) {
     Summary summary = Summary.read(state, table);
-    long patienceMicros = QUIET_MICROS + QUIET_MICROS_PER_ROW * Math.min(summary.rows(), Integer.MAX_VALUE);
-    Debt paid = Math.abs(nowMicros - summary.changedMicros()) < patienceMicros ? Debt.DUE : Debt.RUNS;
+    long patienceMicros =
+        QUIET_MICROS + QUIET_MICROS_PER_ROW * Math.min(summary.rows(), Integer.MAX_VALUE);
+    Debt paid =
+        Math.abs(nowMicros - summary.changedMicros()) < patienceMicros ? Debt.DUE : Debt.RUNS;
     long bytes = (long) SETTLED_PAGES_PER_TURN * shape.pageBytes();
     if (summary.debt().compareTo(paid) >= 0 && mayWrite.test(bytes)) {
       Tools tools = TOOLS.get();

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.storage.KeyRange;
 import io.tidemark.storage.ShardReader;
+import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.types.BytesVector;
 import io.tidemark.types.InvariantViolation;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class TreePath {
   private final List<PageCursor> waiting = new ArrayList<>();
   private final boolean isOther;
   private @Nullable ShardReader reader;
+  private WeakReference<@Nullable ShardReader> lastReader = new WeakReference<>(null);
   private @Nullable TableId table;
   private int depth;
   private int slot;
@@ -43,8 +46,17 @@ final class TreePath {
     this.isOther = isOther;
   }
 
+  /** Keeps what it holds if the epoch and the table are those of the last read. */
   void begin(ShardReader shard, TableId inRuns) {
+    boolean isKnown =
+        lastReader.refersTo(shard)
+            && !(shard instanceof ShardWriter)
+            && inRuns.pages().equals(table);
     reader = shard;
+    if (isKnown) {
+      return;
+    }
+    lastReader = new WeakReference<>(shard);
     table = inRuns.pages();
     for (Level level : levels) {
       level.id = 0;
@@ -111,6 +123,7 @@ final class TreePath {
     }
     Level level = levels.get(depth);
     if (level.id != id) {
+      level.id = 0;
       keys.clear();
       RunNode.addKey(keys, id);
       get(level.bytes, id == RunNode.ROOT_ID);

@@ -1,6 +1,5 @@
 package io.tidemark.storage.runs;
 
-import java.util.function.LongPredicate;
 import io.tidemark.storage.ShardWriter;
 import io.tidemark.storage.TableId;
 import io.tidemark.storage.runs.RunNode.Run;
@@ -12,6 +11,7 @@ import io.tidemark.types.InvariantViolation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * One turn's changes to a table's tree. A node keeps what it gets as runs, until they are worth
