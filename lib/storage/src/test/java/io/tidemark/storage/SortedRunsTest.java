@@ -195,6 +195,20 @@ class SortedRunsTest {
   }
 
   @Test
+  void aTrickleOfSingleRowsCountsAsQuiet() {
+    leader = start("leader", 1 << 30);
+    fill(60_000);
+
+    for (int second = 0; second < 20; second++) {
+      nowMicros += 1_000_000;
+      add(1, _ -> "%012d".formatted(random.nextLong(1_000_000_000_000L)), 1);
+    }
+
+    assertThat(RunWriter.hasRuns(shard().writer(), INDEX)).isFalse();
+    compareAll(shard().writer());
+  }
+
+  @Test
   void aSingleChangeIsCheapToWriteAndToFind() {
     leader = start("leader", 1 << 30);
     fill(100_000);

@@ -11,7 +11,7 @@ import java.util.function.LongPredicate;
 public final class RunWriter {
   public static final RunWriter USUAL = new RunWriter(TreeShape.USUAL);
 
-  /** A table that has not changed for this long has its runs merged, so that reads meet none. */
+  /** A table with only single updates for this long has its runs merged, so reads meet none. */
   private static final long QUIET_MICROS = 400_000;
 
   /** That may rewrite all of it, so a large one waits longer, or bursts would each cost as much. */
@@ -51,15 +51,21 @@ public final class RunWriter {
       long nowMicros,
       LongPredicate mayWrite) {
     Tools tools = TOOLS.get();
+    int changed = 0;
     try {
       Workbench.Span changes = tools.bench.addSorted(rows, counts);
-      return changes.isEmpty()
-          ? 0
-          : new TreeUpdate(shape, state, table, tools.bench, tools.values)
-              .add(changes, nowMicros, mayWrite);
+      if (!changes.isEmpty()) {
+        changed =
+            new TreeUpdate(shape, state, table, tools.bench, tools.values)
+                .add(changes, nowMicros, mayWrite);
+      }
     } finally {
       tools.clear();
     }
+    if (changed <= TreeUpdate.FEW_CHANGES) {
+      settle(state, table, nowMicros, mayWrite);
+    }
+    return changed;
   }
 
   /** Returns whether {@link #settle} has work, now or later. */
@@ -68,7 +74,7 @@ public final class RunWriter {
   }
 
   /**
-   * Merges some runs, in a turn without changes.
+   * Merges some runs, in a turn with hardly any changes.
    *
    * @param mayWrite says whether there is room for about so many bytes
    */

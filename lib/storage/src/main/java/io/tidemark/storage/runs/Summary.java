@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  *
  * @param lastId the last that a page, a node or a stamp has got
  * @param rows the sum of all weights
- * @param changedMicros when the rows last changed
+ * @param changedMicros when more than one row last changed
  */
 record Summary(long lastId, long rows, long changedMicros, Debt debt) {
   static final long ID = 0;

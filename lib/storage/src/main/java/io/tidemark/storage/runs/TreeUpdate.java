@@ -21,7 +21,7 @@ import java.util.function.LongPredicate;
  */
 final class TreeUpdate {
   /** One row's update goes straight to its pages, so that reads of a calm table meet no runs. */
-  private static final int FEW_CHANGES = 2;
+  static final int FEW_CHANGES = 2;
 
   /** A node that has this many times its share merges, whatever the budget says. */
   private static final int OVERDUE = 3;
@@ -64,7 +64,7 @@ final class TreeUpdate {
     // Each level writes an entry about twice, and the pages at the bottom take it twice more.
     budgetBytes = shape.pageBytes() + (2L + 3L * root.height()) * changes.bytes();
     budgetBytes = mayWrite.test(budgetBytes) ? budgetBytes : 0;
-    finish(update(root, changes), rows, nowMicros);
+    finish(update(root, changes), rows, isFew ? before.changedMicros() : nowMicros);
     return count;
   }
 
