@@ -95,6 +95,7 @@ public final class PipelineWarmUp {
       program.forStages(0).runStage(stage, 0, input, scratch, epoch);
       parcels.addAll(program.forStages(0).flush().parcels());
     }
+    scratch.freeLeaderMemory();
     if (stopped
         || events >= ENOUGH_EVENTS
         || idleSteps >= IDLE_STEPS

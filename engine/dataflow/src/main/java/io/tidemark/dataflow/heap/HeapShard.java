@@ -117,9 +117,14 @@ public final class HeapShard implements ShardWriter {
 
   /** Loses what a leader keeps in memory, as if the shard had gone to a store with this budget. */
   public void moveTo(Budget other) {
+    freeLeaderMemory();
+    budget = other;
+  }
+
+  /** Frees it now. It lies off the heap, and would otherwise wait for a collection. */
+  public void freeLeaderMemory() {
     leaderMemory.values().forEach(LeaderMemory::discard);
     leaderMemory.clear();
-    budget = other;
   }
 
   /** Returns how many rows all scans have read. */

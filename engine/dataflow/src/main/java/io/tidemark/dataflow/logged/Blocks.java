@@ -1,5 +1,6 @@
 package io.tidemark.dataflow.logged;
 
+import io.tidemark.dataflow.bytes.Scratch;
 import io.tidemark.storage.memory.LeaderMemory;
 import io.tidemark.storage.memory.Memory;
 import io.tidemark.storage.memory.Native;
@@ -14,10 +15,17 @@ final class Blocks {
   private static final int MAX_SMALL_BYTES = 4 << 10;
   private static final int MAX_SLAB_BYTES = 256 << 10;
   private static final int ASIDE_BYTES = 256;
+  private static final long MAX_LIST_BYTES = 512 << 20;
+  private static final int STACKED_BLOCKS = 256;
   private static final int LEAST_WASTE_BYTES = 16 << 10;
 
   private final LeaderMemory memory;
   private final long[] firstFree = new long[sizeFor(MAX_SMALL_BYTES) + 1];
+
+  /** By size, the blocks that were freed last. Following a link to each would be a cache miss. */
+  private final long[][] stacks = new long[firstFree.length][0];
+
+  private final int[] stacked = new int[firstFree.length];
   private final List<Long> slabs = new ArrayList<>();
   private long aside;
   private long slabBytes;
@@ -43,12 +51,20 @@ final class Blocks {
     return size <= 4 ? 16 * size : (((size - 5) & 3) + 5) << (((size - 5) >> 2) + 4);
   }
 
+  /** A list is copied as it grows, which holds its lane up and needs room for both blocks. */
+  long maxListBytes() {
+    return Math.min(MAX_LIST_BYTES, memory.limitBytes() / 6);
+  }
+
   long allocate(int size) {
     int bytes = bytesOf(size);
     if (bytes > MAX_SMALL_BYTES) {
       return memory.allocate(bytes);
     }
     usedBytes += bytes;
+    if (stacked[size] > 0) {
+      return stacks[size][--stacked[size]];
+    }
     long block = firstFree[size];
     if (block != 0) {
       firstFree[size] = Native.getLong(block);
@@ -72,6 +88,11 @@ final class Blocks {
       return;
     }
     usedBytes -= bytes;
+    if (stacked[size] < STACKED_BLOCKS && slabBytes >= MAX_SLAB_BYTES) {
+      stacks[size] = Scratch.atLeast(stacks[size], stacked[size] + 1);
+      stacks[size][stacked[size]++] = block;
+      return;
+    }
     Native.putLong(block, firstFree[size]);
     firstFree[size] = block;
   }

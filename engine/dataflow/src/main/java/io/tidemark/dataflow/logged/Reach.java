@@ -81,8 +81,10 @@ sealed interface Reach {
       }
       int settled = list.seek(RowList.TIME, watermark, list.head);
       long openTime = LongMath.saturatedSubtract(watermark, microsAhead);
-      int open =
-          Math.min(list.clamp(settled - rowsAhead), list.seek(RowList.TIME, openTime, settled));
+      int open = list.clamp(settled - rowsAhead);
+      if (microsAhead > 0) {
+        open = Math.min(open, list.seek(RowList.TIME, openTime, settled));
+      }
       int needed = list.clamp(open - rowsBack);
       if (isOfTime) {
         long earliest = open < list.end ? Math.min(openTime, list.time(open)) : openTime;

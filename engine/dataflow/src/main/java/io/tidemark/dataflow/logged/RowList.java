@@ -25,9 +25,6 @@ final class RowList {
   static final int PLACE = 8;
   static final int MEASURES = 16;
 
-  /** Copying a block holds its lane up, so a partition that needs more is left to the trees. */
-  static final long MAX_BYTES = 256 << 20;
-
   static final int MAX_KEY_BYTES = 1 << 20;
 
   /** Marks a place that has the rest itself in its low bytes, and the length in its highest. */
@@ -216,7 +213,7 @@ final class RowList {
       restBytes += roomFor(lengthAt(place(row)));
     }
     long bytes = bytesFor(count + moreRows, restBytes);
-    if (bytes > MAX_BYTES) {
+    if (bytes > blocks.maxListBytes()) {
       return false;
     }
     // Most partitions have a row now and then, and room for more would be wasted on them.
