@@ -233,6 +233,54 @@ class LoggedWindowsTest {
     assertThat(logged.indexBytes()).isLessThan(2 * indexBytes);
   }
 
+  /** The rows of one epoch take several steps, and their list outgrows the slabs many times. */
+  @ParameterizedTest
+  @ValueSource(strings = {COUNT, AS_OF, "SELECT id, min(id) OVER (ORDER BY ts ROWS 5000 PRECEDING) FROM a"})
+  void oneKeyMayHaveAllRows(String query) {
+    windows.keys = 1;
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    for (int epoch = 0; epoch < 3; epoch++) {
+      List<Event> a = events(epoch == 1 ? 34_000 : 3000, 20L * epoch, 25);
+      List<Event> b = events(5, 20L * epoch, 25);
+      logged.process(a, b, epoch, 20L * epoch);
+      trees.process(a, b, epoch, NONE);
+    }
+    while (logged.isBehind || trees.isBehind) {
+      logged.process(List.of(), List.of(), 3, NONE);
+      trees.process(List.of(), List.of(), 3, NONE);
+    }
+    assertThat(logged.hasTrees()).isFalse();
+    assertThat(logged.output.equals(trees.output)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {COUNT, LAG, AS_OF, RUNNING})
+  void aReplacementKeepsTheLogAlsoOnceItsSourceHasGainedAColumn(String query) {
+    Engine engine = new Engine(3, 1).create(RandomWindows.SOURCES + SKIP + query).publish();
+    for (int now = 0; now < 60; now += 10) {
+      send(engine, "a", events(20, now, 15), new ArrayList<>(), now);
+      send(engine, "b", events(5, now, 15), new ArrayList<>(), now);
+      engine.catchUp();
+    }
+    String filtered = "SELECT * FROM (%s) q WHERE id %% 2 = 0".formatted(query);
+    String top = "WITH (late_events = 'skip') AS SELECT * FROM (%s) q".formatted(query);
+    engine.create("CREATE MATERIALIZED VIEW open AS " + filtered).publish();
+    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v " + top + " WHERE id % 2 = 0").publish();
+    assertThat(((Relation.View) engine.relation("v")).backfills())
+        .doesNotContain(engine.relation("a").id());
+
+    engine.replace("ALTER SOURCE a ADD COLUMN more int");
+    engine.shard(0).moveTo(new Budget(ROOMY));
+    engine.change(
+        engine.relation("a"),
+        events(40, 55, 10).stream()
+            .map(event -> Stream.concat(event.values().stream(), Stream.of("1")).toList())
+            .toList(),
+        1);
+    assertThat(engine.catchUp().read("v")).hasSizeGreaterThan(50).isEqualTo(engine.read("open"));
+  }
+
   @Test
   void aLimitThatIsNotStoredCanStillBeRead() {
     Engine engine =
