@@ -263,10 +263,9 @@ class LoggedWindowsTest {
       send(engine, "b", events(5, now, 15), new ArrayList<>(), now);
       engine.catchUp();
     }
-    String filtered = "SELECT * FROM (%s) q WHERE id %% 2 = 0".formatted(query);
-    String top = "WITH (late_events = 'skip') AS SELECT * FROM (%s) q".formatted(query);
-    engine.create("CREATE MATERIALIZED VIEW open AS " + filtered).publish();
-    engine.replace("CREATE OR REPLACE MATERIALIZED VIEW v " + top + " WHERE id % 2 = 0").publish();
+    String wider = "SELECT *, id + 1 AS following FROM (%s) q".formatted(query);
+    engine.create("CREATE MATERIALIZED VIEW open AS " + wider).publish();
+    engine.replace(SKIP.replace("CREATE", "CREATE OR REPLACE") + wider).publish();
     assertThat(((Relation.View) engine.relation("v")).backfills())
         .doesNotContain(engine.relation("a").id());
 
