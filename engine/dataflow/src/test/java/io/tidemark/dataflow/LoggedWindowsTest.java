@@ -235,7 +235,8 @@ class LoggedWindowsTest {
 
   /** The rows of one epoch take several steps, and their list outgrows the slabs many times. */
   @ParameterizedTest
-  @ValueSource(strings = {COUNT, AS_OF, "SELECT id, min(id) OVER (ORDER BY ts ROWS 5000 PRECEDING) FROM a"})
+  @ValueSource(
+      strings = {COUNT, AS_OF, "SELECT id, min(id) OVER (ORDER BY ts ROWS 5000 PRECEDING) FROM a"})
   void oneKeyMayHaveAllRows(String query) {
     windows.keys = 1;
     WindowShard logged = new WindowShard(query, true);
