@@ -88,7 +88,7 @@ The following gains need a new layout. To get them for a view or an index that 0
   `percentile_disc` and `mode`. `stddev`, `variance`, `corr` and related aggregates also work in materialized views.
 - `INSERT … ON CONFLICT` and `TRUNCATE` are new. `WITH` may precede `INSERT`, and `UPDATE` takes `SET (a, b) = (x, y)`.
 - `ALTER TABLE` and `ALTER SOURCE` take `ADD COLUMN`, every kind of relation takes `RENAME TO`, and columns may have a `DEFAULT`.
-- `GRANT` and `REVOKE` give users the [right to read](../docs/security.md#rights-to-read) single relations.
+- `GRANT` and `REVOKE` give users the [right to read](../docs/security.md#rights) single relations.
 - Rows can be compared, as in `(a, b) > (1, 2)` and `(a, b) IN (…)`.
 - New [functions](../docs/functions.md) cover what Grafana, Metabase and Superset send. They include `to_timestamp` and `to_date` with a
   format, `format`, `string_to_array`, `width_bucket`, `has_table_privilege`, and `generate_series` of timestamps and numerics.

@@ -1,5 +1,7 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.Actor;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
@@ -16,7 +18,7 @@ public sealed interface Command {
    *
    * @param author who must still have the right to it when it takes effect
    */
-  record Define(Statement.Ddl ddl, @Nullable Principal author) implements Command {
+  record Define(Statement.Ddl ddl, @Nullable Actor author) implements Command {
     public Define(Statement.Ddl ddl) {
       this(ddl, null);
     }
@@ -24,7 +26,7 @@ public sealed interface Command {
     /** Fails unless a catalog lets its author commit it, and has the users that it means. */
     public void requireUsers(Catalog catalog) {
       if (author != null) {
-        author.requireMayCommit(catalog, ddl.parts(), false);
+        Authorizer.of(catalog, author).require(ddl);
       }
       if (ddl instanceof Statement.Steps transaction) {
         transaction.requireUsers(catalog);

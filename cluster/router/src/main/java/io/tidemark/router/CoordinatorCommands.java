@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.Command;
@@ -41,7 +42,7 @@ final class CoordinatorCommands {
 
   /** Completes with the catalog version that has the change. */
   CompletableFuture<Long> define(
-      Statement.Ddl ddl, @Nullable Principal author, CompletableFuture<?> cancel) {
+      Statement.Ddl ddl, @Nullable Actor author, CompletableFuture<?> cancel) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     loop.execute(() -> {
       Command stop =

@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.catalog.Actor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.compiler.NewViews;
@@ -194,7 +195,7 @@ final class DefinitionChanges {
 
   private CompletableFuture<Void> apply(
       Statement.Ddl sent, boolean cautious, CompletableFuture<?> cancel, Outcome.Failed ifUnseen) {
-    Principal author = sent instanceof Statement.Steps signed ? signed.author() : null;
+    Actor author = sent instanceof Statement.Steps signed ? signed.author() : null;
     Statement.Ddl ddl = sent instanceof Statement.Steps signed ? signed.unwrapped() : sent;
     // A gateway that is cut off says so before it sends anything, while the outcome is still known.
     return cluster
@@ -248,7 +249,7 @@ final class DefinitionChanges {
           && source.startsAtLatest()) {
         names.add(source.qualifiedName());
       } else if (part instanceof Statement.Rename rename && names.remove(rename.name())) {
-        names.add(rename.name().sibling(rename.newName()));
+        names.add(rename.target());
       }
     }
     if (names.isEmpty()) {

@@ -1,5 +1,11 @@
 package io.tidemark.sql;
 
+import io.tidemark.sql.grammar.SqlParser.PrimaryContext;
+import io.tidemark.sql.grammar.SqlParser;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.TargetContext;
+import io.tidemark.sql.bind.Outlook;
+import org.antlr.v4.runtime.tree.Trees;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.sql.bind.BoundStatement;
@@ -46,13 +52,13 @@ public final class ParsedStatement {
   }
 
   /** Returns the name of the view, if it is CREATE OR REPLACE. */
-  public Optional<QualifiedName> replacedName() {
+  public Optional<QualifiedName> replacedName(List<String> path) {
     try {
       return switch (tree.definition()) {
         case CreateViewContext view when view.replace != null ->
-            Optional.of(Names.relation(view.qualifiedName()));
+            Optional.of(Names.meanings(view.qualifiedName(), path).getFirst());
         case CreatePlainViewContext view when view.replace != null ->
-            Optional.of(Names.relation(view.qualifiedName()));
+            Optional.of(Names.meanings(view.qualifiedName(), path).getFirst());
         case null, default -> Optional.empty();
       };
     } catch (SqlException _) {
@@ -61,9 +67,23 @@ public final class ParsedStatement {
     }
   }
 
+  /** Returns the schemas that it writes before the names of relations and functions. */
+  public List<String> schemas() {
+    return Trees.findAllRuleNodes(tree, SqlParser.RULE_qualifiedName).stream()
+        .filter(name -> !(name.getParent() instanceof PrimaryContext || name.getParent() instanceof TargetContext))
+        .map(name -> Names.parts((QualifiedNameContext) name))
+        .filter(parts -> parts.size() > 1)
+        .map(parts -> parts.get(parts.size() - 2))
+        .toList();
+  }
+
   /** Binds the statement in the time zone UTC. */
   public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes) {
-    return bind(catalog, declaredTypes, Zone.UTC);
+    return bind(catalog, declaredTypes, Zone.UTC); }
+
+  /** Binds the statement for the built-in user, in the schema public. */
+  public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes, Zone zone) {
+    return bind(catalog, declaredTypes, Outlook.of(zone));
   }
 
   /**
@@ -71,10 +91,9 @@ public final class ParsedStatement {
    *
    * @param declaredTypes the types that the client gave for the first parameters, with UNKNOWN for
    *     those that it left open
-   * @param zone the session's, which becomes part of the plan
    * @throws SqlException with PostgreSQL's code if the statement is wrong or not supported
    */
-  public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes, Zone zone) {
-    return StatementBinder.bind(tree, script, catalog, new Parameters(declaredTypes), zone);
+  public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes, Outlook outlook) {
+    return StatementBinder.bind(tree, script, catalog, new Parameters(declaredTypes), outlook);
   }
 }

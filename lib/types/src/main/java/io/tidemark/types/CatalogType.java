@@ -14,7 +14,8 @@ public enum CatalogType {
   REGCLASS(2205),
   REGNAMESPACE(4089),
   REGPROC(24),
-  REGTYPE(2206),
+  REGROLE(4096),
+ REGTYPE(2206),
   /** A smallint array whose subscripts start at 0, and whose text has spaces and no braces. */
   INT2VECTOR(22);
 

@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.rights.Access;
+import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -23,9 +25,11 @@ import java.util.stream.IntStream;
  *
  * @param own the catalog with only those relations, builds, users, grants and versions that are new
  * @param ungranted the grantees of the earlier catalog that this one lacks
+ * @param unlisted the relations whose lists of privileges it lacks
+ * @param keepsSchemas whether its schemas and default privileges are the earlier ones
  */
 public record CatalogDelta(
-    Catalog own, List<Run> relations, List<Run> builds, List<Run> users, List<Grantee> ungranted) {
+    Catalog own, List<Run> relations, List<Run> builds, List<Run> users, List<Grantee> ungranted, List<RelationId> unlisted, boolean keepsSchemas) {
   private static final int OWN = -1;
 
   /** So many items in a row, from a position in the earlier list or else from {@code own}. */
@@ -52,6 +56,11 @@ public record CatalogDelta(
         .removeIf(each -> each.getValue().equals(earlier.granted().get(each.getKey())));
     SortedMap<RelationId, List<RelationId>> versions = new TreeMap<>(later.earlierVersions());
     versions.keySet().removeAll(earlier.earlierVersions().keySet());
+    Access before = earlier.access();
+    Access now = later.access();
+    SortedMap<RelationId, Acl> lists = new TreeMap<>(now.relations());
+    lists.entrySet().removeIf(each -> each.getValue().equals(before.relations().get(each.getKey())));
+    boolean keepsSchemas = now.withRelations(before.relations()).equals(before);
     return new CatalogDelta(
         new Catalog(
             later.version(),
@@ -66,13 +75,12 @@ public record CatalogDelta(
             versions,
             later.clusterVersion(),
             later.backups(),
-            later.timeResets()),
+            later.timeResets(), (keepsSchemas ? Access.INITIAL : now).withRelations(lists)),
         relationRuns,
         buildRuns,
         userRuns,
         earlier.granted().keySet().stream()
-            .filter(grantee -> !later.granted().containsKey(grantee))
-            .toList());
+            .filter(grantee -> !later.granted().containsKey(grantee)).toList(), before.relations().keySet().stream().filter(id -> !now.relations().containsKey(id)).toList(), keepsSchemas);
   }
 
   Catalog after(Catalog earlier) {
@@ -99,7 +107,7 @@ public record CatalogDelta(
         versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions,
         own.clusterVersion(),
         own.backups(),
-        own.timeResets());
+        own.timeResets(), (keepsSchemas ? earlier.access() : own.access().withRelations(earlier.access().relations())).after(unlisted, Map.of()).listing(own.access().relations()));
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

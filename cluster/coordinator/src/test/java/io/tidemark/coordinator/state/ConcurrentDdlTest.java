@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.Actor;
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.ifNotExists;
 import static io.tidemark.coordinator.state.LoggedDdl.plainView;
@@ -213,11 +215,11 @@ class ConcurrentDdlTest {
 
   @Test
   void aTransactionFailsIfItsAuthorIsDemotedDuringItsBackfill() {
-    log.define(table("t"), ada(Statement.ChangeUser.Verb.CREATE, true));
+    log.define(table("t"), ada(AccessChange.ChangeUser.Verb.CREATE, true));
     Statement.Steps bound =
-        log.transaction(false, view("v", "t"), ada(Statement.ChangeUser.Verb.ALTER, true));
-    RequestId request = log.submit(bound.by(new Principal("ada", 7)));
-    log.define(ada(Statement.ChangeUser.Verb.ALTER, false));
+        log.transaction(false, view("v", "t"), ada(AccessChange.ChangeUser.Verb.ALTER, true));
+    RequestId request = log.submit(bound.by(new Actor("ada", 7, null)));
+    log.define(ada(AccessChange.ChangeUser.Verb.ALTER, false));
     log.finish(log.catalog().builds().getFirst());
 
     assertThat(log.failureOf(request)).isEqualTo(INSUFFICIENT_PRIVILEGE);
@@ -226,11 +228,11 @@ class ConcurrentDdlTest {
 
   @Test
   void aLoneStatementFailsIfItsAuthorIsDemotedBeforeItTakesEffect() {
-    log.define(table("t"), ada(Statement.ChangeUser.Verb.CREATE, true));
-    Principal author = new Principal("ada", 7);
+    log.define(table("t"), ada(AccessChange.ChangeUser.Verb.CREATE, true));
+    Actor author = new Actor("ada", 7, null);
     RequestId building =
         log.submit(new Command.Define(view("v", "t").apply(log.catalog()), author));
-    log.define(ada(Statement.ChangeUser.Verb.ALTER, false));
+    log.define(ada(AccessChange.ChangeUser.Verb.ALTER, false));
     log.finish(log.catalog().builds().getFirst());
     RequestId late = log.submit(new Command.Define(table("u").apply(log.catalog()), author));
 
@@ -239,8 +241,8 @@ class ConcurrentDdlTest {
     assertThat(log.published()).containsExactly("t");
   }
 
-  private static LoggedDdl.Text ada(Statement.ChangeUser.Verb verb, boolean administrator) {
-    return _ -> new Statement.ChangeUser(verb, "ada", false, administrator, null, true, 7);
+  private static LoggedDdl.Text ada(AccessChange.ChangeUser.Verb verb, boolean administrator) {
+    return _ -> new AccessChange.ChangeUser(verb, "ada", false, administrator, null, true, 7);
   }
 
   private static LoggedDdl.Text set(String option) {

@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.catalog.AccessChange;
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.table;
@@ -62,15 +63,15 @@ class SnapshotTest {
 
   private static LoggedDdl.Text user(String name) {
     return _ ->
-        new Statement.ChangeUser(
-            Statement.ChangeUser.Verb.CREATE, name, false, null, null, true, 1);
+        new AccessChange.ChangeUser(
+            AccessChange.ChangeUser.Verb.CREATE, name, false, null, null, true, 1);
   }
 
   private static LoggedDdl.Text rights(boolean grants, String relation, String user) {
     return _ ->
-        new Statement.ChangeRights(
+        new AccessChange.ChangeRights(
             grants,
-            Statement.ChangeRights.Scope.RELATIONS,
+            AccessChange.ChangeRights.Scope.RELATIONS,
             List.of(relation),
             List.of(new Grantee.Named(user)));
   }

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.execution;
 
+import java.util.concurrent.ThreadLocalRandom;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -12,8 +14,7 @@ final class Definitions {
   static Execution start(Session session, Planning planning, Statement.Ddl bound, boolean alone) {
     Writes.checkWritable(session);
     Statement.Ddl ddl =
-        Defaults.filledIn(
-            bound, planning.snapshot()::checkedTimeMicros, session.variables().current().zone());
+        Defaults.filledIn(withIds(bound), planning.snapshot()::checkedTimeMicros, session.variables().current().zone());
     if (alone) {
       planning.close();
       return Pending.after(
@@ -23,8 +24,16 @@ final class Definitions {
             return Execution.done(tag(ddl));
           });
     }
-    session.transaction().defer(ddl, planning.snapshot());
+    session.transaction().defer(ddl, session.actor(), planning.snapshot());
     return Execution.done(tag(ddl));
+  }
+
+  /** Gives each new role an id that no namesake has had. */
+  private static Statement.Ddl withIds(Statement.Ddl ddl) {
+    if (ddl instanceof Statement.Steps several) {
+      return several.with(several.steps().stream().map(step -> step.with(withIds(step.ddl()))).toList());
+    }
+    return ddl instanceof AccessChange.ChangeUser change ? change.withId(ThreadLocalRandom.current().nextLong()) : ddl;
   }
 
   private static String tag(Statement.Ddl ddl) {
@@ -44,8 +53,7 @@ final class Definitions {
       case Statement.AcceptAllState _, Statement.FinalizeUpgrade _, Statement.ResetTime _ ->
           "ALTER CLUSTER";
       case Statement.Steps steps -> tag(steps.parts().getFirst());
-      case Statement.ChangeRights rights -> rights.grants() ? "GRANT" : "REVOKE";
-      case Statement.ChangeUser user -> user.verb() + " ROLE";
+      case AccessChange change -> change.tag();
     };
   }
 }

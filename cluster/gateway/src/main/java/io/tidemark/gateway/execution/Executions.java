@@ -1,5 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.copy.CopyOptions;
@@ -34,7 +37,7 @@ public final class Executions {
   public static Execution start(
       Session session, Planning planning, Vector[] parameters, boolean last) {
     Plan plan = planning.plan();
-    Privileges.check(session.services().cluster(), session.principal(), plan);
+    Restriction restriction = Privileges.check(session, plan);
     if (plan.query() == null || !plan.calls().isEmpty()) {
       session.confirmations().expire();
     }
@@ -70,10 +73,10 @@ public final class Executions {
           Subscribing.start(session, planning, subscribe, parameters);
       case Statement.Write write -> {
         Reads.checkStaleness(session, write, planning.snapshot());
-        yield Writes.start(session, planning, write, parameters, alone);
+        yield Restriction.over(Writes.start(session, planning, write, parameters, alone), restriction);
       }
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
-      case Statement.Ddl ddl -> Definitions.start(session, planning, ddl, alone);
+      case Statement.Ddl ddl -> Restriction.over(Definitions.start(session, planning, ddl, alone), restriction);
       case Statement.Begin begin -> {
         change(session, variables -> variables.set(begin.modes(), false));
         session.begin();
@@ -113,7 +116,7 @@ public final class Executions {
    * what it shows.
    */
   public static @Nullable Restriction checkShortQuery(
-      Cluster cluster, Principal user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
+      Cluster cluster, Actor user, Duration maxStaleness, Plan plan, Snapshot snapshot) {
     Restriction restriction = Privileges.check(cluster, user, plan);
     Reads.checkStaleness(requireNonNull(plan.query()).reads(), snapshot, maxStaleness);
     return restriction;
@@ -173,6 +176,14 @@ public final class Executions {
   }
 
   static Execution set(Session session, Statement.SetVariable set) {
+    String role = set.value();
+    if (role != null && Setting.ROLE.sqlName().equalsIgnoreCase(set.name()) && !role.equals("none")) {
+      Catalog catalog = session.rightsCatalog();
+      if (!catalog.roles().exists(role)) {
+        throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist".formatted(role));
+      }
+      var _ = Authorizer.of(catalog, new Actor(session.user(), session.principal().id(), role));
+    }
     change(
         session,
         set.value() == null && set.name().equals("all")
@@ -215,7 +226,7 @@ public final class Executions {
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     session.statements().deallocateAll();
-    session.variables().resetAll();
+    session.variables().resetAll(); session.variables().set(Setting.ROLE, null, false);
     return Execution.done("DISCARD ALL");
   }
 }

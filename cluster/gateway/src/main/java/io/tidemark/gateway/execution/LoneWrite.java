@@ -67,7 +67,7 @@ final class LoneWrite implements Execution {
   @Override
   public boolean isReady() {
     if (attempt == null && planning.advance()) {
-      Privileges.check(session.services().cluster(), session.principal(), planning.plan());
+      Privileges.check(session, planning.plan());
       Reads.checkStaleness(
           session, (Statement.Write) planning.plan().statement(), planning.snapshot());
       attempt = start(valuesForNewPlan());

@@ -1,92 +1,105 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.gateway.planning.Plan;
-import io.tidemark.gateway.planning.SessionCall;
-import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Principal;
-import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.catalog.SystemRelations;
-import io.tidemark.plan.rights.User;
-import io.tidemark.router.Cluster;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
-import java.util.function.Consumer;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.types.RelationId;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.Rels;
+import io.tidemark.plan.rights.BuiltInRole;
+import io.tidemark.router.Cluster;
+import io.tidemark.plan.access.Needs;
+import io.tidemark.gateway.planning.SessionCall;
 import org.jspecify.annotations.Nullable;
-
-/** Says which statements a session's user may run. */
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.gateway.session.PendingDdl;
+import io.tidemark.plan.access.Authorizer;
+import java.util.List;
+import io.tidemark.types.SqlState;
+/** Asks the {@link Authorizer} whether a session may run a plan. */
 final class Privileges {
   private Privileges() {}
 
-  /** Throws unless the user may run the plan. Returns null if the user reads everything. */
-  static @Nullable Restriction check(Cluster cluster, Principal principal, Plan plan) {
-    Restriction restriction = checkRole(cluster, principal, plan);
-    if (restriction != null) {
-      restriction.requireGrants();
+  /** Throws unless the session may run the plan. Returns null if it may see all that comes of it. */
+  static @Nullable Restriction check(Session session, Plan plan) {
+    Cluster cluster = session.services().cluster();
+    // A role that has been lost must not keep the session from giving it up.
+    Actor actor = staysInSession(plan.statement()) ? Actor.of(session.principal()) : session.actor();
+    PendingDdl ddl = session.transaction().ddl();
+    if (ddl == null) {
+      return check(cluster, actor, plan);
     }
+    Restriction restriction = check(Authorizer.of(ddl.catalog(), actor), plan);
+    Authorizer.requireStill(cluster.newest().catalog(), actor, plan.needs(), ddl.start());
     return restriction;
   }
 
-  private static @Nullable Restriction checkRole(Cluster cluster, Principal principal, Plan plan) {
-    if (principal.isBuiltIn()) {
+  /** Does the same outside a transaction with DDL. */
+  static @Nullable Restriction check(Cluster cluster, Actor actor, Plan plan) {
+    return actor.isBuiltIn() && plan.needs().links().isEmpty() && !(plan.statement() instanceof Statement.Ddl)
+        ? null
+        : check(Authorizer.of(cluster.newest().catalog(), actor), plan);
+  }
+
+  private static @Nullable Restriction check(Authorizer judge, Plan plan) {
+    checkKind(judge, plan);
+    judge.require(plan.needs());
+    if (judge.rights().has(BuiltInRole.PG_READ_ALL_DATA)) {
       return null;
     }
-    // The newest catalog and not the statement's, or a pin would bring a dropped user back.
-    Catalog newest = cluster.newest().catalog();
-    User user = principal.in(newest);
-    if (!user.administrator()
-        && plan.query() != null
-        && plan.query().reads().contains(SystemRelations.SESSIONS.id())) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: only administrators may see other sessions");
+    boolean hidesRows = !judge.seesBehind(plan.needs());
+    if (hidesRows && plan.statement() instanceof Statement.ExplainAnalyze && Restriction.namesPlainView(plan)) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: EXPLAIN ANALYZE would count the rows that a view hides");
     }
-    if (!user.administrator() && !isForEverybody(plan, principal)) {
-      throw principal.mayOnlyRead();
-    }
-    return user.restricted() ? new Restriction(user.name(), newest, plan) : null;
+    return hidesRows || readsCatalog(plan) ? new Restriction(judge, plan, hidesRows) : null;
   }
 
-  /** Checks a subscription, which follows its names from epoch to epoch. */
-  static void checkRunning(Cluster cluster, Principal principal, Plan plan) {
-    Restriction restriction = checkRole(cluster, principal, plan);
-    if (restriction != null) {
-      restriction.requireNoCatalogTables();
-      restriction.requireGrantsByName();
+  /** Checks what a plan does besides using relations. */
+  static void checkKind(Authorizer judge, Plan plan) {
+    if (plan.statement() instanceof Statement.Ddl ddl) {
+      // A later part may rest on an earlier one, and is judged when it is applied.
+      judge.require(ddl.parts().getFirst());
     }
-  }
-
-  /**
-   * Returns the check of each epoch that a subscription which starts now is about to send. A client
-   * that has paused gets epochs late, and may have had no right to them in their time.
-   */
-  static Consumer<Catalog> epochCheck(Cluster cluster, Principal principal, Plan plan) {
-    long firstVersion = cluster.newest().catalog().version();
-    return catalog -> {
-      if (!principal.isBuiltIn() && catalog.version() > firstVersion) {
-        User user = principal.in(catalog);
-        if (user.restricted()) {
-          new Restriction(user.name(), catalog, plan).requireGrantsIn(catalog);
-        }
-      } else {
-        Restriction restriction = check(cluster, principal, plan);
-        if (restriction != null) {
-          restriction.requireGrantsIn(catalog);
-        }
+    if (judge.rights().isAdministrator()) {
+      return;
+    }
+    if (plan.query() != null
+        ? plan.query().reads().contains(SystemRelations.SESSIONS.id())
+        : plan.statement() instanceof Statement.Insert insert && Rels.scanned(insert.rows()).contains(SystemRelations.SESSIONS.id())) {
+      judge.requireAdministrator("see other sessions");
+    }
+    for (SessionCall call : plan.calls()) {
+      if (!isForEverybody(call)) {
+        judge.requireAdministrator("call " + call.written().function());
       }
-    };
+    }
   }
 
-  private static boolean isForEverybody(Plan plan, Principal principal) {
-    return switch (plan.statement()) {
-      case Statement.Ddl ddl -> principal.changesOwnPassword(ddl);
-      case Statement.Write _, Statement.CopyIn _ -> false;
-      case Statement.Query _ -> plan.calls().stream().allMatch(Privileges::isForEverybody);
-      case Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ -> true;
-      case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
-          true;
-      case Statement.SetVariable _, Statement.SetModes _, Statement.Show _ -> true;
-      case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
-    };
+  static boolean readsCatalog(Plan plan) {
+    for (RelationId id : plan.query() == null ? List.<RelationId>of() : plan.query().reads()) {
+      if (id.value() < Catalog.FIRST_USER_ID && CatalogSchema.find(id).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A source's offsets are for those who may read it, or a view that shows its events. */
+  static void requireMayFollow(Session session, String source) {
+    Catalog newest = session.services().cluster().newest().catalog();
+    Authorizer judge = Authorizer.of(newest, session.actor());
+    Relation named = newest.find(source).orElse(null);
+    if (named != null && newest.withDependents(named.id()).stream().noneMatch(each -> judge.allows(Needs.toRead(List.of(each), newest)))) {
+      judge.require(Needs.toRead(List.of(named), newest));
+    }
+  }
+
+  private static boolean staysInSession(Statement statement) {
+    return statement instanceof Statement.SetVariable || Plan.isLocal(statement);
   }
 
   private static boolean isForEverybody(SessionCall call) {
@@ -98,7 +111,7 @@ final class Privileges {
       case BACKUP_ORIGIN, BACKUP_PAGE -> false;
       case PG_CANCEL_BACKEND, PG_TERMINATE_BACKEND -> false;
       case PIN_EPOCH, WAIT_FOR_OFFSET, PG_BACKEND_PID -> true;
-      case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION -> true;
+      case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, SESSION_USER, VERSION -> true;
     };
   }
 }

@@ -45,9 +45,9 @@ final class Reads {
     }
     session.transaction().reads().note(query.reads(), snapshot.catalog(), snapshot.epoch());
     Restriction restriction =
-        Restriction.of(session.services().cluster(), session.user(), planning.plan());
+        Privileges.check(session, planning.plan());
     PendingDdl ddl = session.transaction().ddl();
-    if (ddl != null && restriction == null && planning.plan().onlyDescribes()) {
+    if (ddl != null && planning.plan().onlyDescribes()) {
       Catalog own = ddl.catalog();
       return CostlyCursor.open(
           snapshot,
@@ -56,7 +56,7 @@ final class Reads {
                   context(
                       snapshot,
                       parameters,
-                      table -> CompletableFuture.completedFuture(CatalogRows.of(table, own)))));
+                      table -> CompletableFuture.completedFuture(restriction == null ? CatalogRows.of(table, own) : restriction.rows(table, own)))));
     }
     return open(query, snapshot, parameters, restriction);
   }

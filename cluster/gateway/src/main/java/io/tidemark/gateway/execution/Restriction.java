@@ -1,5 +1,7 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.access.Permissions;
+import io.tidemark.plan.access.Authorizer;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
@@ -27,98 +29,42 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a statement may show to a user who reads only what has been granted.
+ * What a statement may show to a user who does not read everything.
  *
- * @param newest the newest catalog and not the statement's, or a pin would undo a REVOKE
+ * @param hidesRows whether it reads views over relations that the user may not read
  */
-public record Restriction(String user, Catalog newest, Plan plan) {
+public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
   /** The SQLSTATE classes that tell of the session or the cluster, and never of a row. */
   private static final Set<String> CLASSES_WITHOUT_VALUES =
       Set.of("08", "28", "40", "53", "55", "57", "58", "72");
 
-  /** Returns null for a user who reads everything. */
-  static @Nullable Restriction of(Cluster cluster, String user, Plan plan) {
-    if (user.equals(User.BUILT_IN)) {
-      return null;
-    }
-    Catalog newest = cluster.newest().catalog();
-    return newest.user(user).map(User::restricted).orElse(true)
-        ? new Restriction(user, newest, plan)
-        : null;
+  static boolean namesPlainView(Plan plan) {
+    return plan.needs().own().stream().anyMatch(need -> need.relation() instanceof Relation.PlainView);
   }
 
-  void requireGrants() {
-    for (Relation relation : plan.named()) {
-      require(relation, plan.grants());
-    }
-    if (plan.statement() instanceof Statement.ExplainAnalyze && mayHideRows()) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: EXPLAIN ANALYZE would count the rows that a view hides");
-    }
-  }
+  /** Returns a write or DDL whose errors show only what they may. */
+  static Execution over(Execution change, @Nullable Restriction restriction) {
+    return restriction == null ? change : new Execution() {
+      @Override
+      public Step next() {
+        return restriction.discreetly(change::next);
+      }
 
-  /** A source's offsets are for those who may read it, or a view that shows its events. */
-  void requireMayFollow(String source) {
-    Relation named = newest.find(source).orElse(null);
-    if (named != null
-        && newest.withDependents(named.id()).stream()
-            .noneMatch(each -> mayRead(each, newest.grants()))) {
-      require(named, newest.grants());
-    }
-  }
+      @Override
+      public boolean isReady() {
+        return change.isReady();
+      }
 
-  private boolean mayHideRows() {
-    return plan.named().stream().anyMatch(Relation.PlainView.class::isInstance);
-  }
+      @Override
+      public String tag(long rowsSent) {
+        return change.tag(rowsSent);
+      }
 
-  /** Checks what the names stand for now. For one that is gone, that is what it first stood for. */
-  void requireGrantsByName() {
-    for (Relation relation : plan.named()) {
-      newest
-          .find(relation.qualifiedName())
-          .ifPresentOrElse(
-              found -> require(found, newest.grants()), () -> require(relation, plan.grants()));
-    }
-  }
-
-  /** Subscribers share their feeds, so these cannot leave out what one user may not see. */
-  void requireNoCatalogTables() {
-    PreparedQuery query = plan.query();
-    if (query != null
-        && query.reads().stream().anyMatch(id -> CatalogSchema.find(id).isPresent())) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied: only users who read all relations may subscribe to the catalog");
-    }
-  }
-
-  /** Checks the relations that the statement's names stand for in another epoch. */
-  void requireGrantsIn(Catalog other) {
-    for (Relation relation : plan.named()) {
-      other.find(relation.qualifiedName()).ifPresent(found -> require(found, other.grants()));
-    }
-  }
-
-  private void require(Relation relation, Grants then) {
-    if (!mayRead(relation, then)) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied for %s %s".formatted(ObjectKind.of(relation).noun(), relation.name()));
-    }
-  }
-
-  /**
-   * An earlier version of a view may have shown more, so it must have been granted in its own time
-   * too. So must a plain view, whose plan only then keeps its hidden rows from the query.
-   */
-  private boolean mayRead(Relation relation, Grants then) {
-    Grants now = newest.grants();
-    if (now.allow(user, relation.id())) {
-      return !(relation instanceof Relation.PlainView) || then.allow(user, relation.id());
-    }
-    return then.allow(user, relation.id())
-        && newest.successorOf(relation.id()).filter(next -> now.allow(user, next)).isPresent();
+      @Override
+      public void close() {
+        change.close();
+      }
+    };
   }
 
   Cursor open(PreparedQuery query, Snapshot snapshot, Vector[] parameters) {
@@ -152,42 +98,37 @@ public record Restriction(String user, Catalog newest, Plan plan) {
     };
   }
 
-  /** Tools list what the catalog has, so it has only what the user can read. */
   private CompletableFuture<Batch> rows(Relation.Virtual table, Snapshot snapshot) {
-    Catalog catalog = snapshot.catalog();
-    return CatalogSchema.find(table.id()).isEmpty()
-        ? snapshot.rows(table)
-        : CompletableFuture.completedFuture(
-            CatalogRows.of(
-                table,
-                catalog,
-                relation ->
-                    CatalogSchema.find(relation.id()).isPresent()
-                        || mayRead(relation, catalog.grants()),
-                other -> other.name().equals(user)));
+    return CatalogSchema.find(table.id()).isEmpty() ? snapshot.rows(table) : CompletableFuture.completedFuture(rows(table, snapshot.catalog()));
+  }
+
+  /** Tools list what the catalog has, so it has only what the user can use. */
+  Batch rows(Relation.Virtual table, Catalog catalog) {
+    Permissions then = Permissions.of(catalog);
+    return CatalogRows.of(table, catalog, relation -> judge.sees(relation, then), judge.rights());
   }
 
   private <T> T discreetly(Supplier<T> step) {
     try {
       return step.get();
     } catch (SqlException e) {
-      throw withoutValues(e);
+      throw hidesRows ? withoutValues(e, plan) : e;
     }
   }
 
   /** An error inside a view quotes the values that caused it, which may be anybody's. */
-  SqlException withoutValues(SqlException error) {
+  static SqlException withoutValues(SqlException error, Plan plan) { String kind = error.state().code().substring(0, 2);
     boolean mayQuote =
         error.state() != SqlState.CANNOT_CONNECT_NOW
             && (error.origin() == SqlException.Origin.VIEW
-                || (!CLASSES_WITHOUT_VALUES.contains(error.state().code().substring(0, 2))
+                || (!CLASSES_WITHOUT_VALUES.contains(kind)
                     && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
-                    && mayHideRows()));
+                    && (plan.statement() instanceof Statement.Ddl ? kind.startsWith("2") && !kind.equals("2B") : namesPlainView(plan))));
     return mayQuote
         ? new SqlException(
             error.state(),
             error.state().name().toLowerCase(Locale.ROOT).replace('_', ' ')
-                + " while reading a view; only users who read all relations see the details")
+                + " while reading a view; only those who may read its inputs see the details")
         : error;
   }
 }

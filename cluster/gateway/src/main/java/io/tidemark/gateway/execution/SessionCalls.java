@@ -1,5 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.CostlyCursor;
@@ -85,7 +88,7 @@ final class SessionCalls {
   private @Nullable Object read(SessionCall call, Vector[] arguments) {
     return switch (call.kind()) {
       case CURRENT_SETTING -> Setting.find(text(arguments[0])).map(this::setting).orElse(null);
-      case CURRENT_USER -> session.user();
+      case CURRENT_USER -> session.actor().role(); case SESSION_USER -> session.user();
       case PG_BACKEND_PID -> session.activity().pid();
       case VERSION -> "PostgreSQL " + setting(Setting.SERVER_VERSION);
       default -> throw new InvariantViolation(call.kind() + " does more than read the session");
@@ -138,7 +141,7 @@ final class SessionCalls {
           Pending.afterCancellable(waitForOffset(arguments), _ -> withResult.apply(true));
       case BACKUP_ORIGIN -> withResult.apply(planning.snapshot().origin());
       case BACKUP_PAGE -> Pending.afterCancellable(backupPage(arguments), withResult::apply);
-      case CURRENT_SETTING, CURRENT_USER, PG_BACKEND_PID, VERSION ->
+      case CURRENT_SETTING, CURRENT_USER, SESSION_USER, PG_BACKEND_PID, VERSION ->
           withResult.apply(read(call, arguments));
       case ADD_NODES, DRAIN_NODES, REMOVE_NODES, REPLACE_NODE, SET_COORDINATORS ->
           afterChange(administer(call.kind(), arguments), withResult);
@@ -251,11 +254,11 @@ final class SessionCalls {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "wait_for_offset() must come before a transaction's first query, which fixes its epoch; add COMMIT before it");
     }
-    String source = text(arguments[0]);
-    Restriction restriction = Restriction.of(cluster, session.user(), planning.plan());
-    if (restriction != null) {
-      restriction.requireMayFollow(source);
-    }
+    Catalog catalog = planning.snapshot().catalog();
+    String written = text(arguments[0]);
+    String source = session.pathIn(catalog).stream()
+        .flatMap(schema -> catalog.find(new QualifiedName(schema, written)).stream()).findFirst().map(Relation::name).orElse(written);
+    Privileges.requireMayFollow(session, source);
     planning.close();
     int partition = (int) number(arguments[1]);
     long offset = number(arguments[2]);

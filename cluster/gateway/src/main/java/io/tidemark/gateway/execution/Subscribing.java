@@ -1,5 +1,10 @@
 package io.tidemark.gateway.execution;
 
+import java.util.Set;
+import java.util.stream.Collectors;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.sql.bind.Outlook;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
@@ -77,9 +82,8 @@ public record Subscribing(
             types,
             values,
             statement.query().columns(),
-            settings.zone(),
-            readings(session, planning, parameters));
-    Cluster cluster = session.services().cluster();
+            new Outlook(settings.zone(), session.pathIn(planning.snapshot().catalog()), Actor.BUILT_IN, namesOf(planning.plan())), readings(session, planning, parameters));
+    SubscriberRights rights = new SubscriberRights(session.services().cluster(), session.actor(), planning.plan()); rights.checkRunning();
     Subscription subscription =
         new Subscription(
             epoch -> session.services().pin(epoch, session.principal()),
@@ -87,13 +91,9 @@ public record Subscribing(
             request,
             pinEvery(statement),
             stalenessCheck(settings.maxStaleness()),
-            Privileges.epochCheck(cluster, session.principal(), planning.plan()));
+            rights::checkEpoch);
     Subscriptions feeds = session.services().subscriptions();
-    Plan plan = planning.plan();
-    Restriction restriction = Restriction.of(cluster, session.user(), plan);
-    if (restriction != null) {
-      restriction.requireNoCatalogTables();
-    }
+    
     if (statement.after() != null) {
       subscription.resume(
           feeds,
@@ -101,9 +101,7 @@ public record Subscribing(
               .pins()
               .find(statement.after())
               .thenApply(pinned -> {
-                if (restriction != null) {
-                  restriction.requireGrantsIn(pinned.catalog());
-                }
+                rights.checkEpoch(pinned.catalog());
                 return pinned;
               }),
           false);
@@ -119,11 +117,12 @@ public record Subscribing(
         subscription,
         statement.columns(),
         statement.copy(),
-        () -> Privileges.checkRunning(cluster, session.principal(), plan),
-        error -> {
-          Restriction now = Restriction.of(cluster, session.user(), plan);
-          return now == null ? error : now.withoutValues(error);
-        });
+        rights::checkRunning, rights::asShown);
+  }
+
+  /** Only these names are checked in later epochs, so no new relation on the path may take one over. */
+  private static Set<QualifiedName> namesOf(Plan plan) {
+    return plan.needs().own().stream().map(need -> need.relation().qualifiedName()).collect(Collectors.toSet());
   }
 
   private static Map<Expr.Call, @Nullable String> readings(

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.planning;
 
+import java.util.stream.Collectors;
+import io.tidemark.plan.access.Needs;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
@@ -31,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param query yields its rows, if it is a SELECT or COPY TO
  * @param calls what it asks of the session before that, as {@code pin_epoch()} does
  * @param usesShards whether it reads or writes stored rows
- * @param named the relations that its user needs the right to read
- * @param grants those of the catalog that it was planned for
+ * @param needs the privileges that its user must have
+ * @param warnings what each run tells the client
  * @param bytes about how much heap it takes beyond its text, as by a {@code *} or through a view,
  *     and again as much for each run
  */
@@ -43,8 +45,7 @@ public record Plan(
     @Nullable PreparedQuery query,
     List<SessionCall> calls,
     boolean usesShards,
-    List<Relation> named,
-    Grants grants,
+    Needs needs, List<SqlException> warnings,
     long bytes) {
   /** What the objects take that every plan has. */
   static final long LEAST_BYTES = 1 << 10;
@@ -66,15 +67,13 @@ public record Plan(
         query,
         calls,
         usesShards,
-        List.of(),
-        Catalog.EMPTY.grants(),
+        Needs.NONE, List.of(),
         0);
   }
 
   static Plan of(BoundStatement bound, Catalog catalog) {
     Plan plan = prepare(bound, catalog);
-    List<Relation> named =
-        bound.named().stream().filter(each -> CatalogSchema.find(each.id()).isEmpty()).toList();
+    Needs needs = Needs.of(bound.statement(), bound.named(), catalog);
     return new Plan(
         plan.statement,
         plan.parameterTypes,
@@ -82,9 +81,8 @@ public record Plan(
         plan.query,
         plan.calls,
         plan.usesShards,
-        named,
-        catalog.grants(),
-        Math.max(LEAST_BYTES, bytesOf(plan.statement, named)));
+        needs, bound.warnings(),
+        Math.max(LEAST_BYTES, bytesOf(plan.statement, Stream.concat(bound.named().stream(), needs.own().stream().map(Needs.Need::relation)).toList())));
   }
 
   private static Plan prepare(BoundStatement bound, Catalog catalog) {
@@ -183,14 +181,16 @@ public record Plan(
   }
 
   /** Returns whether the statement is the session's own affair, and so works without a cluster. */
-  static boolean isLocal(Statement statement) {
+  public static boolean isLocal(Statement statement) {
     return switch (statement) {
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ ->
           false;
       case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
           true;
-      case Statement.SetVariable _, Statement.SetModes _, Statement.Show _ -> true;
+      // Another gateway may have granted the role just now.
+ case Statement.SetVariable set -> !set.name().equals("role") || set.value() == null;
+ case Statement.SetModes _, Statement.Show _ -> true;
       case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
     };
   }
@@ -207,7 +207,7 @@ public record Plan(
       case Statement.CopyOut copy -> bytesOf(copy.query().plan());
       case Statement.Subscribe subscribe -> bytesOf(subscribe.query().plan());
       default ->
-          named.stream().mapToLong(relation -> BYTES_PER_NODE * relation.columns().size()).sum();
+          named.stream().collect(Collectors.toMap(Relation::id, relation -> relation.columns().size(), Math::max)).values().stream().mapToLong(width -> BYTES_PER_NODE * width).sum();
     };
   }
 

@@ -47,7 +47,7 @@ public record SessionCall(
     BACKUP_PAGE,
     CURRENT_SETTING,
     SET_CONFIG,
-    CURRENT_USER,
+    SESSION_USER, CURRENT_USER,
     VERSION,
     PG_BACKEND_PID,
     PG_CANCEL_BACKEND,
@@ -56,7 +56,7 @@ public record SessionCall(
     /** Returns whether it needs nothing of the cluster. */
     public boolean staysInSession() {
       return switch (this) {
-        case CURRENT_SETTING, SET_CONFIG, CURRENT_USER, VERSION, PG_BACKEND_PID -> true;
+        case CURRENT_SETTING, SET_CONFIG, SESSION_USER, CURRENT_USER, VERSION, PG_BACKEND_PID -> true;
         default -> false;
       };
     }
@@ -87,7 +87,7 @@ public record SessionCall(
    */
   public static final class Extractor {
     private static final Set<String> READINGS =
-        Set.of("current_setting", "current_user", "version", "pg_backend_pid");
+        Set.of("current_setting", "session_user", "current_user", "version", "pg_backend_pid");
 
     private final Catalog catalog;
     private final int firstParameter;

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.plan.catalog.Catalog;
@@ -23,9 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One parsed statement and its latest plans. Sessions of one event loop share it. */
 public final class Template {
-  private static final int MAX_ZONES = 32;
+  private static final int MAX_OUTLOOKS = 256;
 
-  private record Version(long catalogVersion, SequencedMap<Zone, CompletableFuture<Plan>> plans) {}
+  private record Version(long catalogVersion, SequencedMap<Outlook, CompletableFuture<Plan>> plans) {}
 
   private final ParsedStatement parsed;
   private final List<SqlType> declaredTypes;
@@ -54,7 +55,9 @@ public final class Template {
     localPlan = planLocally();
   }
 
-  public List<SqlType> declaredTypes() {
+  public ParsedStatement parsed() { return parsed; }
+
+public List<SqlType> declaredTypes() {
     return declaredTypes;
   }
 
@@ -126,16 +129,16 @@ public final class Template {
   }
 
   /** Returns the time zone of the view that the statement replaces, if it does. */
-  public Optional<Zone> zoneOfReplaced(Catalog catalog) {
+  public Optional<Zone> zoneOfReplaced(Catalog catalog, List<String> path) {
     return parsed
-        .replacedName()
+        .replacedName(path)
         .flatMap(catalog::find)
         .filter(Relation.Derived.class::isInstance)
         .map(view -> Zone.named(((Relation.Derived) view).definition().timeZone()));
   }
 
-  /** A plan has its session's time zone written into it, so each zone gets its own. */
-  public CompletableFuture<Plan> planFor(Catalog catalog, Zone zone) {
+  /** A plan has its session's time zone and path written into it, so each gets its own. */
+ public CompletableFuture<Plan> planFor(Catalog catalog, Outlook outlook) {
     if (latest == null || latest.catalogVersion != catalog.version()) {
       Version wanted =
           previous != null && previous.catalogVersion == catalog.version()
@@ -144,15 +147,15 @@ public final class Template {
       previous = latest;
       latest = wanted;
     }
-    SequencedMap<Zone, CompletableFuture<Plan>> plans = latest.plans;
-    CompletableFuture<Plan> plan = plans.get(zone);
+    SequencedMap<Outlook, CompletableFuture<Plan>> plans = latest.plans;
+    CompletableFuture<Plan> plan = plans.get(outlook);
     if (plan == null || SharedWork.wasRefused(plan)) {
       plan =
           SharedWork.start(
-              () -> Plan.of(parsed.bind(catalog, declaredTypes, zone), catalog), planners);
+              () -> Plan.of(parsed.bind(catalog, declaredTypes, outlook), catalog), planners);
       unpaid.add(this, plan);
-      plans.put(zone, plan);
-      if (plans.size() > MAX_ZONES) {
+      plans.put(outlook, plan);
+      if (plans.size() > MAX_OUTLOOKS) {
         plans.pollFirstEntry();
       }
     }

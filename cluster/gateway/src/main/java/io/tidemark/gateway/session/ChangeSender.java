@@ -1,5 +1,7 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.Actor;
+import java.util.function.Supplier;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
@@ -15,15 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeSender {
   private final Services services;
   private final Variables variables;
-  private final Principal user;
+  private final Supplier<Actor> actor;
   private @Nullable CompletableFuture<?> latest;
   private @Nullable CompletableFuture<Boolean> cancel;
   private boolean hasWrites;
   private boolean committedEarly;
 
-  ChangeSender(Services services, Principal user, Variables variables) {
+  ChangeSender(Services services, Supplier<Actor> actor, Variables variables) {
     this.variables = variables;
-    this.user = user;
+    this.actor = actor;
     this.services = services;
   }
 
@@ -75,13 +77,13 @@ public final class ChangeSender {
     return track(services.cluster().write(request, start(true), lockTimeout()));
   }
 
-  public CompletableFuture<?> commit(Transaction writes) {
+  CompletableFuture<?> commit(Transaction writes, Claims claims) {
     CompletableFuture<?> stop = start(true);
     Duration lockTimeout = lockTimeout();
     Function<byte[], CompletableFuture<byte[]>> send =
         request -> services.cluster().write(request, stop, lockTimeout);
     return track(
-        DdlCommit.mayCommit(services, user, List.of(), true)
+        claims.confirm(services, null)
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
             .thenCompose(send)
@@ -106,13 +108,13 @@ public final class ChangeSender {
 
   /** Applies DDL that is a transaction of its own. */
   public CompletableFuture<?> apply(Statement.Ddl ddl) {
-    return track(new DdlCommit(services, user, start(false)).apply(ddl));
+    return track(new DdlCommit(services, actor.get(), start(false)).apply(ddl));
   }
 
-  CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes) {
+  CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes, Claims claims) {
     return track(
-        new DdlCommit(services, user, start(writes != null && !writes.isEmpty()))
-            .commit(ddl, writes, lockTimeout()));
+        new DdlCommit(services, Actor.of(actor.get().user()), start(writes != null && !writes.isEmpty()))
+            .commit(ddl, writes, claims, lockTimeout()));
   }
 
   /** Returns what the client must be told of an error, given what may have taken effect. */

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.Actor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -39,7 +40,7 @@ public final class OpenTransaction implements AutoCloseable {
   private boolean queried;
   private boolean changedEpoch;
   private @Nullable Transaction writes;
-  private TablesRead reads = new TablesRead();
+  private TablesRead reads = new TablesRead(); private Claims claims = new Claims();
   private @Nullable Upload loneUpload;
   private @Nullable PendingDdl ddl;
 
@@ -142,7 +143,9 @@ public final class OpenTransaction implements AutoCloseable {
     return writes;
   }
 
-  public TablesRead reads() {
+  public Claims claims() { return claims; }
+
+public TablesRead reads() {
     return reads;
   }
 
@@ -180,13 +183,13 @@ public final class OpenTransaction implements AutoCloseable {
   }
 
   /** Puts a statement off until COMMIT, or throws if it cannot succeed at this epoch. */
-  public void defer(Statement.Ddl statement, Snapshot epoch) {
+  public void defer(Statement.Ddl statement, Actor actor, Snapshot epoch) {
     keep(epoch);
     if (ddl == null) {
       committed = epoch.catalog();
       ddl = new PendingDdl(epoch.catalog());
     }
-    ddl.add(statement);
+    ddl.add(statement, actor);
   }
 
   /** Returns the catalog that a write runs with, in which the transaction's own tables exist. */
@@ -247,7 +250,7 @@ public final class OpenTransaction implements AutoCloseable {
     writes = null;
     ddl = null;
     committed = null;
-    reads = new TablesRead();
+    claims = new Claims(); reads = new TablesRead();
     savepoints.clear();
   }
 }

@@ -1,5 +1,9 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.access.Authorizer;
+import static java.util.Objects.requireNonNull;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Rels;
 import io.tidemark.plan.catalog.Catalog;
@@ -43,12 +47,10 @@ public final class PendingDdl {
   }
 
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
-  void add(Statement.Ddl ddl) {
-    ddl.parts().forEach(this::addPart);
-  }
+  void add(Statement.Ddl ddl, Actor actor) { ddl.parts().forEach(part -> addPart(part, actor)); }
 
-  private void addPart(Statement.Ddl ddl) {
-    if (!(ddl instanceof Statement.ChangeUser || ddl instanceof Statement.ChangeRights)
+  private void addPart(Statement.Ddl ddl, Actor actor) { Authorizer.of(catalog, actor).require(ddl);
+    if (!(ddl instanceof AccessChange.ChangeUser || ddl instanceof AccessChange.ChangeMembers || ddl instanceof AccessChange.ChangeRights)
         && ++changesOfRelations > MAX_CHANGES_OF_RELATIONS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -56,7 +58,7 @@ public final class PendingDdl {
               .formatted(MAX_CHANGES_OF_RELATIONS));
     }
     Catalog after = Transactions.applyAtOnce(catalog, ddl, List.of());
-    steps.add(Transactions.step(catalog, ddl, after));
+    steps.add(Transactions.step(catalog, ddl, after).by(actor));
     catalog = after.asVersion(LAST_VERSION.decrementAndGet());
   }
 
@@ -75,10 +77,16 @@ public final class PendingDdl {
   /**
    * Returns what to send if there are no writes. A lone new view keeps its name while it builds.
    */
-  Statement.Ddl withoutWrites(long token) {
-    return steps.size() == 1 && !steps.getFirst().ddl().added().isEmpty()
-        ? steps.getFirst().ddl()
+  Statement.Steps withoutWrites(long token) {
+    Statement.Step first = steps.getFirst();
+    return steps.size() == 1 && !first.ddl().added().isEmpty()
+        ? Statement.Steps.around(first.ddl()).by(requireNonNull(first.actor()))
         : asTransaction(token, false);
+  }
+
+  /** Returns the catalog that the first statement was bound against. */
+  public Catalog start() {
+    return committed;
   }
 
   /** Returns the catalog that later statements are bound against. */

@@ -1,5 +1,8 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.sql.bind.Outlook;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.access.Authorizer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Admission;
@@ -227,7 +230,16 @@ public final class Planning implements AutoCloseable {
 
   /** Returns the plan, or throws what is wrong with the statement. */
   public Plan plan() {
-    return ClientFutures.result(requireNonNull(plan));
+    try {
+      return ClientFutures.result(requireNonNull(plan));
+    } catch (SqlException e) {
+      if (snapshot != null && e.state().code().startsWith("42")) {
+        // Whoever may not look into a schema does not hear what it lacks.
+        Authorizer judge = Authorizer.of(session.rightsCatalog(), session.actor());
+        text.statements().resultNow().get(index).parsed().schemas().forEach(judge::requireUsage);
+      }
+      throw e;
+    }
   }
 
   /** Works as {@link Template#keep} does, for the statement's plan. */
@@ -315,12 +327,10 @@ public final class Planning implements AutoCloseable {
     }
     PendingDdl ddl = session.transaction().ddl();
     Catalog catalog = ddl == null ? snapshot().catalog() : ddl.catalog();
+    List<String> path = session.pathIn(catalog);
     // Where a script is run from must not move a view's rows to other days.
-    return template.planFor(
-        catalog,
-        session.variables().current().isZoneChosen()
-            ? zone()
-            : template.zoneOfReplaced(catalog).orElse(zone()));
+    Zone zone = session.variables().current().isZoneChosen() ? zone() : template.zoneOfReplaced(catalog, path).orElse(zone());
+    return template.planFor(catalog, new Outlook(zone, path, template.parsed().isDefinition() ? session.actor() : Actor.BUILT_IN));
   }
 
   /**

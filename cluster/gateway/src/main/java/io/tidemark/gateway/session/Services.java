@@ -36,7 +36,7 @@ public record Services(
   }
 
   private boolean isAdministrator(Principal user) {
-    return user.isBuiltIn() || user.isAdministratorIn(cluster.newest().catalog());
+    return user.isBuiltIn() || user.isAdministratorIn(cluster.newest().catalog().roles());
   }
 
   /** Tells the shard of users' tables that a pin waits. If this fails, the next call may not. */

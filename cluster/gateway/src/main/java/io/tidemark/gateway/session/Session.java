@@ -1,5 +1,7 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -62,7 +64,7 @@ public final class Session implements AutoCloseable {
     this.waiter = waiter;
     confirmations = new Confirmations(services.rounds(), waiter);
     variables = new Variables(settings);
-    changes = new ChangeSender(services, principal, variables);
+    changes = new ChangeSender(services, this::actor, variables);
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services, variables);
     pins = new OwnPins(services.cluster());
@@ -71,6 +73,22 @@ public final class Session implements AutoCloseable {
 
   public Services services() {
     return services;
+  }
+
+  /** Returns who the next statement runs as. */
+  public Actor actor() {
+    return new Actor(principal.name(), principal.id(), variables.current().role());
+  }
+
+  /** Returns the catalog that has the rights: the newest, or what the transaction's DDL leaves. */
+  public Catalog rightsCatalog() {
+    PendingDdl ddl = transaction.ddl();
+    return ddl == null ? services.cluster().newest().catalog() : ddl.catalog();
+  }
+
+  /** Returns the schemas of a catalog in which bare names are looked up. */
+  public List<String> pathIn(Catalog catalog) {
+    return variables.current().searchPath().in(catalog, rightsCatalog(), actor().role());
   }
 
   public String user() {
@@ -164,7 +182,7 @@ public final class Session implements AutoCloseable {
    * count at once.
    */
   private CompletableFuture<Snapshot> withPresentRights(CompletableFuture<Snapshot> old) {
-    return principal.isBuiltIn() ? old : confirmations.rights().thenCompose(_ -> old);
+    return actor().isBuiltIn() ? old : confirmations.rights().thenCompose(_ -> old);
   }
 
   /** Returns a number that changes whenever a block ends. */
@@ -182,14 +200,15 @@ public final class Session implements AutoCloseable {
     // Whatever the outcome, the block is over.
     endBlock();
     PendingDdl ddl = transaction.ddl();
-    Transaction writes = transaction.takeWrites();
+    Claims claims = transaction.claims();
+Transaction writes = transaction.takeWrites();
     transaction.close();
     if (ddl == null && (writes == null || writes.isEmpty())) {
       return NOTHING_TO_DO;
     }
     confirmations.expire();
     CompletableFuture<?> outcome =
-        ddl != null ? changes.commit(ddl, writes) : changes.commit(requireNonNull(writes));
+        ddl != null ? changes.commit(ddl, writes, claims) : changes.commit(requireNonNull(writes), claims);
     if (writes != null) {
       var _ = outcome.whenComplete((_, _) -> writes.close());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.access.SearchPath;
 import io.tidemark.gateway.planning.SessionCall;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
@@ -39,7 +40,8 @@ public enum Setting {
   JIT("jit", "off"),
   LOCK_TIMEOUT("lock_timeout", "0"),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
-  SEARCH_PATH("search_path", "public"),
+  ROLE("role", "none"),
+ SEARCH_PATH("search_path", SearchPath.DEFAULT),
   SERVER_ENCODING("server_encoding", "UTF8"),
   SERVER_VERSION("server_version", "15.0 (Tidemark)"),
   SERVER_VERSION_NUM("server_version_num", "150000"),
@@ -100,7 +102,7 @@ public enum Setting {
   String accept(String value) {
     require(value.length() <= MAX_VALUE_LENGTH, value);
     return switch (this) {
-      case APPLICATION_NAME, CLIENT_MIN_MESSAGES -> value;
+      case APPLICATION_NAME, CLIENT_MIN_MESSAGES, ROLE -> value;
       case READ_EPOCH -> {
         require(value.matches("\\d{0,18}"), value);
         yield value;
@@ -117,7 +119,7 @@ public enum Setting {
       case CLIENT_ENCODING -> only("'?(utf-?8|unicode|sql_ascii)'?", value);
       case DATE_STYLE -> only("iso(, *(mdy|us))?", value);
       case EXTRA_FLOAT_DIGITS -> only("[123]", value);
-      case SEARCH_PATH -> only("(\"?(\\$user|pg_catalog)\"?, *)*public", value);
+      case SEARCH_PATH -> { var _ = SearchPath.parse(value); yield value; }
       case TIME_ZONE -> Zone.ofSetting(value).name();
       // A stronger level than the one asked for is always allowed.
       case DEFAULT_TRANSACTION_ISOLATION, TRANSACTION_ISOLATION ->

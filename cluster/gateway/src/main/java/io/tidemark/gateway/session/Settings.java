@@ -1,5 +1,8 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.access.SearchPath;
+import io.tidemark.plan.rights.User;
+import org.jspecify.annotations.Nullable;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -15,7 +18,7 @@ public final class Settings {
   private final Duration statementTimeout;
   private final Duration lockTimeout;
   private final Duration idleInTransactionTimeout;
-  private final Zone zone;
+  private final Zone zone; private final SearchPath searchPath; private final @Nullable String role;
   private final boolean zoneIsChosen;
 
   private Settings(EnumMap<Setting, String> changed, boolean zoneIsChosen) {
@@ -27,7 +30,7 @@ public final class Settings {
     statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
     lockTimeout = Setting.duration(get(Setting.LOCK_TIMEOUT));
     idleInTransactionTimeout = Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
-    zone = Zone.named(get(Setting.TIME_ZONE));
+    zone = Zone.named(get(Setting.TIME_ZONE)); searchPath = SearchPath.parse(get(Setting.SEARCH_PATH)); role = get(Setting.ROLE).equals(Setting.ROLE.defaultValue()) ? null : get(Setting.ROLE);
   }
 
   public String get(Setting setting) {
@@ -59,6 +62,20 @@ public final class Settings {
 
   public Zone zone() {
     return zone;
+  }
+
+  public SearchPath searchPath() {
+    return searchPath;
+  }
+
+  /** Returns the role that SET ROLE has chosen. */
+  public @Nullable String role() {
+    return role;
+  }
+
+  /** Returns the settings with a role's own path, unless the client has asked for one. */
+  public Settings forUser(User user) {
+    return user.searchPath() == null || changed.containsKey(Setting.SEARCH_PATH) ? this : withAccepted(Setting.SEARCH_PATH, user.searchPath());
   }
 
   public OptionalLong readEpoch() {

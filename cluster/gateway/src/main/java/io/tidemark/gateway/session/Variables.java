@@ -74,10 +74,8 @@ public final class Variables {
     }
   }
 
-  public void resetAll() {
-    afterCommit = initial;
-    current =
-        initial
+  /** As in PostgreSQL, this leaves the role. */
+ public void resetAll() { afterCommit = initial.with(Setting.ROLE, afterCommit.get(Setting.ROLE)); current = initial.with(Setting.ROLE, current.get(Setting.ROLE))
             .with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY))
             .withAccepted(
                 Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION));

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.sql.bind.Outlook;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.function.Functions;
@@ -55,10 +56,10 @@ record Followed(Planned planned, Vector[] parameters) {
     /** All of a gateway's feeds wait meanwhile. */
     private static final Duration LONGEST_PLANNING = Duration.ofSeconds(2);
 
-    static Planned of(String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
+    static Planned of(String sql, List<SqlType> parameterTypes, Outlook outlook, Catalog catalog) {
       try {
         return CostlyCursor.limit(LONGEST_PLANNING)
-            .over(() -> plan(sql, parameterTypes, zone, catalog));
+            .over(() -> plan(sql, parameterTypes, outlook, catalog));
       } catch (WorkLimit.Reached _) {
         throw new SqlException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -68,9 +69,9 @@ record Followed(Planned planned, Vector[] parameters) {
     }
 
     private static Planned plan(
-        String sql, List<SqlType> parameterTypes, Zone zone, Catalog catalog) {
+        String sql, List<SqlType> parameterTypes, Outlook outlook, Catalog catalog) {
       BoundStatement typed =
-          ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes, zone);
+          ParsedStatement.parseAll(sql).getFirst().bind(catalog, parameterTypes, outlook);
       Statement.Query bound = (Statement.Query) typed.statement();
       SessionCall.Extractor calls = new SessionCall.Extractor(catalog, parameterTypes.size());
       PreparedQuery query = PreparedQuery.prepare(calls.extractReadingsFrom(bound), catalog);

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.plan.Expr;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
@@ -21,5 +22,5 @@ public record SubscriptionRequest(
     List<SqlType> parameterTypes,
     List<@Nullable String> parameters,
     List<Column> columns,
-    Zone zone,
+    Outlook outlook,
     Map<Expr.Call, @Nullable String> readings) {}

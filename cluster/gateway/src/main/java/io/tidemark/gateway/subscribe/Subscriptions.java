@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.sql.bind.Outlook;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Admission;
@@ -44,7 +45,7 @@ public final class Subscriptions implements AutoCloseable {
   private static final int MAX_PLANS = 256;
 
   private record PlanKey(
-      String sql, List<SqlType> parameterTypes, Zone zone, long catalogVersion) {}
+      String sql, List<SqlType> parameterTypes, Outlook outlook, long catalogVersion) {}
 
   final Capacity capacity;
   final Differences differences;
@@ -124,13 +125,13 @@ public final class Subscriptions implements AutoCloseable {
 
   Followed.Planned plan(SubscriptionRequest request, Catalog catalog) {
     Supplier<Followed.Planned> planning =
-        () -> Followed.Planned.of(request.sql(), request.parameterTypes(), request.zone(), catalog);
+        () -> Followed.Planned.of(request.sql(), request.parameterTypes(), request.outlook(), catalog);
     // A long text is charged to its session, and so must not outlive that.
     if (!PlanCache.keeps(request.sql())) {
       return planning.get();
     }
     PlanKey key =
-        new PlanKey(request.sql(), request.parameterTypes(), request.zone(), catalog.version());
+        new PlanKey(request.sql(), request.parameterTypes(), request.outlook(), catalog.version());
     Followed.Planned planned = plans.get(key);
     if (planned == null) {
       planned = planning.get();

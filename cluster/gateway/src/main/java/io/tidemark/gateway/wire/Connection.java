@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.plan.rights.User;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -326,14 +327,14 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
 
   private void connect(Startup.Connect request) {
     cancelStartupTimeout();
-    Principal principal = requireNonNull(login).principal();
+    User user = requireNonNull(login).user(); Principal principal = Principal.of(user);
     login = null;
     Services own = services.forUser(principal);
     own.capacity().lobby().leave(this);
     memory = own.capacity().newAccount();
     chargeMemory();
     cancelKey = sessions.add(this);
-    session = new Session(own, waiter, principal, request.settings());
+    session = new Session(own, waiter, principal, request.settings().forUser(user));
     session.activity().setPid(OpenSessions.pidOf(cancelKey));
     idleWatch = new IdleWatch(session, channel.eventLoop(), this::refuse);
     conversation = new MessageHandler(new Client(session, in, out), channel.eventLoop());

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.plan.access.Rights;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -37,7 +39,7 @@ final class Login {
   private final @Nullable Security security;
   private Startup.@Nullable Connect request;
   private @Nullable CompletableFuture<Optional<User>> user;
-  private @Nullable Scram scram;
+  private @Nullable Scram scram; private boolean mayConnect = true;
 
   /** What the client is to hear of its password, once its wait is over. */
   private @Nullable CompletableFuture<String> verdict;
@@ -102,6 +104,12 @@ final class Login {
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "role \"%s\" does not exist; use \"%s\"".formatted(request.user(), User.BUILT_IN));
     }
+    if (known.get().noLogin()) {
+      throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"%s\" is not permitted to log in".formatted(request.user()));
+    }
+    if (!mayConnect) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for database \"%s\"".formatted(Session.DATABASE));
+    }
     if (!request.database().equals(Session.DATABASE)) {
       throw new SqlException(
           SqlState.INVALID_CATALOG_NAME,
@@ -112,9 +120,7 @@ final class Login {
   }
 
   /** Returns the user whose password was checked, once the session is granted. */
-  Principal principal() {
-    return Principal.of(ClientFutures.result(requireNonNull(user)).orElseThrow());
-  }
+  User user() { return ClientFutures.result(requireNonNull(user)).orElseThrow(); }
 
   private void encrypt(boolean tls) {
     if (!tls || security == null || isEncrypted(channel)) {
@@ -156,7 +162,7 @@ final class Login {
     return cluster
         .confirmed(channel.eventLoop())
         .thenApply(Snapshot::catalog)
-        .thenApply(catalog -> catalog.user(name));
+        .thenApply(catalog -> { mayConnect = Rights.of(catalog, name).hasOnDatabase(Privilege.CONNECT); return catalog.user(name); });
   }
 
   private boolean hasProvedItself(Scram exchange, WrongPasswords wrong, String name) {

@@ -76,7 +76,8 @@ final class ResultSender implements AutoCloseable {
       refund.run();
       throw e;
     }
-    columns =
+    planning.plan().warnings().forEach(client.out()::warning);
+columns =
         execution instanceof CopyingOut copy
             ? copy.writer().columns()
             : Objects.requireNonNullElse(planning.plan().columns(), List.of());

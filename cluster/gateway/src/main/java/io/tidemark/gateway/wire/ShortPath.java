@@ -1,5 +1,8 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.plan.access.SearchPath;
+import io.tidemark.sql.bind.Outlook;
+import io.tidemark.plan.catalog.Actor;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -41,7 +44,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   private static final Named[] NONE = {};
 
   /** The settings that a short query depends on. */
-  record Profile(Principal user, Zone zone, Duration maxStaleness, Duration statementTimeout) {}
+  record Profile(Actor user, SearchPath path, Zone zone, Duration maxStaleness, Duration statementTimeout) {}
 
   private record Named(String name, Prepared statement) {}
 
@@ -94,7 +97,7 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
       profile =
           shared.share(
               new Profile(
-                  session.principal(),
+                  session.actor(), settings.searchPath(),
                   settings.zone(),
                   settings.maxStaleness(),
                   settings.statementTimeout()));
@@ -202,6 +205,12 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   @Override
   public Zone zone() {
     return requireNonNull(profile).zone();
+  }
+
+  @Override
+  public Outlook outlook(Catalog newest) {
+    Profile own = requireNonNull(profile);
+    return new Outlook(own.zone(), own.path().in(newest, newest, own.user().role()), Actor.BUILT_IN);
   }
 
   @Override

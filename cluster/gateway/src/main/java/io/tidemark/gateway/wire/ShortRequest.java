@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.sql.bind.Outlook;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -44,6 +45,8 @@ record ShortRequest(
 
     Zone zone();
 
+ Outlook outlook(Catalog newest);
+
     Prepared statement(String name);
   }
 
@@ -71,7 +74,7 @@ record ShortRequest(
     }
     SqlText text = context.plans().parse(sql, List.of());
     Catalog catalog = context.catalog();
-    Plan plan = planOf(text, catalog, context.zone());
+    Plan plan = planOf(text, catalog, context);
     if (plan == null || (text.constants() == null && !plan.parameterTypes().isEmpty())) {
       return null;
     }
@@ -89,7 +92,7 @@ record ShortRequest(
       return null;
     }
     SqlText text = context.plans().parse(sql, ExtendedQuery.readDeclaredTypes(parse));
-    Plan plan = planOf(text, context.catalog(), context.zone());
+    Plan plan = planOf(text, context.catalog(), context);
     // Only the session charges for the statement that stays prepared.
     return plan == null || plan.isLarge() ? null : readBound(in, Prepared.of(text, plan), context);
   }
@@ -103,7 +106,7 @@ record ShortRequest(
     String name = bind.string();
     Prepared statement = parsed != null && name.isEmpty() ? parsed : context.statement(name);
     Catalog catalog = context.catalog();
-    Plan plan = planOf(statement.text(), catalog, context.zone());
+    Plan plan = planOf(statement.text(), catalog, context);
     List<String> constants = statement.text().constants();
     if (plan == null
         || (constants == null && !plan.parameterTypes().equals(statement.parameterTypes()))) {
@@ -142,15 +145,15 @@ record ShortRequest(
     return describe.namesPortal() && describe.string().isEmpty();
   }
 
-  private static @Nullable Plan planOf(SqlText text, Catalog catalog, Zone zone) {
+  private static @Nullable Plan planOf(SqlText text, Catalog catalog, Context context) {
     if (text.statements().state() != Future.State.SUCCESS) {
       return null;
     }
     List<Template> statements = text.statements().resultNow();
-    if (statements.size() != 1 || statements.getFirst().localPlan() != null) {
+    if (statements.size() != 1 || statements.getFirst().localPlan() != null || statements.getFirst().parsed().isDefinition()) {
       return null;
     }
-    CompletableFuture<Plan> plan = statements.getFirst().planFor(catalog, zone);
+    CompletableFuture<Plan> plan = statements.getFirst().planFor(catalog, context.outlook(catalog));
     return plan.state() == Future.State.SUCCESS && plan.resultNow().isShortQuery()
         ? plan.resultNow()
         : null;

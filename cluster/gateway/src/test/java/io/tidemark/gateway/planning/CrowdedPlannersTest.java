@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.sql.bind.Outlook;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -32,7 +33,7 @@ class CrowdedPlannersTest {
       CompletableFuture<Boolean> backlog = new CompletableFuture<>();
       planners.execute(backlog::join);
       CompletableFuture<?> parsed = parse(cache, "SELECT 2");
-      CompletableFuture<?> planned = known.planFor(Catalog.EMPTY, Zone.UTC);
+      CompletableFuture<?> planned = known.planFor(Catalog.EMPTY, Outlook.of(Zone.UTC));
       CompletableFuture<?> last = parsed;
       for (int i = 0; i < 100; i++) {
         last = parse(cache, "SELECT 3 AS c" + i);
@@ -44,7 +45,7 @@ class CrowdedPlannersTest {
       assertThatThrownBy(planned::join).hasCause(Admission.REFUSAL);
       assertThat(last.join()).isNotNull();
       assertThat(parse(cache, "SELECT 2").join()).hasSize(1);
-      assertThat(known.planFor(Catalog.EMPTY, Zone.UTC).join().columns()).hasSize(1);
+      assertThat(known.planFor(Catalog.EMPTY, Outlook.of(Zone.UTC)).join().columns()).hasSize(1);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.sql.bind.Outlook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -98,7 +99,7 @@ class PlanCacheTest {
   }
 
   private static Plan planOf(Template template) {
-    return template.planFor(Catalog.EMPTY, Zone.UTC).resultNow();
+    return template.planFor(Catalog.EMPTY, Outlook.of(Zone.UTC)).resultNow();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.sql.bind.Outlook;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -40,13 +41,13 @@ class FollowedTest {
     assertThat(budget.isReached()).isFalse();
     SqlException refusal =
         catchThrowableOfType(
-            SqlException.class, () -> Followed.Planned.of(sql, List.of(), Zone.UTC, Catalog.EMPTY));
+            SqlException.class, () -> Followed.Planned.of(sql, List.of(), Outlook.of(Zone.UTC), Catalog.EMPTY));
     assertThat(budget.isReached()).as("it has used up its CPU time").isFalse();
     assertThat(refusal.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   private static Followed.Planned planned(Catalog catalog) {
-    return Followed.Planned.of(QUERY, List.of(), Zone.named("UTC"), catalog);
+    return Followed.Planned.of(QUERY, List.of(), Outlook.of(Zone.named("UTC")), catalog);
   }
 
   private static Catalog adding(Catalog catalog, String sql) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.subscribe;
 
+import io.tidemark.sql.bind.Outlook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Catalog;
@@ -21,6 +22,6 @@ class SubscriptionPlansTest {
   }
 
   private static SubscriptionRequest request(String sql) {
-    return new SubscriptionRequest(sql, List.of(), List.of(), List.of(), Zone.UTC, Map.of());
+    return new SubscriptionRequest(sql, List.of(), List.of(), List.of(), Outlook.of(Zone.UTC), Map.of());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.upgrade.log;
 
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
@@ -39,8 +40,8 @@ final class OldCatalogChanges {
       case Statement.AddColumns change -> OldAlterations.addColumns(catalog, change);
       case Statement.PauseSource pause -> pause(catalog, pause);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
-      case Statement.ChangeRights change -> OldRightsChanges.apply(catalog, change, rules);
-      case Statement.ChangeUser change -> OldUserChanges.apply(catalog, change);
+      case AccessChange.ChangeRights change -> OldRightsChanges.apply(catalog, change, rules);
+      case AccessChange.ChangeUser change -> OldUserChanges.apply(catalog, change);
       default -> throw new InvariantViolation("no earlier release has logged " + ddl);
     };
   }

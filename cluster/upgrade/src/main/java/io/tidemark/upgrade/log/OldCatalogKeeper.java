@@ -158,7 +158,7 @@ final class OldCatalogKeeper {
     try {
       if (draft.requestOf(build).command()
           instanceof Command.Define(Statement.Steps transaction, _)) {
-        transaction.requireUsers(catalog);
+        OldAuthors.require(transaction, catalog);
       }
       if (build.transaction() != null && build.transaction().writes()) {
         draft.define(OldCatalogGuard.admitWrites(catalog, build, rules));

@@ -1,5 +1,6 @@
 package io.tidemark.upgrade.log;
 
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Footprint;
@@ -46,9 +47,9 @@ final class OldFootprints {
                         ? new Subject.OfName(name)
                         : new Subject.OfRelation(id)));
     switch (step.ddl()) {
-      case Statement.ChangeRights change ->
+      case AccessChange.ChangeRights change ->
           change.userNames().forEach(name -> found.used().add(new Subject.OfUser(name)));
-      case Statement.ChangeUser change -> found.changed().add(new Subject.OfUser(change.name()));
+      case AccessChange.ChangeUser change -> found.changed().add(new Subject.OfUser(change.name()));
       default -> {}
     }
     return found;

@@ -4,7 +4,7 @@ import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.Statement.ChangeRights;
+import io.tidemark.plan.catalog.AccessChange.ChangeRights;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;

@@ -67,7 +67,7 @@ final class OldTransactions {
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
   static Catalog stage(
       Catalog catalog, Statement.Steps transaction, List<RelationStatus> errors, LogFormat rules) {
-    transaction.requireUsers(catalog);
+    OldAuthors.require(transaction, catalog);
     SortedMap<RelationId, RelationId> ids = new TreeMap<>();
     List<Statement.Step> effective = new ArrayList<>();
     Catalog after = catalog;

@@ -1,10 +1,11 @@
 package io.tidemark.upgrade.log;
 
+import io.tidemark.plan.catalog.AccessChange;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.catalog.Statement.ChangeUser.Verb;
+import io.tidemark.plan.catalog.AccessChange.ChangeUser.Verb;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;
@@ -14,7 +15,7 @@ import io.tidemark.types.SqlState;
 final class OldUserChanges {
   private OldUserChanges() {}
 
-  static Catalog apply(Catalog catalog, Statement.ChangeUser change) {
+  static Catalog apply(Catalog catalog, AccessChange.ChangeUser change) {
     String name = change.name();
     if (name.equals(User.BUILT_IN)) {
       throw new SqlException(

@@ -1,5 +1,6 @@
 package io.tidemark.upgrade.log;
 
+import io.tidemark.plan.catalog.AccessChange;
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.ifNotExists;
 import static io.tidemark.coordinator.state.LoggedDdl.plainView;
@@ -41,9 +42,9 @@ class EarlierLogsTest {
   @Test
   void dropUserRaisesTheVersionAsItsReleaseDid() {
     for (Boolean needsGrants : new Boolean[] {null, false}) {
-      log.submit(user(Statement.ChangeUser.Verb.CREATE, needsGrants));
+      log.submit(user(AccessChange.ChangeUser.Verb.CREATE, needsGrants));
       long before = log.catalog().version();
-      log.submit(user(Statement.ChangeUser.Verb.DROP, needsGrants));
+      log.submit(user(AccessChange.ChangeUser.Verb.DROP, needsGrants));
 
       assertThat(log.catalog().version()).isEqualTo(before + (needsGrants == null ? 1 : 2));
     }
@@ -51,7 +52,7 @@ class EarlierLogsTest {
 
   @Test
   void aGrantOnAllSystemTablesReachesOnlyThoseOfItsRelease() {
-    log.submit(grant(Statement.ChangeRights.Scope.SCHEMAS, "tidemark"));
+    log.submit(grant(AccessChange.ChangeRights.Scope.SCHEMAS, "tidemark"));
 
     assertThat(SystemRelations.ALL)
         .filteredOn(table -> log.catalog().grants().mention(table.id()))
@@ -70,7 +71,7 @@ class EarlierLogsTest {
     long before = log.catalog().version();
 
     RequestId request =
-        log.submit(grant(Statement.ChangeRights.Scope.RELATIONS, "t", "tidemark.sinks"));
+        log.submit(grant(AccessChange.ChangeRights.Scope.RELATIONS, "t", "tidemark.sinks"));
 
     assertThat(log.catalog().version()).isEqualTo(before);
     assertThat(log.failureOf(request)).isEqualTo(UNDEFINED_TABLE);
@@ -166,11 +167,11 @@ class EarlierLogsTest {
         transaction.writes());
   }
 
-  private static Statement.Ddl grant(Statement.ChangeRights.Scope scope, String... names) {
-    return new Statement.ChangeRights(true, scope, List.of(names), List.of(Grants.PUBLIC));
+  private static Statement.Ddl grant(AccessChange.ChangeRights.Scope scope, String... names) {
+    return new AccessChange.ChangeRights(true, scope, List.of(names), List.of(Grants.PUBLIC));
   }
 
-  private static Statement.Ddl user(Statement.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {
-    return new Statement.ChangeUser(verb, "intern", false, null, null, needsGrants, 0);
+  private static Statement.Ddl user(AccessChange.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {
+    return new AccessChange.ChangeUser(verb, "intern", false, null, null, needsGrants, 0);
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.plan.rights.Access;
+import io.tidemark.plan.rights.Roles;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.rights.Grantee;
@@ -56,7 +58,7 @@ public record Catalog(
     SortedMap<RelationId, List<RelationId>> earlierVersions,
     int clusterVersion,
     List<BackupDefinition> backups,
-    int timeResets) {
+    int timeResets, Access access) {
   /** The shard that holds users' tables, and whose leader takes all writes. */
   public static final int TABLES_SHARD = 0;
 
@@ -68,7 +70,7 @@ public record Catalog(
     if (clusterVersion > ClusterVersion.NEWEST) {
       throw ClusterVersion.tooNew(clusterVersion);
     }
-    userRelations = RelationList.of(userRelations);
+    userRelations = RelationList.of(userRelations); users = Roles.of(users);
     failedOperators = new TreeMap<>(failedOperators);
     failedOperators.keySet().retainAll(suspended.keySet());
     heldOperators = new TreeMap<>(heldOperators);
@@ -89,9 +91,7 @@ public record Catalog(
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         0,
-        List.of(),
-        0);
-  }
+        List.of(), 0, Access.INITIAL); }
 
   /** Begins the next version. */
   public CatalogBuilder next() {
@@ -117,8 +117,14 @@ public record Catalog(
    * Finds one by its {@linkplain Relation#name name as shown}, as a function's argument gives it.
    */
   public Optional<Relation> find(String shown) {
-    QualifiedName name = QualifiedName.fromShown(shown);
-    return find(name).or(() -> name.isInPublic() ? Optional.empty() : find(name.lookalike()));
+    return find(QualifiedName.fromShown(shown))
+        .or(() -> userRelations.stream().filter(each -> !each.building() && each.name().equals(shown)).findFirst());
+  }
+
+  /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
+  public Optional<Relation> holderOf(QualifiedName name) {
+    // A published relation comes before the one that is to replace it.
+    return relations().filter(relation -> relation.qualifiedName().equals(name) && holdsItsName(relation)).findFirst();
   }
 
   public Optional<Relation> find(RelationId id) {
@@ -220,15 +226,14 @@ public record Catalog(
     return List.copyOf(found.values());
   }
 
-  /** Returns the published functions of a name, whatever their parameters are. */
-  public Stream<Relation.SqlFunction> functionsNamed(QualifiedName name) {
+  /** Returns the published functions of a name, whatever their schemas and parameters are. */
+  public Stream<Relation.SqlFunction> functionsNamed(String name) {
     return userRelations.stream()
         .filter(Relation.SqlFunction.class::isInstance)
         .map(Relation.SqlFunction.class::cast)
         .filter(function ->
             !function.building()
-                && function.qualifiedName().schema().equals(name.schema())
-                && function.bareName().equals(name.name()));
+                && function.bareName().equals(name));
   }
 
   /** Finds the build that adds a relation. */
@@ -449,8 +454,16 @@ public record Catalog(
     return next().grants(grants).build();
   }
 
+  public Catalog withAccess(Access other) {
+    return next().access(other).build();
+  }
+
+  public Roles roles() {
+    return Roles.of(users);
+  }
+
   public Optional<User> user(String name) {
-    return users.stream().filter(user -> user.name().equals(name)).findFirst();
+    return Optional.ofNullable(roles().find(name));
   }
 
   /** Returns the catalog in which a name stands for another user, or with null for none. */

@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import io.tidemark.plan.rights.Access;
 import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
@@ -19,7 +20,7 @@ public final class CatalogBuilder {
   private VersionHistory history;
   private int clusterVersion;
   private List<BackupDefinition> backups;
-  private int timeResets;
+  private int timeResets; private Access access;
 
   CatalogBuilder(Catalog from) {
     version = from.version() + 1;
@@ -32,7 +33,7 @@ public final class CatalogBuilder {
     history = new VersionHistory(from.earlierVersions());
     clusterVersion = from.clusterVersion();
     backups = from.backups();
-    timeResets = from.timeResets();
+    timeResets = from.timeResets(); access = from.access();
   }
 
   public CatalogBuilder version(long other) {
@@ -65,7 +66,9 @@ public final class CatalogBuilder {
     return this;
   }
 
-  CatalogBuilder suspensions(Suspensions other) {
+  public CatalogBuilder access(Access other) { access = other; return this; }
+
+CatalogBuilder suspensions(Suspensions other) {
     suspensions = other;
     return this;
   }
@@ -87,7 +90,7 @@ public final class CatalogBuilder {
 
   /** Forgets all that is known about some relations, or passes it on to their successors. */
   CatalogBuilder forgetting(Collection<RelationId> gone, Map<RelationId, RelationId> successors) {
-    grants = grants.after(gone, successors);
+    grants = grants.after(gone, successors); access = access.after(gone, successors);
     suspensions = suspensions.without(gone);
     history = history.after(gone, successors);
     return this;
@@ -106,7 +109,6 @@ public final class CatalogBuilder {
         suspensions.held(),
         history.earlierVersions(),
         clusterVersion,
-        backups,
-        timeResets);
+        backups, timeResets, access);
   }
 }

@@ -34,6 +34,8 @@ public interface CatalogRewrite {
         from.earlierVersions(),
         from.clusterVersion(),
         from.backups().stream().map(this::backup).toList(),
-        from.timeResets());
+        from.timeResets(),
+ // Schemas and privileges hold no secrets, and change nothing outside the cluster.
+ from.access());
   }
 }

@@ -20,10 +20,10 @@ final class DdlTargets {
       case Statement.AddColumns change -> List.of(change.widened().qualifiedName());
       case Statement.WidenColumns change -> List.of(change.source().qualifiedName());
       case Statement.ReconnectSource change -> List.of(change.source().qualifiedName());
-      case Statement.ChangeRights change -> change.relations();
+      case AccessChange.ChangeRights change -> change.relations(); case AccessChange.ChangeOwner change -> List.of(change.name());
       case Statement.Create _,
           Statement.Replace _,
-          Statement.ChangeUser _,
+          AccessChange.ChangeUser _, AccessChange.ChangeMembers _, AccessChange.ChangeDefaults _, AccessChange.ReassignOwned _, AccessChange.DropOwned _, AccessChange.CreateSchema _, AccessChange.AlterSchema _, AccessChange.DropSchemas _,
           Statement.ChangeBackup _,
           Statement.AcceptAllState _,
           Statement.FinalizeUpgrade _,
@@ -35,8 +35,7 @@ final class DdlTargets {
 
   static List<String> users(Statement.Ddl ddl) {
     return switch (ddl) {
-      case Statement.ChangeRights change -> change.grantees().stream().map(Grantee::user).toList();
-      case Statement.ChangeUser change -> List.of(change.name());
+      case AccessChange change -> change.roles();
       case Statement.Create _,
           Statement.Replace _,
           Statement.Drop _,

@@ -14,12 +14,14 @@ import java.util.function.UnaryOperator;
  * @param sql the CREATE statement as the user wrote it
  * @param inputs the relations that it names
  * @param timeZone the name of the zone that it was written in
+ * @param path the schemas in which its bare names were looked up
  */
-public record Definition(String sql, List<Input> inputs, String timeZone) {
-  /** What was stored without a zone is in UTC. */
+public record Definition(String sql, List<Input> inputs, String timeZone, List<String> path) {
+  /** What was stored without a zone is in UTC, and without a path in the schema public. */
   public Definition {
-    timeZone = timeZone.isEmpty() ? Zone.UTC.name() : timeZone;
-  }
+    timeZone = timeZone.isEmpty() ? Zone.UTC.name() : timeZone; path = path.isEmpty() ? List.of(QualifiedName.PUBLIC) : path; }
+
+ public Definition(String sql, List<Input> inputs, String timeZone) { this(sql, inputs, timeZone, List.of()); }
 
   public Definition(String sql, List<Input> inputs) {
     this(sql, inputs, Zone.UTC.name());
@@ -70,7 +72,6 @@ public record Definition(String sql, List<Input> inputs, String timeZone) {
         sql,
         inputs.stream()
             .map(input -> new Input(ids.apply(input.relation()), input.name(), input.columns()))
-            .toList(),
-        timeZone);
+            .toList(), timeZone, path);
   }
 }

@@ -22,6 +22,9 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
   /** They count as one, since no two may have the same URL. */
   private static final Subject BACKUPS = new Subject.AllOf("backups");
 
+ /** Which relations each role and schema has, and which members each role. */
+ private static final Subject OWNERS = new Subject.AllOf("owners");
+
   /** Returns the footprint of the change that leads from one catalog to another. */
   public static Footprint between(Catalog before, Catalog after) {
     Footprint found = new Footprint(new TreeSet<>(), new TreeSet<>());
@@ -50,9 +53,19 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
                     ? new Subject.OfName(name)
                     : new Subject.OfRelation(id)));
     switch (step.ddl()) {
-      case Statement.ChangeRights change ->
-          change.userNames().forEach(name -> found.used.add(new Subject.OfUser(name)));
-      case Statement.ChangeUser change -> found.changed.add(new Subject.OfUser(change.name()));
+      case AccessChange.ChangeUser change -> found.changed.add(new Subject.OfUser(change.name()));
+      case AccessChange.ChangeRights change -> {
+        found.noteRoles(change);
+        if (change.scope() != AccessChange.ChangeRights.Scope.RELATIONS) {
+          change.names().forEach(name -> found.used.add(ofSchema(name)));
+        }
+      }
+      case AccessChange.ChangeOwner _, AccessChange.CreateSchema _ -> found.noteRoles(step.ddl());
+      case AccessChange change -> {
+        // What it does depends on all roles, or on all that a role or a schema has.
+        found.noteRoles(change);
+        found.changed.add(OWNERS);
+      }
       case Statement.ChangeBackup _ -> found.changed.add(BACKUPS);
       case Statement.Create _,
           Statement.Replace _,
@@ -97,21 +110,31 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
     return all;
   }
 
+  private void noteRoles(Statement.Ddl ddl) {
+    ddl.userNames().forEach(name -> used.add(new Subject.OfUser(name)));
+  }
+
+  /** No relation has an empty name. */
+  private static Subject ofSchema(String name) {
+    return new Subject.OfName(new QualifiedName(name, ""));
+  }
+
   /** Notes what one catalog has, and the other lacks or has in another state. */
   private void noteOwnOf(Catalog catalog, Catalog other) {
     // The pattern names every component, so that a new kind of object has to pass here. Grants,
     // suspensions and earlier versions follow the relations and users, and merge in any order.
     if (catalog
-        instanceof Catalog(_, _, var relations, _, var users, _, _, _, _, _, _, var backups, _)) {
+        instanceof Catalog(_, _, var relations, _, var users, _, _, _, _, _, _, var backups, _, var access)) {
       for (Relation relation : relations) {
         if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
-          changed.add(new Subject.OfRelation(relation.id()));
+          changed.add(new Subject.OfRelation(relation.id())); used.add(OWNERS); used.add(ofSchema(relation.qualifiedName().schema())); used.add(new Subject.OfUser(relation.header().owner().name()));
           if (catalog.holdsItsName(relation)) {
             changed.add(new Subject.OfName(relation.qualifiedName()));
           }
         }
       }
-      if (!users.equals(other.users())) {
+      access.schemas().keySet().stream().filter(name -> !other.access().schemas().containsKey(name)).forEach(name -> changed.add(ofSchema(name)));
+if (!users.equals(other.users())) {
         Set<User> others = Set.copyOf(other.users());
         users.stream()
             .filter(user -> !others.contains(user))

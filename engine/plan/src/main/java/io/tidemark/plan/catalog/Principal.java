@@ -1,11 +1,13 @@
 package io.tidemark.plan.catalog;
 
+import java.util.Optional;
+import io.tidemark.plan.rights.Roles;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
 
-/** The user as whom a session has logged in. A later user of the same name is somebody else. */
+/** A role, as a session's user or a relation's owner. A later role of the same name is somebody else. */
 public record Principal(String name, long id) {
   public static final Principal BUILT_IN = new Principal(User.BUILT_IN, 0);
 
@@ -18,44 +20,23 @@ public record Principal(String name, long id) {
   }
 
   /**
-   * Returns the user as a catalog has it, which is never the built-in one.
+   * Returns the user as a catalog's roles have it, which is never the built-in one.
    *
    * @throws SqlException if it has been dropped
    */
-  public User in(Catalog catalog) {
-    return catalog
-        .user(name)
-        .filter(user -> user.id() == id)
-        .orElseThrow(() ->
-            new SqlException(
-                SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
-                "role \"%s\" was dropped".formatted(name)));
-  }
-
-  public boolean isAdministratorIn(Catalog catalog) {
-    return catalog.user(name).filter(user -> user.id() == id && user.administrator()).isPresent();
-  }
-
-  /** Fails unless a catalog lets the user commit some DDL, and perhaps writes. */
-  public void requireMayCommit(Catalog catalog, List<Statement.Ddl> statements, boolean writes) {
-    if (!isBuiltIn()
-        && !in(catalog).administrator()
-        && (writes || !statements.stream().allMatch(this::changesOwnPassword))) {
-      throw mayOnlyRead();
+  public User in(Roles roles) {
+    User user = roles.find(name);
+    if (user == null || user.id() != id) {
+      throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"%s\" was dropped".formatted(name));
     }
+    return user;
   }
 
-  /** That is all the DDL which others than administrators may run. */
-  public boolean changesOwnPassword(Statement.Ddl ddl) {
-    return ddl instanceof Statement.ChangeUser change
-        && change.verb() == Statement.ChangeUser.Verb.ALTER
-        && change.name().equals(name)
-        && change.administrator() == null;
+  public boolean isAdministratorIn(Roles roles) { return Optional.ofNullable(roles.find(name)).filter(user -> user.id() == id && user.administrator()).isPresent();
   }
 
-  public SqlException mayOnlyRead() {
-    return new SqlException(
-        SqlState.INSUFFICIENT_PRIVILEGE,
-        "permission denied: role \"%s\" may only read".formatted(name));
+  /** Returns the role of a name, which is to own something. */
+  public static Principal ownerNamed(String name, Roles roles) { roles.require(name);
+    return name.equals(User.BUILT_IN) ? BUILT_IN : Optional.ofNullable(roles.find(name)).map(Principal::of).orElseThrow(() -> SqlException.unsupported("an object that " + name + " owns"));
   }
 }

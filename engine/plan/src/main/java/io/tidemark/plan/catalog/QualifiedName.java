@@ -10,7 +10,7 @@ import java.util.List;
  * @param name for a function, its signature
  */
 public record QualifiedName(String schema, String name) implements Comparable<QualifiedName> {
-  /** The schema of users' relations. */
+  /** The schema that a cluster starts with. */
   public static final String PUBLIC = "public";
 
   /** The schema of the {@link SystemRelations}. */
@@ -39,8 +39,9 @@ public record QualifiedName(String schema, String name) implements Comparable<Qu
   }
 
   public boolean isInSystemSchema() {
-    return SYSTEM_SCHEMAS.contains(schema);
-  }
+    return isSystemSchema(schema); }
+
+ public static boolean isSystemSchema(String name) { return SYSTEM_SCHEMAS.contains(name); }
 
   /** Returns another name in the same schema. */
   public QualifiedName sibling(String other) {

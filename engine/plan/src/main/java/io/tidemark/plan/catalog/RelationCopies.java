@@ -39,7 +39,7 @@ final class RelationCopies {
                   Stream.concat(source.formerNames().stream(), Stream.of(source.name()))
                       .distinct()
                       .toList());
-      case SqlFunction function when !name.equals(function.qualifiedName()) ->
+      case SqlFunction function when !name.name().equals(function.qualifiedName().name()) ->
           throw SqlException.unsupported("renaming a function");
       case Table _, View _, PlainView _, SqlFunction _, Virtual _ -> under(relation, header);
     };

@@ -7,7 +7,7 @@ import io.tidemark.types.Formerly;
 @RecordBuilder
 public record RelationHeader(QualifiedName name, Principal owner)
     implements RelationHeaderBuilder.With {
-  /** Returns that of a new relation. The built-in administrator owns them all. */
+  /** Returns that of a relation which the built-in administrator owns. */
   public static RelationHeader of(QualifiedName name) {
     return new RelationHeader(name, Principal.BUILT_IN);
   }

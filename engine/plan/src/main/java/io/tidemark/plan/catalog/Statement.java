@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.plan.Expr;
@@ -41,7 +42,7 @@ public sealed interface Statement {
 
   /** A statement that changes the catalog. The leading coordinator checks it again. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-  sealed interface Ddl extends Statement {
+  sealed interface Ddl extends Statement permits AcceptAllState, AcceptState, AccessChange, AddColumns, AlterSink, AlterView, ChangeBackup, Create, Drop, FinalizeUpgrade, PauseSource, ReconnectSource, Rename, Replace, ResetTime, Steps, WidenColumns {
     /** Returns the statement with other ids for the relations that it names by id. */
     default Ddl renumbered(UnaryOperator<RelationId> ids) {
       return this;
@@ -86,7 +87,7 @@ public sealed interface Statement {
       long token,
       List<Step> steps,
       boolean writes,
-      @Nullable Principal author,
+      @Nullable Actor author,
       List<Principal> users)
       implements Ddl {
     public Steps(long token, List<Step> steps, boolean writes) {
@@ -107,15 +108,12 @@ public sealed interface Statement {
       return new Steps(token, others, writes, author, users);
     }
 
-    public Steps by(Principal sender) {
+    public Steps by(Actor sender) {
       return new Steps(token, steps, writes, sender, users);
     }
 
-    /** Fails unless a catalog lets its author commit it, and has the users that it means. */
-    public void requireUsers(Catalog catalog) {
-      if (author != null) {
-        author.requireMayCommit(catalog, parts(), writes);
-      }
+    /** Fails unless a catalog has the users that it means. */
+ public void requireUsers(Catalog catalog) {
       for (Principal meant : users) {
         if (catalog.user(meant.name()).filter(user -> user.id() != meant.id()).isPresent()) {
           throw Statement.takenMeanwhile(meant.name());
@@ -137,22 +135,32 @@ public sealed interface Statement {
    * @param gaps those that a RESUME skips, which the leading coordinator fills in
    * @param targets the relation that each of its {@linkplain Ddl#targetNames names} meant when it
    *     ran, and must still mean at the commit. Release 0.2.0 noted none.
-   */
+ * @param actor who ran it, which the catalog must allow whenever it is applied. It is null where no
+ * check is due.
+ */
   record Step(
       Ddl ddl,
       int firstId,
       int idCount,
       @Nullable SourceGaps gaps,
-      SortedMap<QualifiedName, RelationId> targets) {
+      SortedMap<QualifiedName, RelationId> targets, @Nullable Actor actor) {
     /** The target of a name that no relation has. No catalog has a relation of this id. */
     public static final RelationId ABSENT = new RelationId(0);
 
+    public Step(Ddl ddl, int firstId, int idCount, @Nullable SourceGaps gaps, SortedMap<QualifiedName, RelationId> targets) {
+      this(ddl, firstId, idCount, gaps, targets, null);
+    }
+
     public Step with(Ddl other) {
-      return new Step(other, firstId, idCount, gaps, targets);
+      return new Step(other, firstId, idCount, gaps, targets, actor);
+    }
+
+    public Step by(@Nullable Actor other) {
+      return new Step(ddl, firstId, idCount, gaps, targets, other);
     }
 
     public Step skipping(SourceGaps skipped) {
-      return new Step(ddl, firstId, idCount, skipped, targets);
+      return new Step(ddl, firstId, idCount, skipped, targets, actor);
     }
   }
 
@@ -332,9 +340,16 @@ public sealed interface Statement {
    */
   record ResetTime(SortedMap<RelationId, List<Integer>> timedOperators) implements Ddl {}
 
-  /** ALTER with RENAME TO. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
-  record Rename(ObjectKind kind, QualifiedName name, boolean ifExists, String newName)
-      implements Ddl {}
+  /** ALTER with RENAME TO or SET SCHEMA. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
+  record Rename(ObjectKind kind, QualifiedName name, boolean ifExists, String newName, @Nullable String newSchema) implements Ddl {
+    public Rename(ObjectKind kind, QualifiedName name, boolean ifExists, String newName) {
+      this(kind, name, ifExists, newName, null);
+    }
+
+    public QualifiedName target() {
+      return new QualifiedName(requireNonNullElse(newSchema, name.schema()), newName);
+    }
+  }
 
   /**
    * ALTER SOURCE or ALTER TABLE with ADD COLUMN.
@@ -386,66 +401,7 @@ public sealed interface Statement {
     }
   }
 
-  /**
-   * GRANT or REVOKE of the right to read.
-   *
-   * @param names see {@link #relations}, or for {@link Scope#SCHEMAS} those of schemas
-   */
-  record ChangeRights(boolean grants, Scope scope, List<String> names, List<Grantee> grantees)
-      implements Ddl {
-    public static ChangeRights ofRelations(
-        boolean grants, List<QualifiedName> relations, List<Grantee> grantees) {
-      return new ChangeRights(
-          grants,
-          Scope.RELATIONS,
-          relations.stream().map(QualifiedName::stored).toList(),
-          grantees);
-    }
-
-    /** Returns the relations that it names one by one. */
-    public List<QualifiedName> relations() {
-      return scope == Scope.RELATIONS
-          ? names.stream().map(QualifiedName::fromStored).toList()
-          : List.of();
-    }
-
-    /** What it is about. */
-    public enum Scope {
-      RELATIONS,
-      /** The relations that some schemas have now. */
-      SCHEMAS,
-      /** All relations, later ones too. */
-      EVERYTHING
-    }
-  }
-
-  /**
-   * CREATE, ALTER or DROP USER. What is null stays as it is.
-   *
-   * @param needsGrants whether a new user starts without rights. It is null in the statements of
-   *     release 0.1.0, which had no grants.
-   * @param id that of a new user, which the gateway draws when it sends the statement
-   */
-  record ChangeUser(
-      Verb verb,
-      String name,
-      boolean ifExists,
-      @Nullable Boolean administrator,
-      @Nullable Password password,
-      @Nullable Boolean needsGrants,
-      long id)
-      implements Ddl {
-    public ChangeUser withId(long drawn) {
-      return new ChangeUser(verb, name, ifExists, administrator, password, needsGrants, drawn);
-    }
-
-    /** The statement's first word. */
-    public enum Verb {
-      CREATE,
-      ALTER,
-      DROP
-    }
-  }
+  
 
   /** A statement that changes a table's rows. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -18,13 +18,13 @@ final class Alterations {
     Relation wide = change.widened();
     Relation now = catalog.find(wide.id()).orElse(null);
     if (now == null || now.columns().size() != change.earlierWidth()) {
-      throw CatalogChanges.changedMeanwhile(wide);
+      throw Targets.changedMeanwhile(wide);
     }
     Catalog after =
         catalog.updating(
             now instanceof Relation.Source source
                 ? source.widened(wide.columns(), defaultsOf(source, wide))
-                : wide.renamed(now.qualifiedName()));
+                : wide.under(now.header()));
     for (Relation.View view : catalog.views().toList()) {
       if (view.isIndex() && view.reads().contains(wide.id())) {
         after = after.updating(fitted(view, after));
@@ -36,14 +36,14 @@ final class Alterations {
   static Catalog widenColumns(Catalog catalog, Statement.WidenColumns change) {
     Relation.Source wide = change.source();
     List<Relation> readers = catalog.withDependents(wide.id()).stream().skip(1).toList();
-    CatalogChanges.refuseIfBuilding(readers);
+    Targets.refuseIfBuilding(readers);
     if (catalog.find(wide.id()).orElse(null) instanceof Relation.Source now
         && now.columns().equals(change.earlier())
         && readers.stream().map(Relation::id).toList().equals(change.readers())) {
       return catalog.updating(
           FormerLengths.keptIn(now, wide.columns()).widened(wide.columns(), wide.defaults()));
     }
-    throw CatalogChanges.changedMeanwhile(wide);
+    throw Targets.changedMeanwhile(wide);
   }
 
   /** Returns the later catalog, unless one of its new views was bound before a column widened. */
@@ -51,7 +51,7 @@ final class Alterations {
     for (int id = before.nextId(); id < after.nextId(); id++) {
       if (after.get(new RelationId(id)) instanceof Relation.View view
           && !scansAsDeclared(view.plan(), after)) {
-        throw CatalogChanges.changedMeanwhile(view);
+        throw Targets.changedMeanwhile(view);
       }
     }
     return after;

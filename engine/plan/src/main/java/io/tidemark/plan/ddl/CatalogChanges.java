@@ -1,5 +1,9 @@
 package io.tidemark.plan.ddl;
 
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.RelationHeader;
+import java.util.stream.Stream;
+import io.tidemark.plan.catalog.Principal;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Build;
@@ -47,7 +51,7 @@ public final class CatalogChanges {
       case Statement.AddColumns change -> Alterations.addColumns(catalog, change);
       case Statement.WidenColumns change -> Alterations.widenColumns(catalog, change);
       case Statement.AcceptState(ObjectKind kind, QualifiedName name) ->
-          catalog.updating(require(catalog, name, kind).marked(List.of()));
+          catalog.updating(Targets.require(catalog, name, kind).marked(List.of()));
       case Statement.AcceptAllState _ -> Defect.acceptAll(catalog);
       case Statement.AlterView change -> alterView(catalog, change);
       case Statement.FinalizeUpgrade _ ->
@@ -57,43 +61,51 @@ public final class CatalogChanges {
       case Statement.ChangeBackup change -> BackupChanges.apply(catalog, change);
       case Statement.AlterSink alter -> SinkChanges.alter(catalog, alter);
       case Statement.ReconnectSource change -> reconnect(catalog, change);
-      case Statement.ChangeRights change -> RightsChanges.apply(catalog, change);
-      case Statement.ChangeUser change -> UserChanges.apply(catalog, change);
+      case AccessChange change -> AccessChanges.apply(catalog, change);
     };
   }
 
-  /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
-  static Optional<Relation> named(Catalog catalog, QualifiedName name) {
-    // A published relation comes before the one that is to replace it.
-    return catalog
-        .relations()
-        .filter(relation -> relation.qualifiedName().equals(name) && catalog.holdsItsName(relation))
-        .findFirst();
-  }
+  
 
   private static Catalog create(Catalog catalog, Statement.Create create) {
     Relation relation = create.relation();
-    Relation existing = named(catalog, relation.qualifiedName()).orElse(null);
+    Relation existing = catalog.holderOf(relation.qualifiedName()).orElse(null);
     if (existing == null) {
-      refuseIfBeingReplaced(catalog, relation.dependencies());
+      SchemaChanges.requirePlaceFor(catalog, relation);
+      requireOwnerAndPlace(catalog, relation);
+      Targets.refuseIfBeingReplaced(catalog, relation.dependencies());
       refuseIfSuspended(catalog, List.of(relation));
-      return Alterations.requireCurrentTypes(
-          catalog, catalog.adding(Alterations.fitted(relation, catalog)));
+      Catalog added = Alterations.requireCurrentTypes(catalog, catalog.adding(Alterations.fitted(relation, catalog)));
+      return RightsChanges.withDefaults(added, added.get(new RelationId(catalog.nextId())));
     }
     if (create.ifNotExists()) {
       // Nobody can query it yet, and its build may still fail.
       if (existing.building()) {
-        throw stillBuilding(existing);
+        throw Targets.stillBuilding(existing);
       }
       return catalog;
     }
     if (create.orReplace()) {
-      throw existing.building() ? stillBuilding(existing) : changedMeanwhile(relation);
+      throw existing.building() ? Targets.stillBuilding(existing) : Targets.changedMeanwhile(relation);
     }
     throw relation instanceof Relation.SqlFunction
         ? new SqlException(
             SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(relation.name()))
         : alreadyExists(relation.qualifiedName());
+  }
+
+  /** The owner may have been dropped since the statement was bound, or an index's table moved. */
+  private static void requireOwnerAndPlace(Catalog catalog, Relation relation) {
+    Principal owner = relation.header().owner();
+    if (!Principal.ownerNamed(owner.name(), catalog.roles()).equals(owner)) {
+      throw Statement.takenMeanwhile(owner.name());
+    }
+    if (relation instanceof Relation.View index && index.isIndex()) {
+      RelationHeader table = catalog.find(index.reads().first()).orElse(index).header();
+      if (!table.withName(table.name().sibling(index.qualifiedName().name())).equals(index.header())) {
+        throw Targets.changedMeanwhile(index);
+      }
+    }
   }
 
   private static SqlException alreadyExists(QualifiedName name) {
@@ -102,33 +114,35 @@ public final class CatalogChanges {
   }
 
   private static Catalog rename(Catalog catalog, Statement.Rename rename) {
-    Optional<Relation> found = named(catalog, rename.name());
-    if (found.isEmpty() && rename.ifExists()) {
+    if (rename.ifExists() && catalog.holderOf(rename.name()).isEmpty()) {
       return catalog;
     }
-    boolean anyKind = rename.kind() == ObjectKind.TABLE || rename.kind() == ObjectKind.INDEX;
-    Relation relation =
-        require(
-            catalog,
-            rename.name(),
-            found.filter(_ -> anyKind).map(ObjectKind::of).orElse(rename.kind()));
-    if (relation.building()) {
-      throw stillBuilding(relation);
+    Relation relation = Targets.requireToAlter(catalog, rename.name(), rename.kind());
+    String schema = rename.newSchema();
+    if (schema != null) {
+      if (ObjectKind.of(relation) == ObjectKind.INDEX) {
+        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "an index is always in the schema of its table");
+      }
+      return schema.equals(rename.name().schema()) ? catalog : SchemaChanges.moving(catalog, Targets.withIndexes(catalog, relation), schema);
     }
-    refuseIfBeingReplaced(catalog, List.of(relation.id()));
-    QualifiedName newName = rename.name().sibling(rename.newName());
-    if (named(catalog, newName).isPresent()) {
-      throw alreadyExists(newName);
-    }
-    return catalog.updating(relation.renamed(newName));
+    Targets.requireSettled(catalog, List.of(relation));
+    Relation renamed = relation.renamed(rename.target());
+    SchemaChanges.requirePlaceFor(catalog, renamed);
+    return catalog.updating(renamed);
   }
 
+
+
+
+
+
+
   private static Catalog alterView(Catalog catalog, Statement.AlterView change) {
-    if (change.ifExists() && named(catalog, change.name()).isEmpty()) {
+    if (change.ifExists() && catalog.holderOf(change.name()).isEmpty()) {
       return catalog;
     }
-    Relation view = require(catalog, change.name(), ObjectKind.MATERIALIZED_VIEW);
-    refuseIfBeingReplaced(catalog, List.of(view.id()));
+    Relation view = Targets.require(catalog, change.name(), ObjectKind.MATERIALIZED_VIEW);
+    Targets.refuseIfBeingReplaced(catalog, List.of(view.id()));
     return withAltered(catalog, view, change.options());
   }
 
@@ -182,7 +196,7 @@ public final class CatalogChanges {
 
   private static Catalog replace(
       Catalog catalog, Statement.Replace replace, List<RelationStatus> errors) {
-    refuseIfBeingReplaced(catalog, replace.replaced());
+    Targets.refuseIfBeingReplaced(catalog, replace.replaced());
     RelationId old = replace.replaced().getFirst();
     // Only a new build revives a view that has stopped.
     if (replace.repeats()
@@ -195,19 +209,17 @@ public final class CatalogChanges {
       return withAltered(catalog, catalog.get(old), alterableOf(replace.versions().getFirst()));
     }
     List<Relation> affected = catalog.withDependents(Set.copyOf(replace.replaced()));
-    refuseIfBuilding(affected);
+    Targets.refuseIfBuilding(affected);
     if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())
         || !affected.stream()
-            .map(Relation::qualifiedName)
-            .toList()
-            .equals(replace.versions().stream().map(Relation::qualifiedName).toList())) {
-      throw changedMeanwhile(replace.versions().getFirst());
+            .map(Relation::header).toList().equals(replace.versions().stream().map(Relation::header).toList())) {
+      throw Targets.changedMeanwhile(replace.versions().getFirst());
     }
     SinkChanges.requireUnaltered(catalog, replace);
     Set<RelationId> inputs = new TreeSet<>();
     replace.versions().forEach(version -> inputs.addAll(version.dependencies()));
     replace.versions().forEach(version -> inputs.remove(version.id()));
-    refuseIfBeingReplaced(catalog, inputs);
+    Targets.refuseIfBeingReplaced(catalog, inputs);
     // A view above may read a second suspended one, which could not be resumed first either.
     refuseIfSuspended(catalog.removing(replace.replaced()), replace.versions().subList(0, 1));
     Catalog added =
@@ -225,7 +237,7 @@ public final class CatalogChanges {
           .views()
           .anyMatch(
               view -> view.follows(suspended) && keepsStoppedOperator(view, suspended, catalog))) {
-        throw changedMeanwhile(catalog.get(suspended));
+        throw Targets.changedMeanwhile(catalog.get(suspended));
       }
     }
     return catalog;
@@ -238,23 +250,9 @@ public final class CatalogChanges {
             .anyMatch(kept -> failed.contains(kept.earlierOperator() + 1));
   }
 
-  /** What came to depend on such a relation would lose it at the switch. */
-  static void refuseIfBeingReplaced(Catalog catalog, Collection<RelationId> relations) {
-    for (Build build : catalog.builds()) {
-      for (RelationId id : build.replaces()) {
-        if (relations.contains(id)) {
-          throw beingReplaced(catalog, id, build);
-        }
-      }
-    }
-  }
 
-  static SqlException beingReplaced(Catalog catalog, RelationId id, Build build) {
-    return new SqlException(
-        SqlState.OBJECT_IN_USE,
-        "\"%s\" is being replaced; wait for CREATE OR REPLACE of \"%s\" to end, or cancel it"
-            .formatted(catalog.get(id).name(), catalog.get(build.id()).name()));
-  }
+
+
 
   /** A new view would start from rows that are out of date. */
   private static void refuseIfSuspended(Catalog catalog, List<Relation> added) {
@@ -269,56 +267,22 @@ public final class CatalogChanges {
         });
   }
 
-  static void refuseIfBuilding(List<Relation> relations) {
-    for (Relation relation : relations) {
-      if (relation.building()) {
-        throw stillBuilding(relation);
-      }
-    }
-  }
 
-  private static SqlException stillBuilding(Relation relation) {
-    return new SqlException(
-        SqlState.OBJECT_IN_USE,
-        "%s \"%s\" is still being built; wait for it, or cancel it"
-            .formatted(ObjectKind.of(relation).noun(), relation.name()));
-  }
 
-  static SqlException changedMeanwhile(Relation relation) {
-    return new SqlException(
-        SqlState.SERIALIZATION_FAILURE,
-        "\"%s\" or what depends on it was changed meanwhile; try again".formatted(relation.name()));
-  }
+
+
+
 
   private static Catalog drop(Catalog catalog, Statement.Drop drop) {
-    Set<RelationId> doomed =
-        catalog.withTheirBuilds(
-            drop.names().stream()
-                .filter(name -> !drop.ifExists() || named(catalog, name).isPresent())
-                .map(name -> require(catalog, name, drop.kind()).id())
-                .toList());
-    // Relations come after what they depend on, so one pass finds indirect dependents too.
-    for (Relation relation : catalog.userRelations()) {
-      Optional<RelationId> input =
-          relation.dependencies().stream().filter(doomed::contains).findFirst();
-      if (input.isPresent()
-          && doomed.add(relation.id())
-          && !drop.cascade()
-          && ObjectKind.of(relation) != ObjectKind.INDEX) {
-        throw new SqlException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop %s because %s %s depends on it; use CASCADE to drop that too"
-                .formatted(
-                    catalog.get(input.get()).name(),
-                    ObjectKind.of(relation).noun(),
-                    relation.name()));
-      }
-    }
-    return doomed.isEmpty() ? catalog : catalog.removing(doomed);
+    return Targets.dropping(catalog,
+        drop.names().stream().filter(name -> !drop.ifExists() || catalog.holderOf(name).isPresent()).map(name -> Targets.require(catalog, name, drop.kind())).toList(),
+        drop.cascade());
   }
 
+
+
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
-    Relation.Source source = (Relation.Source) require(catalog, pause.name(), ObjectKind.SOURCE);
+    Relation.Source source = (Relation.Source) Targets.require(catalog, pause.name(), ObjectKind.SOURCE);
     EventOffset reject = pause.reject();
     Map<String, String> options =
         new LinkedHashMap<>(reject == null ? source.options() : reject.listedIn(source.options()));
@@ -338,25 +302,8 @@ public final class CatalogChanges {
       return catalog.updating(
           AliasChanges.mark(source, source.with(changed.options(), source.paused())));
     }
-    throw changedMeanwhile(changed);
+    throw Targets.changedMeanwhile(changed);
   }
 
-  static Relation require(Catalog catalog, QualifiedName name, ObjectKind kind) {
-    Relation relation =
-        named(catalog, name)
-            .orElseThrow(() ->
-                new SqlException(
-                    switch (kind) {
-                      case INDEX -> SqlState.UNDEFINED_OBJECT;
-                      case FUNCTION -> SqlState.UNDEFINED_FUNCTION;
-                      default -> SqlState.UNDEFINED_TABLE;
-                    },
-                    "%s \"%s\" does not exist".formatted(kind.noun(), name)));
-    if (relation.id().value() < Catalog.FIRST_USER_ID) {
-      throw new SqlException(
-          SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table".formatted(name));
-    }
-    kind.require(relation);
-    return relation;
-  }
+
 }

@@ -15,8 +15,8 @@ final class SinkChanges {
 
   static Catalog alter(Catalog catalog, Statement.AlterSink alter) {
     Relation.View view =
-        (Relation.View) CatalogChanges.require(catalog, alter.name(), ObjectKind.SINK);
-    CatalogChanges.refuseIfBeingReplaced(catalog, List.of(view.id()));
+        (Relation.View) Targets.require(catalog, alter.name(), ObjectKind.SINK);
+    Targets.refuseIfBeingReplaced(catalog, List.of(view.id()));
     Sink sink = Sink.of(view);
     return catalog.updating(
         switch (alter.action()) {
@@ -25,7 +25,7 @@ final class SinkChanges {
           case SET -> {
             // The options were checked as a whole, so they are not merged with another session's.
             if (!sink.options().equals(requireNonNull(alter.earlier()).options())) {
-              throw CatalogChanges.changedMeanwhile(view);
+              throw Targets.changedMeanwhile(view);
             }
             yield view.withOptions(sink.changed(alter.changes()).options());
           }
@@ -40,7 +40,7 @@ final class SinkChanges {
           && replace.versions().get(i) instanceof Relation.View next
           && !(Sink.of(old).options().equals(next.options())
               && Sink.of(old).sending().equals(next.purpose()))) {
-        throw CatalogChanges.changedMeanwhile(old);
+        throw Targets.changedMeanwhile(old);
       }
     }
   }

@@ -37,7 +37,7 @@ final class Soundness {
             .collect(Collectors.toSet());
     for (Relation relation : gone.isEmpty() ? List.<Relation>of() : after.userRelations()) {
       if (relation.dependencies().stream().anyMatch(gone::contains)) {
-        throw CatalogChanges.changedMeanwhile(relation);
+        throw Targets.changedMeanwhile(relation);
       }
     }
   }
@@ -69,7 +69,7 @@ final class Soundness {
       Catalog catalog, Build build, RelationId needed, @Nullable Build replacer) {
     Relation first = catalog.get(build.id());
     if (replacer == null) {
-      return new Flaw(build, CatalogChanges.changedMeanwhile(first));
+      return new Flaw(build, Targets.changedMeanwhile(first));
     }
     return new Flaw(
         build,
@@ -77,6 +77,6 @@ final class Soundness {
             ? new SqlException(
                 SqlState.INTERNAL_ERROR,
                 "the plan for \"%s\" reads a version that it replaces".formatted(first.name()))
-            : CatalogChanges.beingReplaced(catalog, needed, replacer));
+            : Targets.beingReplaced(catalog, needed, replacer));
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.plan.ddl;
 
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.Actor;
 import static io.tidemark.plan.catalog.Statement.Step.ABSENT;
 import static java.util.Objects.requireNonNull;
 
@@ -55,7 +58,7 @@ public final class Transactions {
    */
   public static Statement.Step step(Catalog before, Statement.Ddl written, Catalog after) {
     Statement.Ddl ddl =
-        written instanceof Statement.ChangeRights change
+        written instanceof AccessChange.ChangeRights change
             ? RightsChanges.spelledOut(before, change)
             : written;
     SortedMap<QualifiedName, RelationId> targets = new TreeMap<>();
@@ -64,8 +67,16 @@ public final class Transactions {
         ddl, before.nextId(), after.nextId() - before.nextId(), null, targets);
   }
 
+  /** Returns some statements that add no relations as one, which takes effect as a whole or not at all. */
+  public static Statement.Ddl together(Catalog catalog, List<? extends Statement.Ddl> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    return new Statement.Steps(0, parts.stream().map(part -> step(catalog, part, catalog)).toList(), false);
+  }
+
   private static RelationId idOf(Catalog catalog, QualifiedName name) {
-    return CatalogChanges.named(catalog, name).map(Relation::id).orElse(ABSENT);
+    return catalog.holderOf(name).map(Relation::id).orElse(ABSENT);
   }
 
   /** Returns the catalog with the transaction's build, or with its result if it needs none. */
@@ -90,7 +101,8 @@ public final class Transactions {
         // It found its relation there, so nothing has checked that the new one could be made.
         continue;
       }
-      Catalog before = after;
+      Actor actor = step.actor() == null ? transaction.author() : step.actor();
+Catalog before = after;
       int shift = before.nextId() - step.firstId();
       UnaryOperator<RelationId> real =
           id ->
@@ -100,7 +112,7 @@ public final class Transactions {
       Statement.Ddl ddl = step.ddl().renumbered(real);
       SortedMap<QualifiedName, RelationId> targets = new TreeMap<>(step.targets());
       targets.replaceAll((_, id) -> real.apply(id));
-      after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets), errors);
+      after = run(before, new Statement.Step(ddl, 0, 0, step.gaps(), targets, actor), errors);
       int count = after.nextId() - before.nextId();
       // With IF NOT EXISTS, somebody else may have made the relation meanwhile.
       if (transaction.writes()
@@ -115,7 +127,7 @@ public final class Transactions {
       }
       if (after.version() != before.version()) {
         effective.add(
-            new Statement.Step(unconditional(ddl), before.nextId(), count, step.gaps(), targets));
+            new Statement.Step(unconditional(ddl), before.nextId(), count, step.gaps(), targets, actor));
       }
     }
     List<Relation> added =
@@ -156,7 +168,8 @@ public final class Transactions {
 
   private static Catalog run(Catalog catalog, Statement.Step step, List<RelationStatus> errors) {
     step.targets().forEach((name, id) -> requireTarget(catalog, step.ddl(), name, id));
-    Catalog after = applyAtOnce(catalog, step.ddl(), errors);
+    if (step.actor() != null) { Authorizer.of(catalog, step.actor()).require(step.ddl()); }
+Catalog after = applyAtOnce(catalog, step.ddl(), errors);
     return step.gaps() != null
             && step.ddl() instanceof Statement.PauseSource resume
             && after.find(resume.name()).orElse(null) instanceof Relation.Source source
@@ -225,7 +238,7 @@ public final class Transactions {
     Catalog done = replay(catalog, build, (before, step) -> run(before, step, List.of()));
     List<Relation> unbuilt = unbuilt(catalog, build, done);
     if (!unbuilt.isEmpty()) {
-      throw CatalogChanges.changedMeanwhile(unbuilt.getFirst());
+      throw Targets.changedMeanwhile(unbuilt.getFirst());
     }
     return takingOver(catalog, build, done);
   }
@@ -275,7 +288,7 @@ public final class Transactions {
           default -> step.ddl();
         };
     try {
-      return run(catalog, step.with(ddl), List.of());
+      return run(catalog, step.with(ddl).by(null), List.of());
     } catch (SqlException | InvariantViolation _) {
       return catalog.with(
           step.firstId() + step.idCount(), catalog.userRelations(), catalog.builds());
@@ -327,17 +340,14 @@ public final class Transactions {
             done.userRelations().stream()
                 .map(made ->
                     build.adds().contains(made.id())
-                        ? published(catalog.get(made.id()), made.qualifiedName(), done)
+                        ? published(catalog.get(made.id()), made.header(), done)
                         : made)
                 .toList(),
             done.builds())
         .asVersion(catalog.version() + 1);
   }
 
-  private static Relation published(Relation built, QualifiedName name, Catalog done) {
-    Relation relation = Alterations.fitted(built, done).hidden(false);
-    return relation.qualifiedName().equals(name) ? relation : relation.renamed(name);
-  }
+  private static Relation published(Relation built, RelationHeader header, Catalog done) { Relation relation = Alterations.fitted(built, done).hidden(false); return (relation.qualifiedName().equals(header.name()) ? relation : relation.renamed(header.name())).under(header); }
 
   /** Returns the catalog in which a build's transaction is in another phase. */
   public static Catalog advance(Catalog catalog, Build build, StagedTransaction.Phase phase) {

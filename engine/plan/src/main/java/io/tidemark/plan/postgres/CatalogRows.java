@@ -1,5 +1,6 @@
 package io.tidemark.plan.postgres;
 
+import io.tidemark.plan.access.Rights;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.SortKey;
@@ -38,43 +39,35 @@ public final class CatalogRows {
   public static final Map<String, Integer> FUNCTIONS =
       Map.of("array_in", ARRAY_IN, "array_recv", ARRAY_RECEIVE);
 
-  private static final int BUILT_IN_ROLE = 10;
-  private static final int FIRST_ROLE = 14000;
+  
   private static final int HEAP = 2;
   private static final int BTREE = 403;
   private static final int DEFAULT_COLLATION = 100;
   private static final int DESCENDING = 1;
   private static final int NULLS_FIRST = 2;
 
-  private final Relation table;
+  private final Relation table; private final Catalog catalog; private final AccessRows access;
   private final Vector[] vectors;
 
-  private CatalogRows(Relation table) {
+  private CatalogRows(Relation table, Catalog catalog, Rights viewer) { this.catalog = catalog; access = new AccessRows(catalog, viewer);
     this.table = table;
     vectors = Batch.vectorsOf(table.types());
   }
 
   public static Batch of(Relation table, Catalog catalog) {
-    return of(table, catalog, _ -> true, _ -> true);
+    return of(table, catalog, _ -> true, Rights.of(catalog, User.BUILT_IN));
   }
 
-  /** Returns the rows about only some of the relations and users. */
+  /** Returns the rows about only some of the relations, as one role sees them. */
   public static Batch of(
-      Relation table, Catalog catalog, Predicate<Relation> relations, Predicate<User> users) {
-    CatalogRows rows = new CatalogRows(table);
+      Relation table, Catalog catalog, Predicate<Relation> relations, Rights viewer) {
+    CatalogRows rows = new CatalogRows(table, catalog, viewer);
     rows.fill(
-        ClassEntry.allOf(catalog).stream().filter(entry -> relations.test(entry.table())).toList(),
-        catalog.users().stream().filter(users).toList(),
-        catalog);
+        ClassEntry.allOf(catalog).stream().filter(entry -> relations.test(entry.table())).toList());
     return new Batch(rows.vectors, rows.vectors[0].size);
   }
 
-  /** Returns the users' names by their ids. */
-  public static Map<Integer, String> roles(Catalog catalog) {
-    Map<Integer, String> roles = new LinkedHashMap<>(Map.of(BUILT_IN_ROLE, User.BUILT_IN));
-    catalog.users().forEach(user -> roles.put(FIRST_ROLE + roles.size(), user.name()));
-    return roles;
-  }
+  
 
   /** Returns all types, those of arrays too, by their names in pg_type. */
   public static Map<String, SqlType> types() {
@@ -86,21 +79,20 @@ public final class CatalogRows {
     return types;
   }
 
-  private void fill(List<ClassEntry> entries, List<User> users, Catalog catalog) {
-    Map<String, Integer> roleIds = new HashMap<>();
-    roles(catalog).forEach((oid, name) -> roleIds.put(name, oid));
+  private void fill(List<ClassEntry> entries) {
     List<ClassEntry> indexes = entries.stream().filter(ClassEntry::isIndex).toList();
     List<ClassEntry> sources = entries.stream().filter(entry -> entry.kind() == 'f').toList();
     switch (table.qualifiedName().name()) {
       case "pg_namespace" ->
-          ClassEntry.SCHEMAS.forEach((name, oid) -> add(Map.of("oid", oid, "nspname", name)));
+          access.schemas().forEach(this::add);
+      case "pg_usable_schema" -> access.usableSchemas().forEach(this::add);
       case "pg_class" -> {
         Set<Integer> indexed =
             indexes.stream().map(ClassEntry::tableOid).collect(Collectors.toSet());
         entries.forEach(entry ->
             addClass(
                 entry,
-                requireNonNull(roleIds.get(entry.owner().name())),
+                
                 indexed.contains(entry.oid())));
       }
       case "pg_attribute" -> entries.forEach(this::addAttributes);
@@ -129,24 +121,12 @@ public final class CatalogRows {
         add(Map.of("name", "default_transaction_isolation", "setting", "repeatable read"));
         add(Map.of("name", "max_index_keys", "setting", 32));
       }
-      case "pg_roles" -> {
-        add(Map.of());
-
-        users.forEach(user ->
-            add(
-                Map.of(
-                    "oid",
-                    requireNonNull(roleIds.get(user.name())),
-                    "rolname",
-                    user.name(),
-                    "rolsuper",
-                    user.administrator())));
-      }
-      case "pg_grant" -> {
-        addGrants(entries, catalog.grants(), Grants.PUBLIC);
-        users.forEach(user -> addGrants(entries, catalog.grants(), new Grantee.Named(user.name())));
-      }
-      case "pg_collation", "pg_database" -> add(Map.of());
+      case "pg_roles" -> access.roles().forEach(this::add);
+      case "pg_auth_members" -> access.members().forEach(this::add);
+      case "pg_default_acl" -> access.defaults().forEach(this::add);
+      case "pg_grant" -> entries.stream().filter(entry -> !entry.isIndex()).flatMap(access::grants).forEach(this::add);
+      case "pg_database" -> add(access.database());
+      case "pg_collation", "pg_tablespace" -> add(Map.of());
       default -> {}
     }
   }
@@ -163,41 +143,31 @@ public final class CatalogRows {
             "proname",
             function.bareName(),
             "pronamespace",
-            requireNonNull(ClassEntry.SCHEMAS.get(function.qualifiedName().schema())),
+            catalog.access().schema(function.qualifiedName().schema()).oid(), "proowner", catalog.roles().oidOf(function.header().owner().name()),
             "prorettype",
             WireType.oidOf(function.result()),
             "proargtypes",
             types));
   }
 
-  private void addGrants(List<ClassEntry> entries, Grants grants, Grantee grantee) {
-    String shown = grantee.equals(Grants.PUBLIC) ? "PUBLIC" : grantee.user();
-    entries.stream()
-        .filter(entry -> !entry.isIndex() && grants.has(grantee, entry.table().id()))
-        .forEach(entry -> add(Map.of("relid", entry.oid(), "grantee", shown)));
-  }
+  
 
   private static String connector(ClassEntry source) {
     return ((Relation.Source) source.table()).options().getOrDefault("connector", "");
   }
 
-  private void addClass(ClassEntry entry, int owner, boolean indexed) {
+  private void addClass(ClassEntry entry, boolean indexed) {
     int method =
         switch (entry.kind()) {
           case 'i' -> BTREE;
           case 'r', 'm' -> HEAP;
           default -> 0;
         };
-    add(
-        Map.of(
-            "oid",
-            entry.oid(),
-            "relname",
+    add(access.ofClass(Map.of("oid", entry.oid(), "relname",
             entry.name(),
             "relnamespace",
             schemaOid(entry),
-            "relowner",
-            owner,
+            
             "relam",
             method,
             "relhasindex",
@@ -205,7 +175,7 @@ public final class CatalogRows {
             "relkind",
             entry.kind(),
             "relnatts",
-            entry.columns().size()));
+            entry.columns().size()), entry));
   }
 
   private void addAttributes(ClassEntry entry) {
@@ -276,9 +246,7 @@ public final class CatalogRows {
             collation(type)));
   }
 
-  private static int schemaOid(ClassEntry entry) {
-    return requireNonNull(ClassEntry.SCHEMAS.get(entry.schema()));
-  }
+  private int schemaOid(ClassEntry entry) { return catalog.access().schema(entry.schema()).oid(); }
 
   private static int flags(SortKey part) {
     return (part.descending() ? DESCENDING : 0) | (part.nullsFirst() ? NULLS_FIRST : 0);

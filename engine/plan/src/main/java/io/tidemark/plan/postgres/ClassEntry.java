@@ -22,18 +22,7 @@ import java.util.stream.Stream;
  */
 public record ClassEntry(
     int oid, String name, Principal owner, char kind, Relation table, List<SortKey> key) {
-  /** PostgreSQL's ids for schemas, where it has fixed ones. */
-  public static final Map<String, Integer> SCHEMAS =
-      new TreeMap<>(
-          Map.of(
-              QualifiedName.PG_CATALOG,
-              11,
-              QualifiedName.PUBLIC,
-              2200,
-              QualifiedName.INFORMATION_SCHEMA,
-              13000,
-              QualifiedName.TIDEMARK,
-              13001));
+  
 
   private static final int FIRST_OID = 16384;
 
@@ -103,10 +92,7 @@ public record ClassEntry(
     return table.qualifiedName().schema();
   }
 
-  /** Returns whether its name needs no schema. */
-  public boolean isVisible() {
-    return schema().equals(QualifiedName.PUBLIC) || schema().equals(QualifiedName.PG_CATALOG);
-  }
+  
 
   public boolean isIndex() {
     return !key.isEmpty();

@@ -10,7 +10,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The rights to read single relations.
+ * The rights to read single relations that releases up to 0.5.0 have granted, and those that stand
+ * in for a role. They count beside each relation's {@link Acl}.
  *
  * @param byGrantee each one's relations, in the order of their ids
  */

@@ -61,10 +61,29 @@ definition
       addColumn (',' addColumn)*                                              # addColumns
   | 'alter' 'source' ('if' exists='exists')? qualifiedName
       newType (',' newType)*                                                  # widenColumns
-  | verb=('create' | 'alter') ('user' | 'role') name 'with'? userOption*      # defineUser
-  | 'drop' ('user' | 'role') ('if' exists='exists')? name                     # dropUser
-  | (verb='grant' granted 'to' | verb='revoke' granted 'from') grantee (',' grantee)*
+  | accessChange                                                              # changeAccess
+  ;
+
+accessChange
+  : verb=('create' | 'alter') word=('user' | 'role') role 'with'? userOption* # defineUser
+  | 'alter' ('user' | 'role') role
+      ('set' variable ('to' | '=') optionValue (',' optionValue)* | 'reset' (variable | 'all')) # setForUser
+  | 'drop' word=('user' | 'role') ('if' exists='exists')? roles               # dropUser
+  | (verb='grant' granted 'to' | verb='revoke' granted 'from') roles
       ('cascade' | 'restrict')?                                               # changeRights
+  | 'alter' 'default' 'privileges' defaultsScope*
+      (verb='grant' privileges 'on' of=('tables' | 'schemas') 'to'
+      | verb='revoke' privileges 'on' of=('tables' | 'schemas') 'from') roles
+      ('cascade' | 'restrict')?                                               # changeDefaults
+  | 'alter' ((kind='source' | kind='table' | kind='materialized' 'view' | kind='view' | kind='index'
+      | kind='sink') ('if' exists='exists')? 'only'? qualifiedName | 'function' signature)
+      ('owner' 'to' role | 'set' 'schema' name)                               # move
+  | 'reassign' 'owned' 'by' roles 'to' role                                   # reassignOwned
+  | 'drop' 'owned' 'by' roles (cascade='cascade' | 'restrict')?               # dropOwned
+  | 'create' 'schema' ifNotExists? (name ('authorization' role)? | 'authorization' role) # createSchema
+  | 'alter' 'schema' name ('rename' 'to' name | 'owner' 'to' role)            # alterSchema
+  | 'drop' 'schema' ('if' exists='exists')? name (',' name)*
+      (cascade='cascade' | 'restrict')?                                       # dropSchemas
   ;
 
 functionDefinition: parameters 'returns' type functionOption* ('return' expression)?;
@@ -82,7 +101,9 @@ functionOption
 granted: privileges 'on' grantTarget | name (',' name)*;
 privileges: all='all' 'privileges'? | privilege (',' privilege)*;
 privilege: ('select' | 'references' | 'create' | name) nameList?;
-grantee: name;
+role: name | 'current_user' | 'current_role' | login='session_user';
+roles: role (',' role)*;
+defaultsScope: 'for' ('role' | 'user') roles | 'in' 'schema' name (',' name)*;
 
 grantTarget
   : (all='all' 'tables' 'in')? schema='schema' name (',' name)*
@@ -90,7 +111,7 @@ grantTarget
   | 'table'? qualifiedName (',' qualifiedName)*
   ;
 
-userOption: NAME STRING?;
+userOption: NAME STRING? | inside='in'? 'role' roles;
 ifNotExists: 'if' 'not' 'exists';
 indexKey: (name | expression) ('asc' | descending='desc')? ('nulls' nulls=('first' | 'last'))?;
 tableElements: '(' (tableElement (',' tableElement)*)? ')';
@@ -152,6 +173,7 @@ session
       'interval' STRING (first=intervalUnit ('to' last=intervalUnit)?)?       # setZoneInterval
   | 'set' ('session' | local='local')?
       (timeZone | variable ('to' | '=')) optionValue (',' optionValue)*       # set
+  | 'set' ('session' | local='local')? (word='role' (name | STRING) | word='schema' STRING) # setByWord
   | 'reset' (variable | timeZone | all='all')                                 # reset
   | 'show' (variable | timeZone | all='all' | 'transaction' 'isolation' level='level') # show
   | 'deallocate' 'prepare'? (name | 'all')                                    # deallocate
@@ -367,6 +389,7 @@ bareLabel
   | 'called' | 'function' | 'immutable' | 'input' | 'invoker' | 'language' | 'parallel' | 'return'
   | 'returns' | 'security' | 'stable' | 'strict' | 'volatile'
   | 'cube' | 'grouping' | 'rollup' | 'sets'
+  | 'owned' | 'owner' | 'reassign' | 'schemas'
   ;
 
 reserved

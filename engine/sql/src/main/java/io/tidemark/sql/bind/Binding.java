@@ -1,5 +1,12 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.access.Permissions;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.RelationHeader;
+import io.tidemark.plan.access.Authorizer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -36,7 +43,7 @@ import org.antlr.v4.runtime.ParserRuleContext;
 
 /** The state of binding one statement. */
 public final class Binding {
-  private final Catalog catalog;
+  private final Catalog catalog; private final Outlook outlook; private final List<SqlException> warnings = new ArrayList<>();
   private final boolean definesView;
   private InputOrder.Use orderUse;
   private final boolean readsSources;
@@ -53,34 +60,63 @@ public final class Binding {
   private int tables;
   private Optional<Rel> replacedPlan = Optional.empty();
 
-  /**
-   * Starts to bind a statement.
-   *
-   * @param zone the session's
-   */
-  public Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Zone zone) {
-    this(catalog, parameters, statement, new Inputs(null, zone));
+  /** Starts to bind a statement. */
+  public Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Outlook outlook) {
+    this(catalog, parameters, statement, outlook, null);
   }
 
   /** Starts to bind a definition again, with the columns and the zone that it had at first. */
   public Binding(
       Catalog catalog, Parameters parameters, ParserRuleContext statement, Definition earlier) {
-    this(catalog, parameters, statement, new Inputs(earlier, Zone.named(earlier.timeZone())));
+    this(catalog, parameters, statement, earlier, Principal.BUILT_IN);
+  }
+
+  /** Does the same for the relation's owner. */
+  public Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Definition earlier, Principal owner) {
+    this(catalog, parameters, statement, new Outlook(Zone.named(earlier.timeZone()), earlier.path(), Actor.of(owner)), earlier);
   }
 
   private Binding(
-      Catalog catalog, Parameters parameters, ParserRuleContext statement, Inputs inputs) {
+      Catalog catalog, Parameters parameters, ParserRuleContext statement, Outlook outlook, @Nullable Definition earlier) { this.outlook = outlook;
     this.catalog = catalog;
     this.definesView = statement instanceof CreateViewContext;
     orderUse = definesView ? InputOrder.Use.VIEW : InputOrder.Use.QUERY;
     this.readsSources = statement instanceof DefinitionContext;
-    this.inputs = inputs;
+    this.inputs = new Inputs(earlier, outlook.zone(), outlook.path());
     this.typing = new Typing(parameters, inputs);
     this.catalogTerms = new CatalogTerms(this, catalog, statement);
   }
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public Outlook outlook() {
+    return outlook;
+  }
+
+  public TargetNames names() {
+    return new TargetNames(catalog, inputs.path(), inputs.isStored());
+  }
+
+  public Authorizer authorizer() {
+    return Authorizer.of(catalog, outlook.actor());
+  }
+
+  /** Returns the header of a relation that the statement creates. */
+  public RelationHeader headerFor(QualifiedName name) {
+    return new RelationHeader(name, Principal.ownerNamed(outlook.actor().role(), catalog.roles()));
+  }
+
+  /** Returns whether the statement's own conditions must not see the rows that a view hides. */
+  public boolean mustGuard(Relation.PlainView view) {
+    return Permissions.of(catalog).lists(view)
+        && !(definesView && Rights.of(catalog, outlook.actor().role()).owns(view));
+  }
+
+  /** Returns what the client is to be told whenever the statement runs, in a list to add to. */
+  public List<SqlException> warnings() {
+    return warnings;
   }
 
   /** Notes that the statement has named a column, and returns it. */
@@ -158,36 +194,42 @@ public final class Binding {
     return catalogTerms;
   }
 
-  /** Returns the relations that the statement's own text has named so far. */
+  /** Returns the relations that the statement's own text has read or called so far. */
   public List<Relation> named() {
     return List.copyOf(named.values());
   }
 
   public Relation relation(QualifiedNameContext written) {
     Relation relation = find(written);
-    if (!inputs.isInsideView()) {
-      named.put(relation.id(), relation);
-    }
+    noteUsed(relation);
     return relation;
   }
 
-  private Relation find(QualifiedNameContext written) {
+  /** Notes that the statement reads a relation's rows, or calls a function. */
+  public void noteUsed(Relation relation) {
+    if (!inputs.isInsideView()) {
+      named.put(relation.id(), relation);
+    }
+  }
+
+  /** Finds a relation without reading it. A stored text's names keep the meanings that they had. */
+  public Relation find(QualifiedNameContext written) {
+    List<QualifiedName> meanings = Names.meanings(written, inputs.path());
     QualifiedName name = Names.relation(written);
-    return find(name)
-        .or(() -> find(name.lookalike()))
+    return meanings.stream().flatMap(each -> inputs.meaningOf(each).stream()).findFirst()
+        .flatMap(input -> input.relation().value() < Catalog.FIRST_USER_ID ? find(input.name()) : catalog.find(input.relation()).filter(found -> !(found instanceof Relation.SqlFunction)))
+        .or(() -> meanings.stream().flatMap(each -> find(each).stream()).findFirst())
+        .or(() -> Optional.of(name.lookalike()).filter(other -> !other.equals(name)).flatMap(this::find))
         .orElseThrow(() ->
-            name.toString().startsWith("pg_")
-                    || name.schema().equals(QualifiedName.INFORMATION_SCHEMA)
+            name.toString().startsWith("pg_") || name.schema().equals(QualifiedName.INFORMATION_SCHEMA)
                 ? SqlException.unsupported("the system catalog " + name)
                 : Errors.of(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
   }
 
   private Optional<Relation> find(QualifiedName name) {
-    return inputs
-        .meaningOf(name)
-        .flatMap(catalog::find)
-        .or(() -> catalog.find(name))
+    return catalog.find(name)
         .filter(found -> !(found instanceof Relation.SqlFunction))
+        .filter(_ -> outlook.only().isEmpty() || inputs.isInsideView() || outlook.only().contains(name))
         .or(() -> catalogTerms.relation(name));
   }
 

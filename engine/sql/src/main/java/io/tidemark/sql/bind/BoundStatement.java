@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.types.SqlException;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlType;
@@ -9,11 +10,11 @@ import java.util.List;
  * A statement that is ready to run.
  *
  * @param parameterTypes the declared or inferred type of each parameter; never UNKNOWN
- * @param named the relations that its own text names, without those behind views
+ * @param named the relations that its own text reads or calls, without those behind views
  */
 public record BoundStatement(
-    Statement statement, List<SqlType> parameterTypes, List<Relation> named) {
+    Statement statement, List<SqlType> parameterTypes, List<Relation> named, List<SqlException> warnings) {
   public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
-    this(statement, parameterTypes, List.of());
+    this(statement, parameterTypes, List.of(), List.of());
   }
 }

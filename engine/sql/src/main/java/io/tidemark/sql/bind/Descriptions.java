@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.catalog.QualifiedName;
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.SortKey;
@@ -28,9 +30,30 @@ final class Descriptions {
   private final List<ClassEntry> entries;
   private final Map<Integer, Relation.SqlFunction> functions;
 
-  Descriptions(Catalog catalog) {
+  private final Catalog catalog; private final List<String> path;
+
+ /** The schema in which each bare name is found. */
+ private final Map<String, String> firstSchemas = new HashMap<>();
+
+ Descriptions(Catalog catalog, List<String> path) { this.catalog = catalog; this.path = path;
     functions = ClassEntry.functionsOf(catalog);
     entries = ClassEntry.allOf(catalog);
+    for (String schema : wholePath()) {
+      entries.stream().filter(entry -> entry.schema().equals(schema)).forEach(entry -> firstSchemas.putIfAbsent(entry.name(), schema));
+    }
+  }
+
+  /** Returns the path with pg_catalog, which is always on it. */
+  List<String> wholePath() {
+    return path.contains(QualifiedName.PG_CATALOG) ? path : Stream.concat(Stream.of(QualifiedName.PG_CATALOG), path.stream()).toList();
+  }
+
+  private boolean isVisible(ClassEntry entry) {
+    return entry.schema().equals(firstSchemas.get(entry.name()));
+  }
+
+  Map<Integer, String> hiddenFunctions() {
+    return Maps.transformValues(Maps.filterValues(functions, each -> !path.contains(each.qualifiedName().schema())), Relation::name);
   }
 
   /** Returns the names that the values of a type such as regclass are shown with. */
@@ -39,7 +62,7 @@ final class Descriptions {
     if (type == CatalogType.REGCLASS) {
       entries.forEach(entry ->
           names.put(
-              entry.oid(), (entry.isVisible() ? "" : entry.schema() + ".") + quoted(entry.name())));
+              entry.oid(), (isVisible(entry) ? "" : quoted(entry.schema()) + ".") + quoted(entry.name())));
     } else {
       ids(type).forEach((name, id) -> names.putIfAbsent(id, name));
     }
@@ -60,7 +83,8 @@ final class Descriptions {
               .forEach((name, known) ->
                   Stream.of(TypeNames.of(known), name)
                       .forEach(spelling -> ids.put(spelling, WireType.oidOf(known))));
-      case REGNAMESPACE -> ids.putAll(ClassEntry.SCHEMAS);
+      case REGNAMESPACE -> catalog.access().schemas().forEach((name, schema) -> ids.put(quoted(name), schema.oid()));
+      case REGROLE -> roles().forEach((oid, name) -> ids.put(quoted(name), oid));
       case REGPROC ->
           CatalogRows.FUNCTIONS.forEach((name, oid) ->
               Stream.of(name, "pg_catalog." + name).forEach(spelling -> ids.put(spelling, oid)));
@@ -69,8 +93,12 @@ final class Descriptions {
     return ids;
   }
 
+  Map<Integer, String> roles() {
+    return catalog.roles().names().stream().collect(Collectors.toMap(catalog.roles()::oidOf, name -> name));
+  }
+
   Map<Integer, Boolean> visibility() {
-    return entries.stream().collect(Collectors.toMap(ClassEntry::oid, ClassEntry::isVisible));
+    return entries.stream().collect(Collectors.toMap(ClassEntry::oid, this::isVisible));
   }
 
   /** Returns the query of each view, as it was written. */
@@ -96,11 +124,11 @@ final class Descriptions {
     for (ClassEntry index : entries.stream().filter(ClassEntry::isIndex).toList()) {
       texts.put(
           index.oid() + " 0",
-          "CREATE %sINDEX %s ON public.%s USING btree (%s)"
+          "CREATE %sINDEX %s ON %s.%s USING btree (%s)"
               .formatted(
                   index.isPrimaryKey() ? "UNIQUE " : "",
                   quoted(index.name()),
-                  quoted(index.table().name()),
+                  quoted(index.schema()), quoted(index.table().qualifiedName().name()),
                   key(index)));
       for (int i = 0; i < index.key().size(); i++) {
         texts.put(index.oid() + " " + (i + 1), quoted(index.columns().get(i).name()));
@@ -146,10 +174,10 @@ final class Descriptions {
         + (part.descending() == part.nullsFirst() ? "" : nulls);
   }
 
-  private static Stream<String> spellings(ClassEntry entry) {
+  private Stream<String> spellings(ClassEntry entry) {
     String name = quoted(entry.name());
     String qualified = quoted(entry.schema()) + "." + name;
-    return entry.isVisible() ? Stream.of(name, qualified) : Stream.of(qualified);
+    return isVisible(entry) ? Stream.of(name, qualified) : Stream.of(qualified);
   }
 
   private static String quoted(String name) {

@@ -36,7 +36,7 @@ public final class Inputs {
   /** Columns that the definition once saw. A parameter stands for each, since views have none. */
   private final List<String> lost = new ArrayList<>();
 
-  private final Zone zone;
+  private final Zone zone; private final List<String> path;
   private @Nullable Definition earlier;
   private Zone zoneOfLiterals;
   private final Set<CallShape> calls = new HashSet<>();
@@ -49,7 +49,7 @@ public final class Inputs {
   private boolean hasGroupingSets;
   private boolean showsFirstTypes;
 
-  Inputs(@Nullable Definition earlier, Zone zone) {
+  Inputs(@Nullable Definition earlier, Zone zone, List<String> path) { this.path = path;
     this.earlier = earlier;
     this.zone = zone;
     zoneOfLiterals = zone;
@@ -75,12 +75,24 @@ public final class Inputs {
     return zoneOfLiterals;
   }
 
-  /** Returns the user's relation that a name meant when the text being bound was written. */
-  Optional<RelationId> meaningOf(QualifiedName name) {
-    return Optional.ofNullable(earlier)
-        .flatMap(definition -> definition.input(name).or(() -> definition.input(name.lookalike())))
-        .map(Definition.Input::relation)
-        .filter(id -> id.value() >= Catalog.FIRST_USER_ID);
+  /** Returns the schemas in which the text that is being bound looks bare names up. */
+  public List<String> path() {
+    return earlier == null ? path : earlier.path();
+  }
+
+  /** Returns whether the text that is being bound is that of an existing relation. */
+  boolean isStored() {
+    return earlier != null;
+  }
+
+  /** Returns what a name meant when the text being bound was written. */
+  Optional<Definition.Input> meaningOf(QualifiedName name) {
+    return Optional.ofNullable(earlier).flatMap(definition -> definition.input(name).or(() -> definition.input(name.lookalike())));
+  }
+
+  /** Returns the name by which the text being bound knows a relation, even if that has moved. */
+  public QualifiedName nameOf(Relation relation) {
+    return Optional.ofNullable(earlier).flatMap(definition -> definition.input(relation.id())).map(Definition.Input::name).orElse(relation.qualifiedName());
   }
 
   /** Returns the columns of a relation that the text being bound sees, given all that it has. */
@@ -179,7 +191,7 @@ public final class Inputs {
       Relation.SqlFunction function, boolean isQuoted, int depth, Supplier<Expr> binder) {
     if (viewDepth == 0) {
       named.put(
-          function.id(), new Definition.Input(function.id(), function.qualifiedName(), List.of()));
+          function.id(), new Definition.Input(function.id(), nameOf(function), List.of()));
     }
     hasCalled = true;
     callDepth += depth;
@@ -216,7 +228,7 @@ public final class Inputs {
   }
 
   public Definition definition(String sql) {
-    return new Definition(sql, List.copyOf(named.values()), zone.name());
+    return new Definition(sql, List.copyOf(named.values()), zone.name(), path);
   }
 
   /** Fails if the finished plan needs a column that its relation no longer has. */

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.types.SqlState;
@@ -19,18 +20,25 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
    * A name that can qualify columns. The primary key is empty if there is none.
    *
    * @param scalar whether the name by itself means the one column, as a function's alias does
-   */
+ * @param schema tells it from a namesake, unless it is an alias
+ */
   public record Table(
-      String name, List<OutputColumn> columns, List<Expr> primaryKey, boolean scalar) {
+      String name, List<OutputColumn> columns, List<Expr> primaryKey, boolean scalar, @Nullable String schema) {
     public Table(String name, List<OutputColumn> columns, List<Expr> primaryKey) {
-      this(name, columns, primaryKey, false);
+      this(name, columns, primaryKey, false, null);
     }
   }
 
   /** Returns the names of one function that returns single values. */
   public Namespace asScalar() {
     return new Namespace(
-        List.of(new Table(tables.getFirst().name(), columns, List.of(), true)), columns);
+        List.of(new Table(tables.getFirst().name(), columns, List.of(), true, null)), columns);
+  }
+
+  /** Returns the names of one relation without an alias. */
+  public Namespace inSchema(String schema) {
+    Table own = tables.getFirst();
+    return new Namespace(List.of(new Table(own.name(), columns, own.primaryKey(), false, schema)), columns);
   }
 
   public static Namespace of(String name, List<OutputColumn> columns, List<Expr> primaryKey) {
@@ -39,7 +47,7 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
 
   public Namespace plus(Namespace other) {
     for (Table table : other.tables) {
-      if (table(table.name()).isPresent()) {
+      if (tables.stream().anyMatch(own -> own.name().equals(table.name()) && (own.schema() == null || table.schema() == null || own.schema().equals(table.schema())))) {
         throw Errors.of(
             SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", table.name());
       }
@@ -65,8 +73,12 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
     return outputs.stream().filter(output -> output.value().equals(column)).map(OutputColumn::name);
   }
 
-  Optional<Table> table(String name) {
-    return tables.stream().filter(table -> table.name().equals(name)).findFirst();
+  Optional<Table> table(String name, @Nullable String schema) {
+    List<Table> found = tables.stream().filter(table -> table.name().equals(name) && (schema == null || table.schema() == null || schema.equals(table.schema()))).toList();
+    if (found.size() > 1) {
+      throw Errors.of(SqlState.AMBIGUOUS_ALIAS, "table reference \"%s\" is ambiguous", name);
+    }
+    return found.stream().findFirst();
   }
 
   /** Finds the one column with this name. */

@@ -1,6 +1,18 @@
 package io.tidemark.sql.bind;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.access.Permissions;
+import java.util.ArrayList;
+import io.tidemark.plan.rights.Acl;
+import java.util.HashMap;
+import io.tidemark.plan.rights.BuiltInRole;
+import com.google.common.collect.Maps;
+import io.tidemark.plan.rights.Privilege;
+import java.util.function.Function;
 import static io.tidemark.sql.bind.Terms.call;
+import static io.tidemark.sql.bind.Terms.choose;
 import static io.tidemark.sql.bind.Terms.lookUp;
 import static io.tidemark.sql.bind.Terms.text;
 
@@ -24,11 +36,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds {@code has_table_privilege} and its kin, as look-ups in the statement's catalog. */
 final class PrivilegeFunctions {
-  /** What an administrator, a user who reads everything and any other user may do. */
-  private static final String ALL = "all";
-
-  private static final String READ = "read";
-  private static final String GRANTED = "granted";
+  /** Stands among an administrator's roles, and among the holders of everything. */
+  private static final String ADMINISTRATORS = "-1";
 
   private static final Set<String> ON_RELATIONS =
       Set.of("has_table_privilege", "has_any_column_privilege", "has_column_privilege");
@@ -39,6 +48,14 @@ final class PrivilegeFunctions {
           "has_type_privilege",
           "has_function_privilege",
           "pg_has_role");
+
+  private static final Acl ON_ALL_RELATIONS =
+      Acl.of(User.READ_ALL, List.of(Privilege.SELECT)).changing(true, BuiltInRole.PG_WRITE_ALL_DATA.sqlName(), List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE));
+  private static final Acl ON_ALL_SCHEMAS =
+      Acl.of(User.READ_ALL, List.of(Privilege.USAGE)).changing(true, BuiltInRole.PG_WRITE_ALL_DATA.sqlName(), List.of(Privilege.USAGE));
+
+  /** One object's owner and privileges. */
+  private record Held(String owner, Acl acl) {}
 
   private final Binding binding;
   private final Typing typing;
@@ -69,28 +86,30 @@ final class PrivilegeFunctions {
 
   private Expr bind(String name, Expr role, Expr object, Expr privileges) {
     Expr user = nameOf(role);
-    Expr level = orFail(lookUp(user, levels()), user, SqlState.UNDEFINED_OBJECT, "role");
-    Expr isAdministrator = call("=", level, text(ALL));
+    Map<String, String> inherited = rolesOf(rights -> rights.held().roles());
+    Expr level = orFail(lookUp(user, inherited), user, SqlState.UNDEFINED_OBJECT, "role");
     Expr subject = object;
     Expr held =
         switch (name) {
-          case "pg_has_role" ->
-              Exprs.or(
-                  List.of(
-                      call("=", user, nameOf(object)),
-                      Exprs.and(
-                          List.of(
-                              call("=", nameOf(object), text(User.READ_ALL)),
-                              call("=", level, text(READ))))));
+          case "pg_has_role" -> {
+            Map<String, Integer> oids = Maps.toMap(catalog.roles().names(), catalog.roles()::oidOf);
+            subject = orFail(lookUp(nameOf(object), oids), nameOf(object), SqlState.UNDEFINED_OBJECT, "role");
+            Expr groups = lookUp(user, rolesOf(rights -> catalog.roles().groupsOf(rights.role())));
+            yield overlap(choose(asksFor(privileges, "member"), groups, level), List.of(choose(asksFor(privileges, "member|usage"), subject, text(""))));
+          }
           case "has_schema_privilege" -> {
-            subject = binding.catalogTerms().cast(object, CatalogType.REGNAMESPACE.type());
-            yield asksFor(privileges, "usage");
+            subject = binding.catalogTerms().cast(isText(object) ? call("quote_ident", object) : object, CatalogType.REGNAMESPACE.type());
+            Map<Integer, Held> all = new HashMap<>();
+            catalog.access().schemas().values().forEach(each -> all.put(each.oid(), new Held(each.owner(), each.acl().plus(ON_ALL_SCHEMAS))));
+            yield overlap(level, holders(subject, all, Privilege.ON_SCHEMAS, privileges));
           }
           case "has_table_privilege", "has_any_column_privilege", "has_column_privilege" -> {
             subject = binding.catalogTerms().cast(object, CatalogType.REGCLASS.type());
-            yield Exprs.and(List.of(asksFor(privileges, "select"), reads(user, level, subject)));
+            yield overlap(level, holders(subject, relations(), Privilege.ON_RELATIONS, privileges));
           }
-          default -> asksFor(privileges, "connect|usage|execute");
+          case "has_database_privilege" ->
+              overlap(level, holders(Terms.integer(1), Map.of(1, new Held(User.BUILT_IN, catalog.access().onDatabase())), Privilege.ON_DATABASE, privileges));
+          default -> asksFor(privileges, "usage|execute");
         };
     Expr known =
         orFail(
@@ -108,45 +127,60 @@ final class PrivilegeFunctions {
     return Exprs.when(
         Exprs.and(
             List.of(Exprs.isNotNull(subject), Exprs.isNotNull(level), Exprs.isNotNull(known))),
-        Exprs.or(List.of(isAdministrator, held)));
+        held);
   }
 
-  private Expr reads(Expr user, Expr level, Expr relation) {
-    Map<String, Boolean> granted = new LinkedHashMap<>();
+  private Map<Integer, Held> relations() {
+    Permissions granted = Permissions.of(catalog);
+    Map<Integer, Held> all = new HashMap<>();
     for (ClassEntry entry : ClassEntry.allOf(catalog)) {
-      Relation table = entry.table();
-      if (CatalogSchema.find(table.id()).isPresent()) {
-        granted.put(entry.oid() + " " + Grants.PUBLIC.user(), true);
-      }
-      catalog
-          .grants()
-          .grantees()
-          .filter(grantee -> catalog.grants().has(grantee, table.id()))
-          .forEach(grantee -> granted.put(entry.oid() + " " + grantee.user(), true));
+      Acl acl = granted.aclOf(entry.table()).plus(ON_ALL_RELATIONS);
+      all.put(entry.oid(), new Held(entry.owner().name(),
+          CatalogSchema.find(entry.table().id()).isPresent() ? acl.changing(true, Acl.EVERYBODY, List.of(Privilege.SELECT)) : acl));
     }
-    Expr prefix = call("||", Terms.cast(relation, SqlType.TEXT), text(" "));
-    return Exprs.or(
-        List.of(
-            call("=", level, text(READ)),
-            Exprs.isNotNull(lookUp(prefix, granted)),
-            Exprs.isNotNull(lookUp(call("||", prefix, user), granted))));
+    return all;
   }
 
-  private Map<String, String> levels() {
-    Map<String, String> levels = new LinkedHashMap<>();
-    levels.put(User.BUILT_IN, ALL);
-    for (User user : catalog.users()) {
-      levels.put(user.name(), user.administrator() ? ALL : user.restricted() ? GRANTED : READ);
+  /** Returns lists of the roles that hold the privileges which are asked for. */
+  private List<Expr> holders(Expr object, Map<Integer, Held> all, List<Privilege> possible, Expr asked) {
+    List<Expr> lists = new ArrayList<>();
+    for (Privilege privilege : possible) {
+      Map<Integer, String> holders = Maps.transformValues(all, each ->
+          oids(each.acl().holders().stream().filter(holder -> holder.privileges().contains(privilege)).map(Acl.Holder::role)));
+      lists.add(choose(asksFor(asked, privilege == Privilege.TEMPORARY ? "temp(orary)?" : privilege.name()), lookUp(object, holders), text("")));
     }
-    levels.putIfAbsent("public", GRANTED);
-    return levels;
+    lists.add(choose(asksFor(asked, "[a-z]+ with grant option"), lookUp(object, Maps.transformValues(all, each -> oids(Stream.of(each.owner())))), text("")));
+    return lists;
+  }
+
+  private Expr overlap(Expr roles, List<Expr> holders) {
+    List<Expr> parts = Stream.concat(Stream.of(text(" "), text(ADMINISTRATORS)), holders.stream()).toList();
+    return typing.call("&&", call("string_to_array", roles, text(" ")), call("string_to_array", typing.call("concat_ws", parts), text(" ")));
+  }
+
+  /** Returns the ids of some of each role's groups, between spaces. */
+  private Map<String, String> rolesOf(Function<Rights, Set<String>> groups) {
+    Map<String, String> all = new HashMap<>(Map.of("public", oids(Stream.of(Acl.EVERYBODY))));
+    for (String name : catalog.roles().names()) {
+      Rights rights = Rights.of(catalog, name);
+      all.put(name, rights.isAdministrator() ? ADMINISTRATORS : oids(groups.apply(rights).stream()));
+    }
+    return all;
+  }
+
+  private String oids(Stream<String> roles) {
+    return roles.map(name -> String.valueOf(catalog.roles().oidOf(name))).sorted().collect(Collectors.joining(" "));
+  }
+
+  private static boolean isText(Expr value) {
+    return value.type().kind() == SqlType.Kind.TEXT || value.type().kind() == SqlType.Kind.VARCHAR;
   }
 
   /** A role is given by its name or its id. */
   private Expr nameOf(Expr role) {
-    return role.type().kind() == SqlType.Kind.TEXT || role.type().kind() == SqlType.Kind.VARCHAR
+    return isText(role)
         ? typing.implicit(role, SqlType.TEXT)
-        : lookUp(role, CatalogRows.roles(catalog));
+        : lookUp(role, Maps.uniqueIndex(catalog.roles().names(), catalog.roles()::oidOf));
   }
 
   private Expr asksFor(Expr privileges, String words) {

@@ -52,13 +52,12 @@ public record Scope(
         .value();
   }
 
-  /** Finds a table by its name or alias, which may follow one of the schemas. */
+  /** Finds a table by its name or alias, which may follow its schema. */
   public Namespace.Table table(List<String> parts) {
-    // The database has the name of one of the schemas.
-    boolean knownSchemas =
-        parts.subList(0, parts.size() - 1).stream().allMatch(ClassEntry.SCHEMAS::containsKey);
-    return findTable(parts.getLast())
-        .filter(_ -> knownSchemas)
+    List<String> outer = parts.subList(0, parts.size() - 1);
+    return outwards().flatMap(scope -> scope.names.table(parts.getLast(), outer.isEmpty() ? null : outer.getLast()).stream())
+        .findFirst()
+        .filter(_ -> outer.size() < 2 || outer.equals(List.of("tidemark", outer.getLast())))
         .orElseThrow(() ->
             Errors.of(
                 SqlState.UNDEFINED_TABLE,
@@ -67,7 +66,7 @@ public record Scope(
   }
 
   private Optional<Namespace.Table> findTable(String name) {
-    return outwards().flatMap(scope -> scope.names.table(name).stream()).findFirst();
+    return outwards().flatMap(scope -> scope.names.table(name, null).stream()).findFirst();
   }
 
   private Stream<Scope> outwards() {

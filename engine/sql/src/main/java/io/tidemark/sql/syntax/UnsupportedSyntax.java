@@ -24,10 +24,10 @@ final class UnsupportedSyntax {
           explain verbose, explain insert, explain update,
           explain delete, explain execute, explain ( = EXPLAIN with options,
           fetch, import, listen, load, lock, merge, move, notify, prepare,
-          reassign, refresh, reindex, security label,
+          refresh, reindex, security label,
           unlisten, vacuum, rollback to, rollback work to, rollback transaction to,
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,
-          set role, set constraints, set schema, set names, set transaction snapshot,
+          set constraints, set names, set transaction snapshot,
           set session authorization, reset session authorization, show session authorization,
           alter table = this form of ALTER TABLE, alter source ? drop = DROP COLUMN,
           alter materialized view = this form of ALTER MATERIALIZED VIEW,
@@ -42,9 +42,9 @@ final class UnsupportedSyntax {
   private static final List<Phrase> OBJECTS =
       phrases(
           """
-          access method, aggregate, cast, collation, conversion, database, default privileges,
+          access method, aggregate, cast, collation, conversion, database,
           domain, event trigger, extension, foreign, function, group, language, operator,
-          owned, policy, procedure, publication, routine, rule, schema, sequence, server,
+          policy, procedure, publication, routine, rule, sequence, server,
           statistics, subscription, system, tablespace, text search, trigger, type\
           """);
 
@@ -81,14 +81,14 @@ final class UnsupportedSyntax {
               table ? as = CREATE TABLE AS, table ? . ? as = CREATE TABLE AS,
               table if not exists ? as = CREATE TABLE AS, ( like = CREATE TABLE LIKE\
               """),
-          "update",
+          "alter",
+ phrases("with grant option, grant option for, on sequences, on functions, on routines, on types, rename to = renaming a role"),
+"update",
           phrases("from = UPDATE with FROM"),
           "delete",
           phrases("using = DELETE with USING"),
           "grant",
-          phrases("with grant option, with admin option, granted by, all sequences, all functions"),
-          "revoke",
-          phrases("grant option for, granted by, all sequences, all functions"),
+          phrases("with grant option, with admin option, granted by, all sequences, all functions, on function, on sequence"), "revoke", phrases("grant option for, admin option for, on function, on sequence, granted by, all sequences, all functions"),
           "copy",
           phrases("where = COPY with WHERE"),
           "select",

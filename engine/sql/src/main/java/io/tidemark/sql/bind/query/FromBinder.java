@@ -264,13 +264,18 @@ final class FromBinder {
       return new Bound(query.node(), namespace(name, alias, query.outputs(), List.of()));
     }
     Relation relation = binding.readable(written);
+    Bound rows = rowsOf(relation, name, alias);
+    return alias != null ? rows : new Bound(rows.node(), rows.names().inSchema(binding.inputs().nameOf(relation).schema()));
+  }
+
+  private Bound rowsOf(Relation relation, String name, @Nullable AliasContext alias) {
     if (relation instanceof Relation.PlainView view) {
       BoundQuery query = binding.inputs().inside(view, () -> queryOf(view));
       List<OutputColumn> visible =
           binding.inputs().visible(view, OutputColumn.of(view, query.columns()));
-      boolean guarded = !binding.definesView() && binding.catalog().grants().mention(view.id());
+      
       return new Bound(
-          guarded ? new LogicalNode.Barrier(query.node()) : query.node(),
+          binding.mustGuard(view) ? new LogicalNode.Barrier(query.node()) : query.node(),
           namespace(name, alias, visible, List.of()));
     }
 

@@ -81,12 +81,12 @@ final class CallBinder {
     String name = nameOf(call.functionName());
     QualifiedNameContext written = call.functionName().qualifiedName();
     if (written != null
-        && Names.parts(written).equals(List.of("public", name))
+        && !written.label().isEmpty() && !Names.relation(written).isInSystemSchema()
         && call.window() == null
         && call.withinGroup() == null) {
       refuseAggregateSyntax(name, call);
       List<Expr> arguments = expressions.bind(call.expressions());
-      return new FunctionCalls(expressions.binding(), name, arguments, call.depth()).bindInPublic();
+      return new FunctionCalls(expressions.binding(), name, arguments, call.depth()).bindIn(Names.relation(written).schema());
     }
     checkSchema(written);
     if (call.window() != null) {
@@ -206,7 +206,7 @@ final class CallBinder {
       case "localtime" -> typing.cast(function("now", List.of()), SqlType.TIME);
       case "localtimestamp" -> typing.cast(function("now", List.of()), SqlType.TIMESTAMP);
       case "current_catalog" -> function("current_database", List.of());
-      case "user", "current_role", "session_user" -> function("current_user", List.of());
+      case "user", "current_role" -> function("current_user", List.of());
       default -> function(keyword, List.of());
     };
   }

@@ -37,7 +37,7 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
 
   /** Binds a call that names no schema. */
   public Expr bind(Supplier<Expr> builtIn) {
-    Map<List<SqlType>, Supplier<Expr>> candidates = usersFunctions();
+    Map<List<SqlType>, Supplier<Expr>> candidates = usersFunctions(binding.inputs().path());
     if (candidates.isEmpty()) {
       return builtIn.get();
     }
@@ -52,25 +52,22 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     return callOfBest(candidates);
   }
 
-  /** Binds a call that names the users' schema. */
-  Expr bindInPublic() {
-    Map<List<SqlType>, Supplier<Expr>> candidates = usersFunctions();
-    if (candidates.isEmpty()) {
+  /** Binds a call that names a user's schema. */
+ Expr bindIn(String schema) { Map<List<SqlType>, Supplier<Expr>> candidates = usersFunctions(List.of(schema)); if (candidates.isEmpty()) { var _ = binding.catalog().access().schema(schema);
       throw Aggregates.undefined(name, arguments);
     }
     return callOfBest(candidates);
   }
 
   /** Returns what binds each of the users' functions that fit, by its parameters. */
-  private Map<List<SqlType>, Supplier<Expr>> usersFunctions() {
+  private Map<List<SqlType>, Supplier<Expr>> usersFunctions(List<String> schemas) {
     Map<List<SqlType>, Supplier<Expr>> fitting = new LinkedHashMap<>();
-    binding
-        .catalog()
-        .functionsNamed(QualifiedName.inPublic(name))
+    schemas.stream()
+        .flatMap(schema -> binding.catalog().functionsNamed(name).filter(function -> binding.inputs().nameOf(function).schema().equals(schema)))
         .filter(function ->
             binding.inputs().mayCall(function, new Inputs.CallShape(name, Exprs.types(arguments))))
         .filter(function -> resolution().fits(function.types()))
-        .forEach(function -> fitting.put(function.types(), () -> writtenOut(function)));
+        .forEach(function -> fitting.putIfAbsent(function.types(), () -> writtenOut(function)));
     return fitting;
   }
 
@@ -91,7 +88,7 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     List<Expr> converted =
         Streams.zip(arguments.stream(), function.types().stream(), binding.typing()::implicit)
             .toList();
-    FunctionBody body = FunctionBody.of(function);
+    FunctionBody body = FunctionBody.of(function); binding.noteUsed(function);
     binding.countNodes(function.definition().sql().length());
     Expr result =
         binding

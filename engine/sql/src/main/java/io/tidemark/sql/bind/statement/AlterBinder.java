@@ -29,11 +29,11 @@ final class AlterBinder {
 
   static Statement bind(AddColumnsContext alter, ObjectKind kind, Binding binding) {
     Statement nothing = new Statement.Nothing("ALTER " + kind.keywords());
-    QualifiedName name = DefinitionBinder.userName(alter.qualifiedName());
+    QualifiedName name = binding.names().existing(alter.qualifiedName());
     if (alter.exists != null && binding.catalog().find(name).isEmpty()) {
       return nothing;
     }
-    Relation relation = binding.relation(alter.qualifiedName());
+    var _ = binding.names().toChange(alter.qualifiedName()); Relation relation = binding.relation(alter.qualifiedName()); binding.authorizer().requireOwner(relation);
     kind.require(relation);
     if (relation instanceof Relation.Virtual) {
       throw Errors.of(SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table", name);

@@ -1,6 +1,9 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.sql.bind.TargetNames;
+import io.tidemark.sql.grammar.SqlParser.ChangeAccessContext;
+import java.util.Optional;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -80,14 +83,14 @@ final class DefinitionBinder {
     if (bound instanceof Statement.Create create) {
       refuseCatalogName(create.relation().qualifiedName(), binding.catalog());
     } else if (bound instanceof Statement.Rename rename) {
-      refuseCatalogName(rename.name().sibling(rename.newName()), binding.catalog());
+      refuseCatalogName(rename.target(), binding.catalog());
     }
     return bound;
   }
 
   /** Tools name the catalog's tables without their schema, and would read the user's instead. */
   private static void refuseCatalogName(QualifiedName name, Catalog catalog) {
-    if (CatalogSchema.find(name).isPresent() && catalog.find(name).isEmpty()) {
+    if (CatalogSchema.find(QualifiedName.inPublic(name.name())).isPresent() && catalog.find(name).isEmpty()) {
       throw Errors.of(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: \"%s\" would hide a table of pg_catalog",
@@ -111,56 +114,61 @@ final class DefinitionBinder {
         }
         Relation.Derived view = ViewBinder.bind(create, script, binding);
         yield create.replace != null
-            ? Replacements.of(view, create.withOptions(), binding.catalog())
+            ? replacing(create, binding, view)
             : new Statement.Create(view, create.ifNotExists() != null, false);
       }
       case CreateFunctionContext create -> {
         Relation.Derived function = ViewBinder.bind(create, script, binding);
         yield create.replace == null
             ? new Statement.Create(function, false, false)
-            : Replacements.of(function, create.withOptions(), binding.catalog());
+            : replacing(create, binding, function);
       }
-      case DropFunctionsContext drop -> FunctionBinder.drop(drop, binding.catalog());
+      case DropFunctionsContext drop -> FunctionBinder.drop(drop, binding);
       case CreatePlainViewContext create -> {
         Relation.Derived view = ViewBinder.bind(create, script, binding);
         yield create.replace != null
-            ? Replacements.of(view, create.withOptions(), binding.catalog())
+            ? replacing(create, binding, view)
             : new Statement.Create(view, false, false);
       }
       case CreateIndexContext create ->
           new Statement.Create(
               ViewBinder.bind(create, script, binding), create.ifNotExists() != null, false);
       case CreateSinkContext create -> SinkBinder.bind(create, binding);
-      case AlterSinkContext alter -> SinkBinder.bind(alter, binding.catalog());
+      case AlterSinkContext alter -> SinkBinder.bind(alter, binding);
       case CreateBackupContext create -> BackupBinder.bind(create);
       case AlterBackupContext alter -> BackupBinder.bind(alter);
       case DropBackupContext drop -> BackupBinder.bind(drop);
-      case DropContext drop -> drop(drop, binding.catalog());
-      case RenameContext rename ->
-          new Statement.Rename(
-              kindOf(rename.kind),
-              existingName(rename.qualifiedName(), binding.catalog()),
-              rename.exists != null,
-              outsideSystemSchemas(QualifiedName.inPublic(rename.name().getText())).name());
+      case DropContext drop -> drop(drop, binding);
+      case RenameContext rename -> {
+        QualifiedName name = existingName(rename.qualifiedName(), binding);
+        QualifiedName target = name.sibling(rename.name().getText());
+        yield new Statement.Rename(kindOf(rename.kind), name, rename.exists != null, (name.isInSystemSchema() ? target : TargetNames.outsideSystemSchemas(target)).name());
+      }
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
-      case AlterSourceContext alter -> pauseOrResume(alter);
-      case ResumeArchiveContext resume -> resumeArchive(resume, binding.catalog());
-      case ReconnectSourceContext alter -> reconnect(alter, binding.catalog());
+      case AlterSourceContext alter -> pauseOrResume(alter, binding);
+      case ResumeArchiveContext resume -> resumeArchive(resume, binding);
+      case ReconnectSourceContext alter -> reconnect(alter, binding);
       case ResumeViewContext resume ->
-          Replacements.resume(userName(resume.qualifiedName()), binding.catalog());
-      case AlterViewContext alter -> ViewBinder.alter(alter);
+          Replacements.resume(binding.names().toChange(resume.qualifiedName()), binding.catalog());
+      case AlterViewContext alter -> ViewBinder.alter(alter, binding);
       case AcceptStateContext accept ->
           new Statement.AcceptState(
-              kindOf(accept.kind), existingName(accept.qualifiedName(), binding.catalog()));
+              kindOf(accept.kind), existingName(accept.qualifiedName(), binding));
       case AcceptAllStateContext _ -> new Statement.AcceptAllState();
       case FinalizeUpgradeContext _ -> new Statement.FinalizeUpgrade();
       case ResetTimeContext _ -> new Statement.ResetTime(new TreeMap<>());
-      case DefineUserContext user -> UserBinder.bind(user);
-      case ChangeRightsContext rights -> RightsBinder.bind(rights);
-      case DropUserContext user -> UserBinder.bind(user);
+      case ChangeAccessContext change -> new AccessBinder(binding).bind(change.accessChange());
       default -> throw Errors.unknownRule(definition);
     };
+  }
+
+  /** The new version belongs to the owner of the old one, whoever writes it. */
+  private static Statement replacing(DefinitionContext create, Binding binding, Relation.Derived version) {
+    Optional<Relation> old = binding.catalog().find(version.qualifiedName());
+    old.ifPresent(binding.authorizer()::requireOwner);
+    return Replacements.of(
+        (Relation.Derived) version.under(old.orElse(version).header()), create.getRuleContext(WithOptionsContext.class, 0), binding.catalog());
   }
 
   private static Relation.Source source(CreateSourceContext create, Binding binding) {
@@ -174,7 +182,7 @@ final class DefinitionBinder {
     }
     return new Relation.Source(
             UNASSIGNED,
-            RelationHeader.of(userName(create.qualifiedName())),
+            binding.headerFor(binding.names().toCreate(create.qualifiedName())),
             elements.columns(),
             elements.primaryKey(),
             options,
@@ -182,8 +190,7 @@ final class DefinitionBinder {
         .widened(elements.columns(), elements.defaults());
   }
 
-  private static Statement pauseOrResume(AlterSourceContext alter) {
-    QualifiedName name = userName(alter.qualifiedName());
+  private static Statement pauseOrResume(AlterSourceContext alter, Binding binding) { QualifiedName name = binding.names().toChange(alter.qualifiedName());
     if (alter.withOptions() == null) {
       return new Statement.PauseSource(name, alter.pause != null);
     }
@@ -201,8 +208,8 @@ final class DefinitionBinder {
         "the only option of RESUME is history = 'available', reject = 'PARTITION:OFFSET' or mirror = 'same_offsets'");
   }
 
-  private static Statement resumeArchive(ResumeArchiveContext resume, Catalog catalog) {
-    Relation.Source source = existingSource(userName(resume.qualifiedName()), catalog);
+  private static Statement resumeArchive(ResumeArchiveContext resume, Binding binding) { Catalog catalog = binding.catalog();
+    Relation.Source source = existingSource(resume.qualifiedName(), binding);
     ArchiveOptions archive = ArchiveOptions.of(source);
     if (archive == null) {
       throw Errors.of(
@@ -211,18 +218,18 @@ final class DefinitionBinder {
     return new Statement.ReconnectSource(source.withOptions(archive.resumed(catalog)), source);
   }
 
-  private static Relation.Source existingSource(QualifiedName name, Catalog catalog) {
+  private static Relation.Source existingSource(QualifiedNameContext written, Binding binding) { Catalog catalog = binding.catalog(); QualifiedName name = binding.names().toChange(written);
     Relation found =
         catalog
             .find(name)
             .orElseThrow(
                 () -> Errors.of(SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist", name));
-    ObjectKind.SOURCE.require(found);
+    binding.authorizer().requireOwner(found); ObjectKind.SOURCE.require(found);
     return (Relation.Source) found;
   }
 
-  private static Statement reconnect(ReconnectSourceContext alter, Catalog catalog) {
-    Relation.Source source = existingSource(userName(alter.qualifiedName()), catalog);
+  private static Statement reconnect(ReconnectSourceContext alter, Binding binding) { Catalog catalog = binding.catalog();
+    Relation.Source source = existingSource(alter.qualifiedName(), binding);
     Map<String, String> options = new LinkedHashMap<>(source.options());
     Map<String, String> given = Options.of(alter.option());
     ArchiveOptions.checkGiven(given);
@@ -265,14 +272,14 @@ final class DefinitionBinder {
       throw SqlException.unsupported("a watermark in a table");
     }
     TableElements elements = new TableElements(create.tableElements(), binding);
-    QualifiedName name = userName(create.qualifiedName());
+    QualifiedName name = binding.names().toCreate(create.qualifiedName());
     String keyName = elements.keyName();
     if (keyName == null && !elements.primaryKey().isEmpty()) {
-      keyName = freeKeyName(name.name(), binding.catalog());
+      keyName = freeKeyName(name, binding.catalog());
     }
     return new Relation.Table(
         UNASSIGNED,
-        RelationHeader.of(name),
+        binding.headerFor(name),
         elements.columns(),
         elements.primaryKey(),
         elements.notNull(),
@@ -282,9 +289,9 @@ final class DefinitionBinder {
   }
 
   /** The usual name may belong to the key of a table that has been renamed. */
-  private static String freeKeyName(String table, Catalog catalog) {
+  private static String freeKeyName(QualifiedName qualified, Catalog catalog) { String table = qualified.name();
     Set<String> taken =
-        ClassEntry.allOf(catalog).stream().map(ClassEntry::name).collect(Collectors.toSet());
+        ClassEntry.allOf(catalog).stream().filter(entry -> entry.schema().equals(qualified.schema())).map(ClassEntry::name).collect(Collectors.toSet());
     String name = Relation.keyNameOf(table);
     for (int number = 1; taken.contains(name); number++) {
       name = Relation.keyNameOf(table) + number;
@@ -299,7 +306,7 @@ final class DefinitionBinder {
     }
   }
 
-  private static ObjectKind kindOf(Token keyword) {
+  static ObjectKind kindOf(Token keyword) {
     return switch (keyword.getText()) {
       case "source" -> ObjectKind.SOURCE;
       case "table" -> ObjectKind.TABLE;
@@ -310,15 +317,14 @@ final class DefinitionBinder {
     };
   }
 
-  private static Statement drop(DropContext drop, Catalog catalog) {
+  private static Statement drop(DropContext drop, Binding binding) {
     List<QualifiedName> names =
-        drop.qualifiedName().stream().map(name -> existingName(name, catalog)).distinct().toList();
+        drop.qualifiedName().stream().map(name -> existingName(name, binding)).distinct().toList();
     return new Statement.Drop(kindOf(drop.kind), names, drop.exists != null, drop.cascade != null);
   }
 
   /** Returns the name of a relation to drop or rename. Earlier releases let some have any name. */
-  private static QualifiedName existingName(QualifiedNameContext written, Catalog catalog) {
-    QualifiedName name = Names.relation(written);
+  static QualifiedName existingName(QualifiedNameContext written, Binding binding) { Catalog catalog = binding.catalog(); QualifiedName name = binding.names().existing(written);
     if (catalog
         .find(name)
         .filter(found -> found.id().value() >= Catalog.FIRST_USER_ID)
@@ -326,34 +332,11 @@ final class DefinitionBinder {
       return name;
     }
     if (ClassEntry.allOf(catalog).stream()
-        .anyMatch(entry -> entry.isPrimaryKey() && entry.name().equals(name.toString()))) {
+        .anyMatch(entry -> entry.isPrimaryKey() && new QualifiedName(entry.schema(), entry.name()).equals(name))) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop or rename index \"%s\", because it is a primary key",
           name);
     }
-    return userName(written);
-  }
-
-  /** A name in quotes can have a dot, and would then be shown as that of a system relation. */
-  static QualifiedName outsideSystemSchemas(QualifiedName name) {
-    if (QualifiedName.fromShown(name.toString()).isInSystemSchema()) {
-      throw Errors.of(
-          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is in a system schema", name);
-    }
-    return name;
-  }
-
-  /** Returns the name of a relation that users may define, which lies in the schema public. */
-  static QualifiedName userName(QualifiedNameContext written) {
-    QualifiedName name = outsideSystemSchemas(Names.relation(written));
-    List<String> parts = Names.parts(written);
-    if (!name.isInPublic()) {
-      throw Errors.of(
-          SqlState.INVALID_SCHEMA_NAME,
-          "schema \"%s\" does not exist",
-          parts.get(parts.size() - 2));
-    }
-    return name;
-  }
+    return written.label().isEmpty() && name.isInSystemSchema() ? name : TargetNames.outsideSystemSchemas(name); }
 }

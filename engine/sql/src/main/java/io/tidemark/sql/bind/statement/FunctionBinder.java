@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.bind.Names;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;
@@ -33,7 +34,7 @@ final class FunctionBinder {
 
   static SqlFunction bind(CreateFunctionContext create, String sql, Binding binding) {
     ViewBinder.allowOnlyDiscard(create.withOptions(), "function");
-    QualifiedName name = DefinitionBinder.userName(create.qualifiedName());
+    QualifiedName name = binding.names().toCreate(create.qualifiedName());
     FunctionCalls.requireCallable(name.name());
     FunctionDefinitionContext definition = create.functionDefinition();
     FunctionBody body = FunctionBody.of(definition);
@@ -48,7 +49,7 @@ final class FunctionBinder {
         () ->
             new SqlFunction(
                 DefinitionBinder.UNASSIGNED,
-                RelationHeader.of(SqlFunction.signature(name, parameters)),
+                binding.headerFor(SqlFunction.signature(name, parameters)),
                 parameters,
                 withoutLimits(TypeBinder.bind(definition.type())),
                 binding.inputs().definition(sql),
@@ -83,19 +84,22 @@ final class FunctionBinder {
         : SqlType.arrayOf(withoutLimits(type.element()));
   }
 
-  static Statement drop(DropFunctionsContext drop, Catalog catalog) {
+  static Statement drop(DropFunctionsContext drop, Binding binding) {
     List<QualifiedName> names =
-        drop.signature().stream().map(each -> nameOf(each, catalog)).distinct().toList();
+        drop.signature().stream().map(each -> nameOf(each, binding)).distinct().toList();
     return new Statement.Drop(
         ObjectKind.FUNCTION, names, drop.exists != null, drop.cascade != null);
   }
 
-  private static QualifiedName nameOf(SignatureContext written, Catalog catalog) {
-    QualifiedName name = DefinitionBinder.userName(written.qualifiedName());
+  static QualifiedName nameOf(SignatureContext written, Binding binding) {
+    Catalog catalog = binding.catalog();
     if (written.parameters() != null) {
-      return SqlFunction.signature(name, parametersOf(written.parameters()));
+      List<Column> parameters = parametersOf(written.parameters());
+      return SqlFunction.signature(binding.names().along(written.qualifiedName(), each -> catalog.holderOf(SqlFunction.signature(each, parameters)).isPresent()), parameters);
     }
-    List<QualifiedName> found = catalog.functionsNamed(name).map(Relation::qualifiedName).toList();
+    List<QualifiedName> all = catalog.functionsNamed(Names.parts(written.qualifiedName()).getLast()).map(Relation::qualifiedName).toList();
+    QualifiedName name = binding.names().along(written.qualifiedName(), each -> all.stream().anyMatch(known -> known.schema().equals(each.schema())));
+    List<QualifiedName> found = all.stream().filter(each -> each.schema().equals(name.schema())).toList();
     if (found.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_FUNCTION, "function name \"%s\" is not unique", name);
     }

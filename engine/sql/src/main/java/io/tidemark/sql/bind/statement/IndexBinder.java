@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.bind.TargetNames;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Definition;
@@ -33,7 +34,7 @@ final class IndexBinder {
       throw SqlException.unsupported("a partial index");
     }
     DefinitionBinder.refuseOptions(create.withOptions(), "index");
-    DefinitionBinder.userName(create.qualifiedName());
+    if (!binding.names().isStored()) { var _ = binding.names().toChange(create.qualifiedName()); }
     Relation base = binding.readable(create.qualifiedName());
     if ((base instanceof Relation.Source && !Upserts.feed(base))
         || base instanceof Relation.PlainView) {
@@ -55,14 +56,14 @@ final class IndexBinder {
     }
     QualifiedName name =
         create.index != null
-            ? DefinitionBinder.outsideSystemSchemas(QualifiedName.inPublic(create.index.getText()))
+            ? TargetNames.outsideSystemSchemas(base.qualifiedName().sibling(create.index.getText()))
             : nameFor(base, create, binding);
-    QualifiedName written = Names.relation(create.qualifiedName());
+    QualifiedName written = binding.inputs().nameOf(base);
     Definition definition =
-        new Definition(sql, List.of(new Definition.Input(base.id(), written, base.columns())));
+        new Definition(sql, List.of(new Definition.Input(base.id(), written, base.columns())), "", binding.inputs().path());
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
-        RelationHeader.of(name),
+        base.header().withName(name),
         base.columns(),
         definition,
         new Rel.Scan(base.id(), base.types()),
@@ -78,7 +79,7 @@ final class IndexBinder {
             .collect(Collectors.joining("_", base.qualifiedName().name() + "_", ""));
     for (int attempt = 0; ; attempt++) {
       String suffix = "_idx" + (attempt == 0 ? "" : attempt);
-      QualifiedName name = QualifiedName.inPublic(Lexer.truncate(stem, suffix.length()) + suffix);
+      QualifiedName name = base.qualifiedName().sibling(Lexer.truncate(stem, suffix.length()) + suffix);
       if (binding.catalog().relations().noneMatch(other -> other.qualifiedName().equals(name))) {
         return name;
       }

@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.sql.bind.Outlook;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.expression.function.FilterGuards;
@@ -251,7 +254,7 @@ final class Replacements {
   /** Returns what a call means. The times in one text can mean others in another zone. */
   private static Expr resultOf(Relation.SqlFunction function, Catalog catalog) {
     Binding binding =
-        new Binding(catalog, new Parameters(List.of()), parse(function.definition()), Zone.UTC);
+        new Binding(catalog, new Parameters(List.of()), parse(function.definition()), Outlook.of(Zone.UTC));
     FunctionBody body = FunctionBody.of(function);
     List<Expr> anything = List.copyOf(binding.ids().next(function.types()));
     return binding
@@ -309,13 +312,13 @@ final class Replacements {
         return SinkBinder.bindAgain((Relation.View) dependent, catalog);
       }
       DefinitionContext statement = parse(definition);
-      Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition);
-      binding.noteReplaced(dependent);
+      Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition, dependent.header().owner()); binding.noteReplaced(dependent);
       boolean isInDoubt = dependent.defects().contains(Defect.OTHER_MEANING);
-      binding.inputs().reveal((_, call) -> isInDoubt || isNew.test(call));
+      Rights owner = Rights.of(catalog, dependent.header().owner().name());
+      binding.inputs().reveal((function, call) -> (isInDoubt || isNew.test(call)) && owner.hasOnSchema(Privilege.USAGE, function.qualifiedName().schema()));
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutAlterable(ViewBinder.bind(statement, definition.sql(), binding))
-          .renamed(dependent.qualifiedName());
+          .under(dependent.header());
     } catch (SqlException e) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,

@@ -1,121 +1,151 @@
 package io.tidemark.sql.bind.statement;
 
-import com.google.common.base.Ascii;
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.catalog.Statement.ChangeRights;
+import java.util.Collections;
+import io.tidemark.sql.grammar.SqlParser.RolesContext;
 import io.tidemark.plan.catalog.SystemRelations;
-import io.tidemark.plan.rights.Grantee;
-import io.tidemark.plan.rights.Grants;
-import io.tidemark.plan.rights.User;
-import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
-import io.tidemark.sql.grammar.SqlParser.GrantTargetContext;
-import io.tidemark.sql.grammar.SqlParser.NameContext;
-import io.tidemark.sql.grammar.SqlParser.PrivilegeContext;
-import io.tidemark.sql.grammar.SqlParser.PrivilegesContext;
 import io.tidemark.types.SqlException;
-import io.tidemark.types.SqlState;
+import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.grammar.SqlParser.PrivilegeContext;
+import io.tidemark.plan.ddl.RightsChanges;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.sql.grammar.SqlParser.ChangeDefaultsContext;
+import io.tidemark.sql.bind.Binding;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.sql.grammar.SqlParser.GrantTargetContext;
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.sql.grammar.SqlParser.PrivilegesContext;
+import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.access.Authorizer;
+import java.util.stream.Stream;
+import io.tidemark.plan.rights.Grantee;
 import java.util.List;
-import java.util.Set;
+import java.util.ArrayList;
+import io.tidemark.sql.grammar.SqlParser.DefaultsScopeContext;
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.types.SqlState;
+import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
+import com.google.common.base.Ascii;
+import com.google.common.base.Enums;
+import io.tidemark.plan.catalog.AccessChange.ChangeRights;
 
-/** Binds GRANT and REVOKE. */
-final class RightsBinder {
-  /** Only administrators have these, so revoking them from others changes nothing. */
-  private static final Set<String> OF_ADMINISTRATORS =
-      Set.of(
-          "insert",
-          "update",
-          "delete",
-          "truncate",
-          "references",
-          "trigger",
-          "create",
-          "temporary",
-          "temp");
+/**
+ * Binds GRANT, REVOKE and ALTER DEFAULT PRIVILEGES. As in PostgreSQL, an object on which the user
+ * has a privilege, but which is another's, is left out with a warning.
+ */
+record RightsBinder(AccessBinder names) {
+  private static final List<Privilege> ON_COLUMNS = List.of(Privilege.INSERT, Privilege.SELECT, Privilege.UPDATE, Privilege.REFERENCES);
 
-  private RightsBinder() {}
-
-  static Statement bind(ChangeRightsContext statement) {
+Statement bind(ChangeRightsContext statement) {
     boolean grants = statement.verb.getText().equals("grant");
-    List<Grantee> grantees =
-        statement.grantee().stream()
-            .map(name ->
-                name.getText().equals("public") ? Grants.PUBLIC : new Grantee.Named(name.getText()))
-            .toList();
     GrantTargetContext target = statement.granted().grantTarget();
     if (target == null) {
-      if (!texts(statement.granted().name()).equals(List.of(User.READ_ALL))
-          || grantees.contains(Grants.PUBLIC)) {
-        throw SqlException.unsupported(
-            "membership of roles, but for users in " + User.READ_ALL + ",");
+      return new AccessChange.ChangeMembers(grants, AccessBinder.texts(statement.granted().name()), names.roles(statement.roles()));
+    }
+    Binding binding = names.binding();
+    Catalog catalog = binding.catalog();
+    Authorizer judge = binding.authorizer();
+    Rights rights = judge.rights();
+    List<Grantee> grantees = grantees(statement.roles());
+    List<String> others = AccessBinder.texts(target.name());
+    PrivilegesContext written = statement.granted().privileges();
+    boolean limited = !rights.isAdministrator();
+
+    if (target.database != null) {
+      if (!others.getFirst().equals("tidemark")) {
+        throw Errors.of(SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist", others.getFirst());
       }
-      return new ChangeRights(grants, ChangeRights.Scope.EVERYTHING, List.of(), grantees);
+      return new ChangeRights(grants, ChangeRights.Scope.DATABASE, List.of(), grantees, privileges(written, Privilege.ON_DATABASE), limited);
     }
-    PrivilegesContext privileges = statement.granted().privileges();
-    List<String> names = texts(target.name());
-    for (String name : names) {
-      if (target.database != null && !name.equals("tidemark")) {
-        throw Errors.of(SqlState.INVALID_CATALOG_NAME, "database \"%s\" does not exist", name);
-      }
-      if (!name.equals(QualifiedName.PUBLIC) && !name.equals(QualifiedName.TIDEMARK)) {
-        throw Errors.of(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist", name);
-      }
+    others.forEach(catalog.access()::schema);
+    if (target.all == null && !others.isEmpty()) {
+      requireExisting(grantees);
+      List<Privilege> privileges = privileges(written, Privilege.ON_SCHEMAS);
+      List<String> kept = others.stream()
+          .filter(name -> rights.actsAs(catalog.access().schema(name).owner())
+              || !isSkipped(Privilege.ON_SCHEMAS.stream().anyMatch(any -> rights.hasOnSchema(any, name)), grants, name, "schema"))
+          .toList();
+      return new ChangeRights(grants, ChangeRights.Scope.SCHEMAS_THEMSELVES, kept, grantees, privileges, limited);
     }
-    if (target.all == null && !names.isEmpty()) {
-      // Every user may connect, and look into every schema.
-      if (includes(privileges, target.database != null ? "connect" : "usage", grants) && !grants) {
-        throw SqlException.unsupported("revoking the use of a database or a schema");
-      }
-      return ChangeRights.ofRelations(grants, List.of(), grantees);
+
+    List<QualifiedName> listed = target.qualifiedName().stream().map(binding.names()::existing).toList();
+    listed.forEach(name -> catalog.access().schema(name.schema()));
+    Stream.concat(others.stream(), listed.stream().map(QualifiedName::schema)).forEach(judge::requireUsage);
+    if (grants && listed.contains(SystemRelations.SESSIONS.qualifiedName())) {
+      throw SqlException.unsupported("granting %s, which only administrators may read,".formatted(SystemRelations.SESSIONS.name()));
     }
-    if (!includes(privileges, "select", grants)) {
-      return ChangeRights.ofRelations(grants, List.of(), grantees);
-    }
-    if (target.all != null) {
-      return new ChangeRights(grants, ChangeRights.Scope.SCHEMAS, names, grantees);
-    }
-    List<QualifiedName> relations = target.qualifiedName().stream().map(Names::relation).toList();
-    if (grants && relations.contains(SystemRelations.SESSIONS.qualifiedName())) {
-      throw SqlException.unsupported(
-          "granting %s, which only administrators may read,"
-              .formatted(SystemRelations.SESSIONS.name()));
-    }
-    return ChangeRights.ofRelations(grants, relations, grantees);
+    ChangeRights all = new ChangeRights(grants, ChangeRights.Scope.SCHEMAS, others, grantees, privileges(written, Privilege.ON_RELATIONS), limited);
+    ChangeRights change = target.all == null ? all.on(listed) : all;
+    List<Relation> relations = RightsChanges.relationsOf(catalog, change);
+    requireExisting(grantees);
+    // In PostgreSQL, a REVOKE of what columns can have fails on the columns as well.
+    List<Privilege> felt = grants || Collections.disjoint(change.privileges(), ON_COLUMNS) ? Privilege.ON_RELATIONS : ON_COLUMNS;
+    return limited
+        ? change.on(relations.stream()
+            .filter(each -> rights.owns(each) || !isSkipped(felt.stream().anyMatch(any -> rights.has(any, each)), grants, each.qualifiedName().name(), ObjectKind.of(each).noun()))
+            .map(Relation::qualifiedName).toList())
+        : change;
   }
 
-  /** Returns whether a list has the one privilege that users can hold on its kind of object. */
-  private static boolean includes(PrivilegesContext privileges, String held, boolean grants) {
-    if (privileges.all != null && grants) {
-      throw onlyOfAdministrators("all", held);
+  /** Returns true, or fails if the user has nothing to do with the object. */
+  private boolean isSkipped(boolean hasAny, boolean grants, String name, String kind) {
+    if (!hasAny) {
+      throw Errors.of(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for %s %s", kind, name);
     }
-    boolean found = privileges.all != null;
-    for (PrivilegeContext privilege : privileges.privilege()) {
-      String name = privilege.getStart().getText();
-      if (privilege.nameList() != null) {
-        throw SqlException.unsupported("a privilege on columns");
-      }
-      if (name.equals(held)) {
-        found = true;
-      } else if (!OF_ADMINISTRATORS.contains(name)) {
-        throw Errors.syntax("unrecognized privilege type \"" + name + "\"");
-      } else if (grants) {
-        throw onlyOfAdministrators(name, held);
-      }
+    names.binding().warnings().add(grants
+        ? Errors.of(SqlState.PRIVILEGE_NOT_GRANTED, "no privileges were granted for \"%s\"", name)
+        : Errors.of(SqlState.PRIVILEGE_NOT_REVOKED, "no privileges could be revoked for \"%s\"", name));
+    return true;
+  }
+
+  Statement bind(ChangeDefaultsContext statement) {
+    List<String> owners = new ArrayList<>();
+    List<String> schemas = new ArrayList<>();
+    for (DefaultsScopeContext scope : statement.defaultsScope()) {
+      schemas.addAll(AccessBinder.texts(scope.name()));
+      owners.addAll(scope.roles() == null ? List.of() : names.roles(scope.roles()));
+    }
+    boolean ofSchemas = statement.of.getText().equals("schemas");
+    if (ofSchemas && !schemas.isEmpty()) {
+      throw Errors.of(SqlState.INVALID_GRANT_OPERATION, "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS");
+    }
+    List<Grantee> grantees = grantees(statement.roles());
+    requireExisting(grantees);
+    return new AccessChange.ChangeDefaults(
+        statement.verb.getText().equals("grant"),
+        owners.isEmpty() ? List.of(names.binding().outlook().actor().role()) : owners,
+        schemas, ofSchemas,
+        privileges(statement.privileges(), ofSchemas ? Privilege.ON_SCHEMAS : Privilege.ON_RELATIONS),
+        grantees);
+  }
+
+  private List<Grantee> grantees(RolesContext written) {
+    return names.roles(written).stream().map(name -> name.equals("public") ? Grants.PUBLIC : new Grantee.Named(name)).toList();
+  }
+
+  private void requireExisting(List<Grantee> grantees) {
+    grantees.stream().filter(each -> !each.equals(Grants.PUBLIC)).map(Grantee::user).forEach(names.binding().catalog().roles()::require);
+  }
+
+  private static List<Privilege> privileges(PrivilegesContext written, List<Privilege> possible) {
+    return written.all != null ? possible : written.privilege().stream().map(each -> privilege(each, possible)).toList();
+  }
+
+  private static Privilege privilege(PrivilegeContext written, List<Privilege> possible) {
+    if (written.nameList() != null) {
+      throw SqlException.unsupported("a privilege on columns");
+    }
+    String word = Ascii.toUpperCase(written.getText());
+    Privilege found = Enums.getIfPresent(Privilege.class, word.equals("TEMP") ? "TEMPORARY" : word).orNull();
+    if (found == null && !word.equals("EXECUTE")) {
+      throw Errors.syntax("unrecognized privilege type \"" + written.getText() + "\"");
+    }
+    if (found == null || !possible.contains(found)) {
+      throw Errors.of(SqlState.INVALID_GRANT_OPERATION, "invalid privilege type %s for this kind of object", word);
     }
     return found;
-  }
-
-  private static SqlException onlyOfAdministrators(String privilege, String held) {
-    return Errors.of(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "GRANT %s is not supported, since only administrators change anything; grant %s",
-        Ascii.toUpperCase(privilege),
-        Ascii.toUpperCase(held));
-  }
-
-  private static List<String> texts(List<NameContext> names) {
-    return names.stream().map(NameContext::getText).toList();
   }
 }

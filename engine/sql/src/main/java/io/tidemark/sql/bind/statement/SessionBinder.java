@@ -1,5 +1,7 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.types.text.Identifiers;
+import io.tidemark.sql.grammar.SqlParser.SetByWordContext;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
@@ -37,7 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that control a session and its transactions. */
 final class SessionBinder {
-  private SessionBinder() {}
+  static final String SEARCH_PATH = "search_path";
+
+private SessionBinder() {}
 
   static Statement bind(SessionContext session) {
     return switch (session) {
@@ -49,6 +53,12 @@ final class SessionBinder {
           new Statement.SetModes(modes(set.transactionModes()), true);
       case SetContext set ->
           new Statement.SetVariable(nameOf(set.variable()), valueOf(set), set.local != null);
+      case SetByWordContext set -> {
+        String value = set.getStop().getText();
+        yield set.word.getText().equals("role")
+            ? new Statement.SetVariable("role", value, set.local != null)
+            : new Statement.SetVariable(SEARCH_PATH, Identifiers.quoted(value), set.local != null);
+      }
       case SetZoneIntervalContext set ->
           new Statement.SetVariable("timezone", offsetOf(set), set.local != null);
       case ResetContext reset ->
@@ -91,13 +101,15 @@ final class SessionBinder {
 
   private static @Nullable String valueOf(SetContext set) {
     OptionValueContext first = set.optionValue(0);
-    String word = first.label() == null ? "" : first.getText();
-    if (word.equals("default") || (word.equals("local") && set.timeZone() != null)) {
+    return set.timeZone() != null && first.label() != null && first.getText().equals("local") ? null : valueOf(nameOf(set.variable()), set.optionValue());
+  }
+
+  /** Returns null for DEFAULT. Each item of a path is one name, even if it is a string. */
+  static @Nullable String valueOf(String variable, List<OptionValueContext> items) {
+    if (items.getFirst().label() != null && items.getFirst().getText().equals("default")) {
       return null;
     }
-    return set.optionValue().stream()
-        .map(OptionValueContext::getText)
-        .collect(Collectors.joining(", "));
+    return items.stream().map(OptionValueContext::getText).map(item -> variable.equals(SEARCH_PATH) ? Identifiers.quoted(item) : item).collect(Collectors.joining(", "));
   }
 
   /**

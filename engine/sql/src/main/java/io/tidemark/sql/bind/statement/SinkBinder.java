@@ -34,8 +34,8 @@ final class SinkBinder {
   private SinkBinder() {}
 
   static Statement bind(CreateSinkContext create, Binding binding) {
-    QualifiedName name = DefinitionBinder.userName(create.sink);
-    QualifiedName written = DefinitionBinder.userName(create.input);
+    QualifiedName name = binding.names().toCreate(create.sink);
+    QualifiedName written = binding.names().toChange(create.input);
     Relation input = binding.readable(create.input);
     if (input instanceof Relation.PlainView || input instanceof Relation.Virtual) {
       throw Errors.of(
@@ -49,11 +49,11 @@ final class SinkBinder {
     }
     sink.check();
     return new Statement.Create(
-        viewOf(RelationHeader.of(name), sink, input, written), create.ifNotExists() != null, false);
+        viewOf(binding.headerFor(name), sink, input, written), create.ifNotExists() != null, false);
   }
 
-  static Statement bind(AlterSinkContext alter, Catalog catalog) {
-    QualifiedName name = DefinitionBinder.userName(alter.qualifiedName());
+  static Statement bind(AlterSinkContext alter, Binding binding) { Catalog catalog = binding.catalog();
+    QualifiedName name = binding.names().toChange(alter.qualifiedName());
     var verb = Statement.AlterSink.Action.valueOf(alter.verb.getText().toUpperCase(Locale.ROOT));
     Map<String, String> changes = Options.of(alter.option());
     if (changes.isEmpty()) {
@@ -64,7 +64,7 @@ final class SinkBinder {
             .find(name)
             .orElseThrow(
                 () -> Errors.of(SqlState.UNDEFINED_TABLE, "sink \"%s\" does not exist", name));
-    ObjectKind.SINK.require(found);
+    binding.authorizer().requireOwner(found); ObjectKind.SINK.require(found);
     for (String option : changes.keySet()) {
       if (!ALTERABLE_OPTION.matcher(option).matches()) {
         throw SqlException.unsupported("changing the option " + option + " of a sink");

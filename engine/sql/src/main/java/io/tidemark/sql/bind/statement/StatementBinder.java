@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
@@ -34,18 +35,18 @@ public final class StatementBinder {
       String script,
       Catalog catalog,
       Parameters parameters,
-      Zone zone) {
+      Outlook outlook) {
     ParserRuleContext rule = statement.getChild(ParserRuleContext.class, 0);
     ParserRuleContext subject =
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
-    Binding binding = new Binding(catalog, parameters, subject, zone);
+    Binding binding = new Binding(catalog, parameters, subject, outlook);
     Statement bound = bind(rule, script, binding);
     // A view that is made of a marked text is refused when it is read.
     if (!(rule instanceof DefinitionContext)) {
       binding.inputs().refuseMarkedTexts();
     }
     Effects.requireKept(binding.typing().effects(), bound);
-    return new BoundStatement(bound, parameters.types(), binding.named());
+    return new BoundStatement(bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()));
   }
 
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {

@@ -48,7 +48,7 @@ final class ViewBinder {
   }
 
   /** Binds SET or RESET. The other options shape a view's state, so they need a replacement. */
-  static Statement.Ddl alter(AlterViewContext alter) {
+  static Statement.Ddl alter(AlterViewContext alter, Binding binding) {
     Map<String, String> options =
         alter.label() == null
             ? ViewOptions.checked(Options.of(alter.option()))
@@ -56,7 +56,7 @@ final class ViewBinder {
                 alter.label().getText(), ViewOptions.valueOf(alter.label().getText(), Map.of()));
     options.keySet().forEach(name -> ViewOptions.valueOf(name, options));
     return new Statement.AlterView(
-        DefinitionBinder.userName(alter.qualifiedName()),
+        binding.names().existing(alter.qualifiedName()),
         alter.exists != null,
         ViewPriority.in(options).orElse(null),
         options.get(ViewOptions.SKEW));
@@ -73,13 +73,13 @@ final class ViewBinder {
 
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
     Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
-    QualifiedName name = DefinitionBinder.userName(create.qualifiedName());
+    QualifiedName name = binding.names().toCreate(create.qualifiedName());
     binding.catalog().find(name).ifPresent(binding::noteReplaced);
     Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);
     ViewTerms.check(Rels.expressions(query.plan()));
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
-        RelationHeader.of(name),
+        binding.headerFor(name),
         query.columns(),
         binding.inputs().definition(sql),
         query.plan(),
@@ -98,11 +98,11 @@ final class ViewBinder {
   private static Relation.PlainView plain(
       CreatePlainViewContext create, String sql, Binding binding) {
     allowOnlyDiscard(create.withOptions(), "view");
-    QualifiedName name = DefinitionBinder.userName(create.qualifiedName());
+    QualifiedName name = binding.names().toCreate(create.qualifiedName());
     Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);
     return new Relation.PlainView(
         DefinitionBinder.UNASSIGNED,
-        RelationHeader.of(name),
+        binding.headerFor(name),
         query.columns(),
         binding.inputs().definition(sql),
         false);

@@ -28,11 +28,11 @@ final class WideningBinder {
   static Statement bind(WidenColumnsContext alter, Binding binding) {
     Statement nothing = new Statement.Nothing("ALTER SOURCE");
     Catalog catalog = binding.catalog();
-    QualifiedName name = DefinitionBinder.userName(alter.qualifiedName());
+    QualifiedName name = binding.names().existing(alter.qualifiedName());
     if (alter.exists != null && catalog.find(name).isEmpty()) {
       return nothing;
     }
-    Relation relation = binding.relation(alter.qualifiedName());
+    var _ = binding.names().toChange(alter.qualifiedName()); Relation relation = binding.relation(alter.qualifiedName()); binding.authorizer().requireOwner(relation);
     ObjectKind.SOURCE.require(relation);
     Relation.Source source = (Relation.Source) relation;
     List<Column> columns = new ArrayList<>(source.columns());

@@ -63,20 +63,20 @@ final class WriteBinder {
       case TruncateContext truncate ->
           new Statement.Truncate(
               truncate.qualifiedName().stream()
-                  .map(name -> table(name, binding).id())
+                  .map(name -> {
+ var _ = binding.catalog().access().schema(binding.names().existing(name).schema()); return table(name, binding).id(); })
                   .distinct()
                   .toList());
       case DeleteContext delete -> {
         Relation.Table table = table(delete.qualifiedName(), binding);
-        yield new Statement.Delete(
-            table.id(), condition(scopeOf(table, delete.name()), delete.expression()));
+        Expr condition = condition(scopeOf(table, delete.name()), delete.expression()); noteIfRead(table); yield new Statement.Delete(table.id(), condition);
       }
       default -> throw Errors.unknownRule(write);
     };
   }
 
   static Relation.Table table(QualifiedNameContext name, Binding binding) {
-    Relation relation = binding.relation(name);
+    Relation relation = binding.find(name);
     if (relation instanceof Relation.Table table) {
       return table;
     }
@@ -112,6 +112,9 @@ final class WriteBinder {
   private Statement insert(
       InsertContext insert, Relation.Table table, LogicalNode rows, List<Expr> row) {
     List<Expr> proposed = new ArrayList<>(row);
+    if (insert.onConflict() != null && (insert.onConflict().nameList() != null || insert.onConflict().name() != null)) {
+      binding.noteUsed(table);
+    }
     OnConflict action =
         insert.onConflict() == null
             ? null
@@ -151,7 +154,16 @@ final class WriteBinder {
     Relation.Table table = table(update.qualifiedName(), binding);
     Scope scope = scopeOf(table, update.name());
     Expr condition = condition(scope, update.expression());
-    return new Statement.Update(table.id(), condition, newRow(table, scope, update.assignment()));
+    List<Expr> newRow = newRow(table, scope, update.assignment());
+    noteIfRead(table);
+    return new Statement.Update(table.id(), condition, newRow);
+  }
+
+  /** An UPDATE or DELETE that names a column learns something of the rows. */
+  private void noteIfRead(Relation.Table table) {
+    if (!binding.namedColumns().isEmpty()) {
+      binding.noteUsed(table);
+    }
   }
 
   /** Returns what a row becomes, whose columns come first in the scope. */
@@ -183,7 +195,7 @@ final class WriteBinder {
   static Scope scopeOf(Relation.Table table, @Nullable NameContext alias) {
     List<OutputColumn> columns = OutputColumn.of(table, Exprs.positions(table.types()));
     return Scope.ROOT.nest(
-        Namespace.of(alias == null ? table.name() : alias.getText(), columns, List.of()));
+        Namespace.of(alias == null ? table.qualifiedName().name() : alias.getText(), columns, List.of()));
   }
 
   Expr condition(Scope scope, @Nullable ExpressionContext where) {

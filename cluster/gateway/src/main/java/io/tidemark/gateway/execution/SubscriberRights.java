@@ -1,0 +1,69 @@
+package io.tidemark.gateway.execution;
+
+import io.tidemark.gateway.planning.Plan;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.types.SqlException;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.rights.BuiltInRole;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.types.SqlState;
+import io.tidemark.router.Cluster;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.Catalog;
+/**
+ * Checks a subscription, which follows its names from epoch to epoch. Each check is made once for
+ * each version of the catalog. Safe from any thread.
+ */
+final class SubscriberRights {
+  private record Checked(long epoch, long newest) {}
+
+  private final Cluster cluster;
+  private final Actor actor;
+  private final Plan plan;
+  private final long firstVersion;
+  private volatile long checkedVersion = -1;
+  private volatile @Nullable Checked checkedEpoch;
+
+  SubscriberRights(Cluster cluster, Actor actor, Plan plan) {
+    this.cluster = cluster;
+    this.actor = actor;
+    this.plan = plan;
+    firstVersion = cluster.newest().catalog().version();
+  }
+
+  /** Checks what the names stand for now. For one that is gone, that is what it first stood for. */
+  void checkRunning() {
+    Catalog newest = cluster.newest().catalog();
+    if (newest.version() == checkedVersion) {
+      return;
+    }
+    Authorizer judge = Authorizer.of(newest, actor);
+    Privileges.checkKind(judge, plan);
+    // Subscribers share their feeds, so these cannot leave out what one user may not see.
+    if (!judge.rights().has(BuiltInRole.PG_READ_ALL_DATA) && Privileges.readsCatalog(plan)) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only users who read all relations may subscribe to the catalog");
+    }
+    judge.require(plan.needs().byNameIn(newest));
+    judge.require(plan.needs().unnamedIn(newest));
+    checkedVersion = newest.version();
+  }
+
+  /**
+   * Checks an epoch that is about to be sent. A client that has paused gets epochs late, and may
+   * have had no right to them in their time.
+   */
+  void checkEpoch(Catalog catalog) {
+    Catalog judging = catalog.version() > firstVersion ? catalog : cluster.newest().catalog();
+    Checked pair = new Checked(catalog.version(), judging.version());
+    if (!pair.equals(checkedEpoch)) {
+      Authorizer.of(judging, actor).require(plan.needs().byNameIn(catalog));
+      checkedEpoch = pair;
+    }
+  }
+
+  /** Its views may have been replaced, so any of them may hide rows. */
+  SqlException asShown(SqlException error) {
+    Rights rights = Rights.of(cluster.newest().catalog(), actor.role());
+    return rights.has(BuiltInRole.PG_READ_ALL_DATA) ? error : Restriction.withoutValues(error, plan);
+  }
+}

@@ -1,0 +1,186 @@
+package io.tidemark.plan.access;
+
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.Statement;
+import org.jspecify.annotations.Nullable;
+import io.tidemark.types.SqlException;
+import java.util.function.Predicate;
+import java.util.List;
+import io.tidemark.plan.catalog.Actor;
+import java.util.Optional;
+import io.tidemark.plan.rights.User;
+import static java.util.Objects.requireNonNullElse;
+/**
+ * Decides what somebody may do. Gateways ask it for each statement and each commit, and the leading
+ * coordinator asks it again whenever it applies DDL.
+ *
+ * @param now the newest catalog and not a statement's, or a pin would undo a REVOKE
+ */
+public record Authorizer(Catalog now, Actor actor, Rights rights) {
+  /** Fails if the user has been dropped, or is no longer a member of the role that it has set. */
+  public static Authorizer of(Catalog now, Actor actor) {
+    Permissions permissions = Permissions.of(now);
+    if (!actor.name().equals(User.BUILT_IN)) {
+      var _ = actor.user().in(now.roles());
+    }
+    if (!mayAct(now, actor)) {
+      throw ChangeRules.denied("permission denied to set role \"%s\"".formatted(actor.role()));
+    }
+    return new Authorizer(now, actor, Rights.of(permissions, actor.role()));
+  }
+
+  /** Fails unless the catalog lets the actor make a change. */
+  public void require(Statement.Ddl ddl) {
+    new ChangeRules(now, rights).check(ddl);
+    if (!ddl.added().isEmpty()) {
+      requireInputs(ddl.added().getFirst(), ddl.added());
+    }
+    if (ddl instanceof Statement.AlterSink alter && alter.action() == Statement.AlterSink.Action.RESUME
+        && now.find(alter.name()).filter(sink -> !maySend(sink, now)).isPresent()) {
+      throw ChangeRules.denied("permission denied: the owner of sink %s may not read what it sends".formatted(alter.name()));
+    }
+  }
+
+  /**
+   * A plain view is judged whenever it is read. All else starts to copy rows at once, also from a
+   * plain view that is replaced beneath it.
+   */
+  private void requireInputs(Relation first, List<Relation> added) {
+    
+    if (added.stream().anyMatch(each -> each instanceof Relation.View view && !view.isIndex())) {
+      Rights owner = Rights.of(rights.in(), first.header().owner().name());
+      Needs needs = Needs.toRead(Needs.inputsOf(first, now), now);
+      needs.own().forEach(need -> requireHeld(owner, need, needs.then()));
+      requireLinks(needs, owner);
+    }
+  }
+
+  /** Fails unless the actor may run a query or a write. */
+  public void require(Needs needs) {
+    if (!rights.isAdministrator()) {
+      for (Needs.Need need : needs.own()) {
+        Relation present = presentOf(need.relation());
+        if (present != null) {
+          requireUsage(present.qualifiedName().schema());
+        }
+      }
+      for (Needs.Need need : needs.own()) {
+        if (need.privilege() != Privilege.USAGE) {
+          requireHeld(rights, need, needs.then());
+        }
+      }
+    }
+    requireLinks(needs, rights);
+  }
+
+  /**
+   * Fails if the actor has lost a right since a transaction's statement was allowed. What is gone
+   * is left to the conflict that it causes.
+   *
+   * @param start the catalog from which the transaction's DDL starts, if it has any. What that does
+   *     not allow rests on the DDL, which is judged when it is logged.
+   */
+  public static void requireStill(Catalog now, Actor actor, Needs needs, @Nullable Catalog start) {
+    if (start != null && !mayAct(start, actor)) {
+      var _ = of(now, Actor.of(actor.user()));
+      return;
+    }
+    needs.each(relation -> now.find(relation.id()).isPresent() && (start == null || start.find(relation.id()).isPresent()))
+        .filter(one -> start == null || of(start, actor).allows(one))
+        .forEach(of(now, actor)::require);
+  }
+
+  private static boolean mayAct(Catalog catalog, Actor actor) {
+    String role = actor.setRole();
+    return role == null || (catalog.roles().exists(role) && Rights.of(catalog, actor.name()).isMemberOf(role));
+  }
+
+  public boolean allows(Needs needs) {
+    try {
+      require(needs);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** Fails if there is such a schema, and the actor may not look into it. */
+  public void requireUsage(String schema) {
+    ChangeRules.requireOnSchema(rights, Privilege.USAGE, schema);
+  }
+
+  public void requireOwner(Relation relation) { new ChangeRules(now, rights).requireOwner(relation); }
+
+public void requireAdministrator(String action) {
+    ChangeRules.requireAdministrator(rights, action);
+  }
+
+  /** Returns whether the actor may read all that lies behind the views that a statement reads. */
+  public boolean seesBehind(Needs needs) {
+    for (Relation input : needs.behind()) {
+      if (!holds(rights, Privilege.SELECT, input, needs.then())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether the catalog's tables show the actor a relation of some epoch. */
+  public boolean sees(Relation relation, Permissions then) {
+    return rights.owns(requireNonNullElse(presentOf(relation), relation))
+        || Privilege.ON_RELATIONS.stream().anyMatch(privilege -> holds(rights, privilege, relation, then));
+  }
+
+  /** A materialized view goes on copying rows after a REVOKE, so it too is judged at each read. */
+  private void requireLinks(Needs needs, Rights reader) {
+    for (Needs.Link link : needs.links()) {
+      
+      Rights owner = Rights.of(rights.in(), requireNonNullElse(presentOf(link.view()), link.view()).header().owner().name());
+      Relation input = link.input();
+      boolean allowed =
+          presentOf(input) == null
+              ? Rights.of(needs.then(), link.view().header().owner().name()).has(Privilege.SELECT, input)
+              : holds(owner, Privilege.SELECT, input, needs.then());
+      if (!allowed && !(link.view() instanceof Relation.View && holds(reader, Privilege.SELECT, input, needs.then()))) {
+        throw ChangeRules.deniedFor(input);
+      }
+    }
+  }
+
+  private void requireHeld(Rights holder, Needs.Need need, Permissions then) {
+    if (!holds(holder, need.privilege(), need.relation(), then)) {
+      throw ChangeRules.deniedFor(need.relation());
+    }
+  }
+
+  /**
+   * An earlier version of a view may have shown more, so it must have been granted in its own time
+   * too. So must a plain view, whose plan only then keeps its hidden rows from the query.
+   */
+  private boolean holds(Rights holder, Privilege privilege, Relation relation, Permissions then) {
+    if (holder.hasOnAll(privilege)) {
+      return true;
+    }
+    Relation present = presentOf(relation);
+    return present != null
+        && holder.has(privilege, present)
+        && ((present.id().equals(relation.id()) && !(relation instanceof Relation.PlainView))
+            || holder.at(then).has(privilege, relation));
+  }
+
+  /** Returns a relation as it is now, or the one that has replaced it, whatever their names. */
+  private @Nullable Relation presentOf(Relation relation) {
+    Optional<Relation> same = now.find(relation.id());
+    return same.isPresent() ? same.get() : now.successorOf(relation.id()).flatMap(now::find).orElse(null);
+  }
+
+  /** Returns whether a sink's owner may read all that it sends. */
+  public static boolean maySend(Relation sink, Catalog catalog) {
+    Actor owner = Actor.of(sink.header().owner());
+    Authorizer judge = new Authorizer(catalog, owner, Rights.of(catalog, owner.name()));
+    Needs needs = Needs.toRead(List.of(sink), catalog);
+    return judge.allows(new Needs(needs.then(), List.of(), needs.links(), List.of()));
+  }
+}

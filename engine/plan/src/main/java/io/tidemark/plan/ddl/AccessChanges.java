@@ -1,0 +1,38 @@
+package io.tidemark.plan.ddl;
+
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.ViewPurpose;
+/** Applies the statements about roles, privileges, owners and schemas. */
+final class AccessChanges {
+  private AccessChanges() {}
+
+  static Catalog apply(Catalog catalog, AccessChange statement) {
+    return withoutForbiddenSinks(
+        switch (statement) {
+          case AccessChange.ChangeUser change -> UserChanges.apply(catalog, change);
+          case AccessChange.ChangeMembers change -> UserChanges.apply(catalog, change);
+          case AccessChange.ChangeRights change -> RightsChanges.apply(catalog, change);
+          case AccessChange.ChangeDefaults change -> RightsChanges.apply(catalog, change);
+          case AccessChange.ChangeOwner change -> OwnerChanges.apply(catalog, change);
+          case AccessChange.ReassignOwned change -> OwnerChanges.apply(catalog, change);
+          case AccessChange.DropOwned drop -> OwnerChanges.apply(catalog, drop);
+          case AccessChange.CreateSchema create -> SchemaChanges.apply(catalog, create);
+          case AccessChange.AlterSchema alter -> SchemaChanges.apply(catalog, alter);
+          case AccessChange.DropSchemas drop -> SchemaChanges.apply(catalog, drop);
+        });
+  }
+
+  /** Pauses the sinks that would go on sending what their owners may no longer read. */
+  private static Catalog withoutForbiddenSinks(Catalog catalog) {
+    Catalog after = catalog;
+    for (Relation.View view : catalog.views().toList()) {
+      if (view.purpose() instanceof ViewPurpose.Sending sending && !Authorizer.maySend(view, catalog)) {
+        after = after.updating(view.withPurpose(sending.pausing()));
+      }
+    }
+    return after;
+  }
+}

@@ -1,0 +1,27 @@
+package io.tidemark.plan.rights;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.Locale;
+/** The roles that every cluster has. They own nothing, and their members have one power each. */
+public enum BuiltInRole {
+  PG_READ_ALL_DATA,
+  PG_WRITE_ALL_DATA,
+  /** Sources and sinks make the nodes reach other systems. */
+  PG_CREATE_SOURCE,
+  PG_CREATE_SINK,
+  /** A critical view slows its sources down for everybody. */
+  PG_CREATE_CRITICAL_VIEW,
+  /** A backup copies everybody's rows. */
+  PG_MANAGE_BACKUPS;
+
+  private final String sqlName = name().toLowerCase(Locale.ROOT);
+
+  public String sqlName() {
+    return sqlName;
+  }
+
+  public static Optional<BuiltInRole> named(String name) {
+    return Stream.of(values()).filter(role -> role.sqlName.equals(name)).findFirst();
+  }
+}

@@ -1,0 +1,124 @@
+package io.tidemark.systemtests.sql;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.HashMap;
+import io.tidemark.testkit.PostgresServer;
+import org.junit.jupiter.api.AfterEach;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Timeout;
+import java.nio.charset.StandardCharsets;
+import java.sql.DriverManager;
+import java.util.Map;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Optional;
+import static org.assertj.core.api.Assertions.assertThat;
+import com.google.common.collect.Iterables;
+import com.google.common.io.Resources;
+import java.sql.Connection;
+import org.junit.jupiter.api.Test;
+import io.tidemark.testkit.Commands;
+
+/**
+ * Two teams and an outsider get the same rows and errors as on PostgreSQL. Their sessions go
+ * through different gateways.
+ */
+@Timeout(300)
+class TeamsTest {
+
+  private static Servers servers;
+
+  private final Map<String, Connection> ours = new HashMap<>();
+  private final Map<String, Connection> theirs = new HashMap<>();
+  
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    servers = Servers.start(dir);
+    try (Connection postgres = servers.postgres().connect()) {
+      Answer.of(postgres, "CREATE USER tidemark SUPERUSER");
+      Answer.of(postgres, "CREATE DATABASE tidemark OWNER tidemark");
+    }
+  }
+
+  @AfterAll
+  static void stop() {
+    servers.close();
+  }
+
+  @AfterEach
+  void disconnect() throws SQLException {
+    for (Connection each : Iterables.concat(ours.values(), theirs.values())) {
+      each.close();
+    }
+    ours.clear();
+    theirs.clear();
+  }
+
+  /** Each line is a user's name and a statement, or a command for psql. */
+  @Test
+  void theScriptGivesTheSameAnswers() throws Exception {
+    List<String> differences = new ArrayList<>();
+    for (String line : Resources.readLines(Resources.getResource("teams.txt"), StandardCharsets.UTF_8)) {
+      if (line.equals("restart")) {
+        disconnect();
+        servers.cluster().down();
+        servers.cluster().restart();
+      } else if (!line.isBlank() && !line.startsWith("#")) {
+        difference(line).ifPresent(differences::add);
+      }
+    }
+    assertThat(differences).isEmpty();
+  }
+
+  @Test
+  void randomGrantsAndStatementsGiveTheSameAnswers() throws Exception {
+    List<String> differences = new ArrayList<>();
+int first = Integer.getInteger("seed", 1);
+    for (int seed = first; seed < first + Integer.getInteger("seeds", 2); seed++) {
+      for (String line : new RandomTeams(seed).script(500)) {
+        difference(line).ifPresent(differences::add);
+      }
+      disconnect();
+    }
+    assertThat(differences).isEmpty();
+  }
+
+  private Optional<String> difference(String line) throws IOException {
+    String user = line.substring(0, line.indexOf(':'));
+    String sql = line.substring(user.length() + 1).strip();
+    int node = Math.floorMod(user.hashCode(), servers.nodes());
+    String expected = outcome(theirs, servers.postgres().port(), user, sql);
+    String actual = outcome(ours, servers.cluster().sqlPort(node), user, sql);
+    System.out.println(line + " -- " + expected);
+    return withoutMessage(expected).equals(withoutMessage(actual))
+        ? Optional.empty()
+        : Optional.of("%n%s%n  PostgreSQL: %s%n  Tidemark: %s".formatted(line, expected, actual));
+  }
+
+  private static String withoutMessage(String outcome) {
+    return outcome.startsWith("ERROR ") ? outcome.substring(0, "ERROR 42501".length()) : outcome;
+  }
+
+  private static String outcome(Map<String, Connection> sessions, int port, String user, String sql) throws IOException {
+    if (sql.startsWith("\\")) {
+      return Commands.run(PostgresServer.program("psql"), "-XAt", "-c", sql, "postgresql://%s@127.0.0.1:%d/tidemark".formatted(user, port)).checkedOutput();
+    }
+    try {
+      if (!sessions.containsKey(user)) {
+        sessions.put(user, DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/tidemark?user=%s".formatted(port, user)));
+      }
+    } catch (SQLException e) {
+      return "ERROR " + e.getSQLState() + " " + e.getMessage();
+    }
+    return switch (Answer.of(sessions.get(user), sql).sorted()) {
+      case Answer.Failure(String state, String message) -> "ERROR " + state + " " + message;
+      // PostgreSQL counts the rows of a new materialized view.
+      case Answer.Rows rows -> sql.startsWith("CREATE") ? "done" : rows.rows().toString();
+    };
+  }
+}
