@@ -1,5 +1,6 @@
 package io.tidemark.protocol;
 
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.Actor;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -73,6 +74,12 @@ public sealed interface Command {
 
   /** Asks the leader for the {@link StepReport}. */
   record ReportSteps() implements Command {}
+
+  /** Adds what a gateway has refused to the audit log. The result is 0. */
+  record Audit(List<AuditEvent> events) implements Command {}
+
+  /** Asks the leader for the audit log, as an {@link Audit}. */
+  record ReportAudit() implements Command {}
 
   /** Asks the leader for the {@link LastDay}. */
   record ReportLastDay() implements Command {}

@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
@@ -159,6 +160,9 @@ public interface Cluster {
 
   /** Makes this gateway's sessions known to operators on all gateways. */
   default void serve(Sessions sessions) {}
+
+ /** Adds a refusal to the audit log, without waiting for that. */
+ default void audit(AuditEvent refusal) {}
 
   /** Cancels or terminates sessions on any gateway, and completes with those that exist. */
   default CompletableFuture<Set<Integer>> signal(SessionOrder order) {

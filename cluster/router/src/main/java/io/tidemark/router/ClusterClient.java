@@ -1,5 +1,6 @@
 package io.tidemark.router;
 
+import io.tidemark.plan.access.AuditEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Statement;
@@ -66,7 +67,7 @@ public final class ClusterClient implements Cluster {
   private final Lease lease;
   private final Visibility visibility;
   private final SessionDirectory sessions;
-  private final CoordinatorCommands commands;
+  private final CoordinatorCommands commands; private final Refusals refusals;
   private final UserWrites writes;
   private final DefinitionChanges definitions;
   private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
@@ -100,7 +101,7 @@ public final class ClusterClient implements Cluster {
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
-    commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation());
+    commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation()); refusals = new Refusals(commands, loop);
     writes = new UserWrites(this, platform, loop, feed, visibility, confirmer, this::use);
     definitions = new DefinitionChanges(this, platform, loop, visibility, commands, writes);
   }
@@ -305,6 +306,15 @@ public final class ClusterClient implements Cluster {
 
   CompletableFuture<ClusterReport> report() {
     return commands.run(new Command.Report(), ClusterReport.class, Outcomes.NO_LEADER);
+  }
+
+  CompletableFuture<Command.Audit> auditLog() {
+    return commands.run(new Command.ReportAudit(), Command.Audit.class, Outcomes.NO_LEADER);
+  }
+
+  @Override
+  public void audit(AuditEvent refusal) {
+    refusals.add(refusal);
   }
 
   CompletableFuture<CostReport> costs() {

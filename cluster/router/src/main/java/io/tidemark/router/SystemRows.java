@@ -1,5 +1,8 @@
 package io.tidemark.router;
 
+import io.tidemark.protocol.Command;
+import io.tidemark.plan.access.AuditEvent;
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -165,6 +168,13 @@ final class SystemRows {
               incident.cause().text()));
     }
     return batch(SystemRelations.INCIDENTS, rows);
+  }
+
+  static Batch auditLog(Command.Audit log) {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    log.events().stream().sorted(Comparator.comparingLong(AuditEvent::atMicros))
+        .forEach(each -> rows.add(row(each.atMicros(), each.user(), each.client(), each.action(), each.object(), each.outcome())));
+    return batch(SystemRelations.AUDIT_LOG, rows);
   }
 
   static Batch freshness(LastDay day) {

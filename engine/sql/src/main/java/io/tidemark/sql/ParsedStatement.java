@@ -1,5 +1,10 @@
 package io.tidemark.sql;
 
+import org.antlr.v4.runtime.tree.TerminalNode;
+import io.tidemark.sql.grammar.SqlParser.NameContext;
+import io.tidemark.sql.grammar.SqlParser.PrivilegeContext;
+import org.antlr.v4.runtime.tree.ParseTree;
+import com.google.common.base.Ascii;
 import io.tidemark.sql.grammar.SqlParser.PrimaryContext;
 import io.tidemark.sql.grammar.SqlParser;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
@@ -49,6 +54,26 @@ public final class ParsedStatement {
   /** Returns whether it is CREATE, ALTER, DROP or the like, which is bound to a catalog. */
   public boolean isDefinition() {
     return tree.definition() != null;
+  }
+
+  /** Returns whether what it is bound to depends on who runs it. */
+  public boolean isPersonal() {
+    return isDefinition() || tree.showCreate() != null;
+  }
+
+  /** Returns a definition's first words, such as DROP TABLE. */
+  public String action() {
+    List<String> words = Trees.getDescendants(tree).stream().filter(TerminalNode.class::isInstance).map(ParseTree::getText)
+        .filter(word -> !word.equals("or") && !word.equals("replace")).toList();
+    int count = words.getFirst().matches("grant|revoke") ? 1 : words.get(1).matches("materialized|default") ? 3 : 2;
+    return Ascii.toUpperCase(String.join(" ", words.subList(0, count))).replace(" USER", " ROLE");
+  }
+
+  /** Returns the first name that a definition writes, which is no option's value. */
+  public String object() {
+    return Trees.getDescendants(tree).stream()
+        .filter(node -> (node instanceof QualifiedNameContext || node instanceof NameContext) && !(node.getParent() instanceof PrivilegeContext))
+        .map(ParseTree::getText).findFirst().orElse("");
   }
 
   /** Returns the name of the view, if it is CREATE OR REPLACE. */

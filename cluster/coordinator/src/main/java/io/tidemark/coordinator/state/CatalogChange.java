@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.types.NodeId;
@@ -25,7 +26,7 @@ public record CatalogChange(
     SortedMap<RelationId, CommitLogRecord.Submitted> begunBuilds,
     List<RelationId> endedBuilds,
     List<RelationId> restartedSources,
-    List<Answer> answers) {
+    List<Answer> answers, List<AuditEvent> audited) {
   /** The outcome of a gateway's request. */
   public record Answer(NodeId gateway, RequestId id, Outcome outcome) {}
 
@@ -34,6 +35,6 @@ public record CatalogChange(
         && begunBuilds.isEmpty()
         && endedBuilds.isEmpty()
         && restartedSources.isEmpty()
-        && answers.isEmpty();
+        && answers.isEmpty() && audited.isEmpty();
   }
 }

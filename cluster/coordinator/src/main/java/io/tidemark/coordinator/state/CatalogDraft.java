@@ -1,5 +1,7 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.access.AuditEvent;
+import io.tidemark.protocol.Command;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Build;
@@ -23,6 +25,7 @@ public final class CatalogDraft {
   private final SortedSet<RelationId> stoppedSources;
   private final List<CatalogChange.Answer> answers = new ArrayList<>();
   private long withheldUntil;
+ private final List<AuditEvent> audited = new ArrayList<>();
 
   public CatalogDraft(ClusterState state) {
     this.state = state;
@@ -62,6 +65,19 @@ public final class CatalogDraft {
 
   public void answer(CommitLogRecord.Submitted request, Outcome outcome) {
     answer(request.gateway(), request.id(), outcome);
+    if (outcome instanceof Outcome.Failed failed) {
+      audit(request, failed.state().code());
+    } else if (outcome instanceof Outcome.Done && !builds.containsValue(request)) {
+      // While its build lasts, a transaction has yet to hear of its writes.
+      audit(request, AuditEvent.DONE);
+    }
+  }
+
+  /** Notes what has become of a request for DDL, right after it has made the present catalog. */
+  void audit(CommitLogRecord.Submitted request, String outcome) {
+    if (request.command() instanceof Command.Define command) {
+      audited.addAll(DdlAudit.of(command, outcome, catalogs.get(Math.max(0, catalogs.size() - 2)), catalog()));
+    }
   }
 
   public void answer(NodeId gateway, RequestId id, Outcome outcome) {
@@ -90,6 +106,6 @@ public final class CatalogDraft {
         state.stoppedSources().keySet().stream()
             .filter(id -> !stoppedSources.contains(id))
             .toList(),
-        List.copyOf(answers));
+        List.copyOf(answers), List.copyOf(audited));
   }
 }

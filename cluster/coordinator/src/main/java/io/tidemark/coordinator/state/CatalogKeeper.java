@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.access.AuditEvent;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.plan.catalog.Build;
@@ -67,7 +68,7 @@ final class CatalogKeeper {
       Catalog catalog = draft.catalog();
       Build build = catalog.buildOf(id).orElse(null);
       if (build != null) {
-        publish(build, Transactions.commitWritten(catalog, build));
+        publish(build, Transactions.commitWritten(catalog, build)); draft.audit(draft.requestOf(build), AuditEvent.DONE);
         builds.remove(id);
         draft.withhold();
         failDroppedBuilds();
@@ -173,7 +174,7 @@ final class CatalogKeeper {
     }
   }
 
-  private void discard(Build build) {
+  private void discard(Build build) { if (build.mayBeWritten()) { draft.audit(draft.requestOf(build), SqlState.SERIALIZATION_FAILURE.code()); }
     draft.define(draft.catalog().removing(build.adds()));
     builds.remove(build.id());
   }

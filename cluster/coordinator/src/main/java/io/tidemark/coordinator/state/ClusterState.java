@@ -1,5 +1,6 @@
 package io.tidemark.coordinator.state;
 
+import io.tidemark.plan.access.AuditEvent;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -61,7 +62,7 @@ public final class ClusterState {
   private List<ReplicaDigest> digests;
   private StateFormat format;
   private LastDay lastDay;
-  private final Cuts cuts;
+  private final Cuts cuts; private final AuditLog audit;
 
   /** A snapshot of the log. */
   @Stored("coordinator-snapshot")
@@ -78,7 +79,7 @@ public final class ClusterState {
       StateFormat stateFormat,
       List<ReplicaDigest> digests,
       @Nullable LastDay lastDay,
-      Cuts.@Nullable Image cuts) {}
+      Cuts.@Nullable Image cuts, List<AuditEvent> audited) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -93,7 +94,7 @@ public final class ClusterState {
     format = image.stateFormat();
     lastDay = Objects.requireNonNullElse(image.lastDay(), LastDay.EMPTY);
     cuts = new Cuts(Objects.requireNonNullElse(image.cuts(), Cuts.Image.EMPTY));
-    receipts = new ReceiptBook(image.receipts());
+    receipts = new ReceiptBook(image.receipts()); audit = new AuditLog(image.audited());
     stoppedSources = image.stoppedSources();
     builds = image.builds();
     logFormat = image.logFormat();
@@ -109,7 +110,7 @@ public final class ClusterState {
     format = other.format;
     lastDay = other.lastDay;
     cuts = new Cuts(other.cuts());
-    receipts = other.receipts.copy();
+    receipts = other.receipts.copy(); audit = new AuditLog(other.audited());
     stoppedSources = new TreeMap<>(other.stoppedSources);
     builds = new TreeMap<>(other.builds);
     logFormat = other.logFormat;
@@ -135,7 +136,7 @@ public final class ClusterState {
             StateFormat.UNMIGRATED,
             List.of(),
             LastDay.EMPTY,
-            null));
+            null, List.of()));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -158,7 +159,7 @@ public final class ClusterState {
             format,
             digests,
             lastDay,
-            cuts()));
+            cuts(), audited()));
   }
 
   public ReadableEpochs history() {
@@ -169,7 +170,9 @@ public final class ClusterState {
     return format;
   }
 
-  public LastDay lastDay() {
+  public List<AuditEvent> audited() { return audit.events(); }
+
+public LastDay lastDay() {
     return lastDay;
   }
 
@@ -349,7 +352,7 @@ public final class ClusterState {
       history.withhold(change.withheldUntil());
     }
     change.endedBuilds().forEach(builds::remove);
-    builds.putAll(change.begunBuilds());
+    builds.putAll(change.begunBuilds()); audit.add(change.audited());
     change.restartedSources().forEach(stoppedSources::remove);
     for (CatalogChange.Answer answer : change.answers()) {
       replies.add(receipts.settle(answer.gateway(), answer.id(), answer.outcome()));
@@ -394,7 +397,8 @@ public final class ClusterState {
         }
         case Command.Release(long epoch) ->
             LoggedOutcomes.done(history.release(epoch) ? history.latest().epoch() + 1 : 0L);
-        case Command.FindPinned(long epoch) -> {
+        case Command.Audit(List<AuditEvent> events) -> { audit.add(events); yield LoggedOutcomes.done(0L); }
+case Command.FindPinned(long epoch) -> {
           CommittedEpoch found = history.pinned(epoch);
           yield LoggedOutcomes.done(
               new ToGateway.Update(found, List.of(), history.catalogOf(found), List.of()));
@@ -402,7 +406,7 @@ public final class ClusterState {
         case Command.Define _,
             Command.Cancel _,
             Command.Report _,
-            Command.ReportCosts _,
+            Command.ReportCosts _, Command.ReportAudit _,
             Command.ReportSteps _,
             Command.ReportLastDay _,
             Command.Administer _ ->

@@ -64,7 +64,7 @@ final class Defaults {
                 each.value(),
                 literal(
                     table.types().get(each.column()),
-                    row.apply(valueOf(each.valueIn(zone), timeMicros)))));
+                    row.apply(valueOf(each.valueIn(zone), timeMicros)))).writtenAs(each.written()));
     for (ColumnDefault each : defaults) {
       if (each.column() >= earlierWidth
           && table.notNull().contains(each.column())

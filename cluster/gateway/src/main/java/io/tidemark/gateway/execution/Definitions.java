@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.access.DdlWords;
 import java.util.concurrent.ThreadLocalRandom;
 import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.gateway.session.Planning;
@@ -21,11 +22,11 @@ final class Definitions {
           session.changes().apply(ddl),
           _ -> {
             session.changes().settle();
-            return Execution.done(tag(ddl));
+            return Execution.done(DdlWords.tag(ddl));
           });
     }
-    session.transaction().defer(ddl, session.actor(), planning.snapshot());
-    return Execution.done(tag(ddl));
+    session.transaction().defer(ddl, session.author(), planning.snapshot());
+    return Execution.done(DdlWords.tag(ddl));
   }
 
   /** Gives each new role an id that no namesake has had. */
@@ -36,24 +37,5 @@ final class Definitions {
     return ddl instanceof AccessChange.ChangeUser change ? change.withId(ThreadLocalRandom.current().nextLong()) : ddl;
   }
 
-  private static String tag(Statement.Ddl ddl) {
-    return switch (ddl) {
-      case Statement.Create create -> "CREATE " + ObjectKind.of(create.relation()).keywords();
-      case Statement.Replace replace ->
-          "CREATE " + ObjectKind.of(replace.versions().getFirst()).keywords();
-      case Statement.Drop drop -> "DROP " + drop.kind().keywords();
-      case Statement.PauseSource _, Statement.ReconnectSource _, Statement.WidenColumns _ ->
-          "ALTER SOURCE";
-      case Statement.AlterView _ -> "ALTER MATERIALIZED VIEW";
-      case Statement.AlterSink _ -> "ALTER SINK";
-      case Statement.ChangeBackup change -> change.verb() + " BACKUP";
-      case Statement.AcceptState accept -> "ALTER " + accept.kind().keywords();
-      case Statement.Rename rename -> "ALTER " + rename.kind().keywords();
-      case Statement.AddColumns change -> "ALTER " + ObjectKind.of(change.widened()).keywords();
-      case Statement.AcceptAllState _, Statement.FinalizeUpgrade _, Statement.ResetTime _ ->
-          "ALTER CLUSTER";
-      case Statement.Steps steps -> tag(steps.parts().getFirst());
-      case AccessChange change -> change.tag();
-    };
-  }
+
 }

@@ -164,7 +164,7 @@ public List<SqlType> declaredTypes() {
   }
 
   private @Nullable CompletableFuture<Plan> planLocally() {
-    if (parsed.isDefinition()) {
+    if (parsed.isPersonal()) {
       // With IF EXISTS it would find nothing to do in the empty catalog.
       return null;
     }

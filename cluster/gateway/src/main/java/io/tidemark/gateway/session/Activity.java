@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.rights.SessionRow;
 import io.tidemark.sql.syntax.Secrets;
 import java.net.InetSocketAddress;
@@ -38,12 +39,21 @@ public final class Activity {
   /** One for each of its statements that keeps an epoch readable. */
   private final List<Long> heldEpochs = new ArrayList<>();
 
-  private int pid;
+  private int pid; private String client = "";
   private State state = State.IDLE;
   private String query = "";
   private long transactionNanos;
   private long queryNanos;
   private long changedNanos = connectedNanos;
+
+  public void setClient(String address) {
+    client = address;
+  }
+
+  /** Returns where the session's client is, with the present time. */
+  public Actor.Origin origin() {
+    return new Actor.Origin(client, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+  }
 
   public int pid() {
     return pid;

@@ -301,7 +301,7 @@ public final class Planning implements AutoCloseable {
 
   /** Returns null while the epoch is awaited. */
   private @Nullable CompletableFuture<Plan> startPlanning(Template template) {
-    CompletableFuture<Plan> local = template.localPlan();
+    session.attempts(template.parsed()); CompletableFuture<Plan> local = template.localPlan();
     if (session.status() == Session.Status.FAILED
         && (local == null || !ClientFutures.result(local).endsTransaction())) {
       throw new SqlException(
@@ -330,7 +330,7 @@ public final class Planning implements AutoCloseable {
     List<String> path = session.pathIn(catalog);
     // Where a script is run from must not move a view's rows to other days.
     Zone zone = session.variables().current().isZoneChosen() ? zone() : template.zoneOfReplaced(catalog, path).orElse(zone());
-    return template.planFor(catalog, new Outlook(zone, path, template.parsed().isDefinition() ? session.actor() : Actor.BUILT_IN));
+    return template.planFor(catalog, new Outlook(zone, path, template.parsed().isPersonal() ? session.actor() : Actor.BUILT_IN));
   }
 
   /**

@@ -1,5 +1,8 @@
 package io.tidemark.gateway.session;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.access.AuditEvent;
+import io.tidemark.sql.ParsedStatement;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
@@ -50,7 +53,7 @@ public final class Session implements AutoCloseable {
   private final OwnPins pins;
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
-  private boolean admitted;
+  private boolean admitted; private @Nullable ParsedStatement attempted;
 
   /** Whether a text that starts with BEGIN has come, and has yet to run. */
   private boolean owesBegin;
@@ -64,7 +67,7 @@ public final class Session implements AutoCloseable {
     this.waiter = waiter;
     confirmations = new Confirmations(services.rounds(), waiter);
     variables = new Variables(settings);
-    changes = new ChangeSender(services, this::actor, variables);
+    changes = new ChangeSender(services, this::author, variables);
     statements = new PreparedStatements(services.capacity());
     transaction = new OpenTransaction(services, variables);
     pins = new OwnPins(services.cluster());
@@ -78,6 +81,15 @@ public final class Session implements AutoCloseable {
   /** Returns who the next statement runs as. */
   public Actor actor() {
     return new Actor(principal.name(), principal.id(), variables.current().role());
+  }
+
+  /** Returns the same for a change that is made now. */
+  public Actor author() {
+    return actor().from(activity.origin());
+  }
+
+  /** Notes the statement that is about to be bound, for the audit log in case it is refused. */
+  void attempts(ParsedStatement statement) { attempted =  statement.isDefinition() ? statement : null;
   }
 
   /** Returns the catalog that has the rights: the newest, or what the transaction's DDL leaves. */
@@ -153,7 +165,7 @@ public final class Session implements AutoCloseable {
   }
 
   /** Notes that the client has been told that the session is ready for more. */
-  public void ready() {
+  public void ready() { attempted = null;
     admitted = false;
     owesBegin = false;
   }
@@ -255,6 +267,11 @@ Transaction writes = transaction.takeWrites();
 
   /** Handles an error in a statement. */
   public void fail(SqlException error) {
+    // The coordinators note the outcome of what has reached them.
+    if (attempted != null && error.state() == SqlState.INSUFFICIENT_PRIVILEGE && !changes.isInDoubt()) {
+      services.cluster().audit(AuditEvent.of(author(), attempted.action(), attempted.object(), error.state().code()));
+    }
+    attempted = null;
     // What a client has sent behind a BEGIN that got no turn must not commit by itself.
     boolean gotNoTurn =
         error.state() == SqlState.INSUFFICIENT_RESOURCES

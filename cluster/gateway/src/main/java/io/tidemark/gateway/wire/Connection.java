@@ -335,7 +335,7 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
     chargeMemory();
     cancelKey = sessions.add(this);
     session = new Session(own, waiter, principal, request.settings().forUser(user));
-    session.activity().setPid(OpenSessions.pidOf(cancelKey));
+    session.activity().setClient(Login.addressOf(channel).getHostAddress()); session.activity().setPid(OpenSessions.pidOf(cancelKey));
     idleWatch = new IdleWatch(session, channel.eventLoop(), this::refuse);
     conversation = new MessageHandler(new Client(session, in, out), channel.eventLoop());
     shortPath = new ShortPath(shared, this, channel, session);

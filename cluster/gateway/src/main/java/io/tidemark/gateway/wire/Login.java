@@ -1,5 +1,9 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.plan.access.AuditEvent;
+import java.util.concurrent.Future;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.access.Rights;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -60,7 +64,9 @@ final class Login {
     this.security = security;
   }
 
-  static boolean isEncrypted(Channel channel) {
+  static InetAddress addressOf(Channel channel) { return ((InetSocketAddress) channel.remoteAddress()).getAddress(); }
+
+static boolean isEncrypted(Channel channel) {
     return channel.pipeline().first() instanceof SslHandler;
   }
 
@@ -68,6 +74,24 @@ final class Login {
    * Returns a request to cancel, or one for a session once it is granted, or null if it must wait.
    */
   @Nullable Startup advance() {
+    try {
+      return proceed();
+    } catch (SqlException e) {
+      // A wrong password was noted when it was judged, since its client need not wait to hear so.
+      if (e.state() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION || e.state() == SqlState.INSUFFICIENT_PRIVILEGE) {
+        audit(e.state());
+      }
+      throw e;
+    }
+  }
+
+  private void audit(SqlState outcome) {
+    String name = user != null && user.state() == Future.State.SUCCESS ? user.resultNow().map(User::name).orElse(null) : null;
+    long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    cluster.audit(new AuditEvent(now, name, addressOf(channel).getHostAddress(), "LOGIN", "", outcome.code()));
+  }
+
+  private @Nullable Startup proceed() {
     while (request == null) {
       Message message = in.takeUntyped();
       if (message == null) {
@@ -139,7 +163,7 @@ final class Login {
   private void begin(Startup.Connect connect) {
     if (security != null
         && !isEncrypted(channel)
-        && !((InetSocketAddress) channel.remoteAddress()).getAddress().isLoopbackAddress()) {
+        && !addressOf(channel).isLoopbackAddress()) {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "connections from other machines must use TLS; connect with sslmode=verify-full");
@@ -188,15 +212,14 @@ final class Login {
 
   private CompletableFuture<String> judge(
       Scram exchange, String proof, WrongPasswords wrong, String name) {
-    InetAddress client = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+    InetAddress client = addressOf(channel);
     WrongPasswords.Verdict judged = wrong.judge(client, name, () -> exchange.verify(proof));
     if (judged.delay().isPositive()) {
       waiter.pause(judged.delay());
     }
     if (judged.outcome().isCompletedExceptionally()) {
       // Not the user's name: people type passwords there too.
-      LOG.warn("Refusing a wrong user or password from {}", channel.remoteAddress());
-    }
+      LOG.warn("Refusing a wrong user or password from {}", channel.remoteAddress()); audit(SqlState.INVALID_PASSWORD); }
     return judged.outcome();
   }
 }

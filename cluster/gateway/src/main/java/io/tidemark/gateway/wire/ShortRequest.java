@@ -150,7 +150,7 @@ record ShortRequest(
       return null;
     }
     List<Template> statements = text.statements().resultNow();
-    if (statements.size() != 1 || statements.getFirst().localPlan() != null || statements.getFirst().parsed().isDefinition()) {
+    if (statements.size() != 1 || statements.getFirst().localPlan() != null || statements.getFirst().parsed().isPersonal()) {
       return null;
     }
     CompletableFuture<Plan> plan = statements.getFirst().planFor(catalog, context.outlook(catalog));

@@ -1,5 +1,6 @@
 package io.tidemark.plan.access;
 
+import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
@@ -112,6 +113,8 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
   }
 
   public void requireOwner(Relation relation) { new ChangeRules(now, rights).requireOwner(relation); }
+
+public void require(BuiltInRole power) { new ChangeRules(now, rights).require(power); }
 
 public void requireAdministrator(String action) {
     ChangeRules.requireAdministrator(rights, action);

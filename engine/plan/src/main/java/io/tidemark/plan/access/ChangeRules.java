@@ -292,7 +292,7 @@ record ChangeRules(Catalog catalog, Rights rights) {
     }
   }
 
-  private void require(BuiltInRole power) {
+  void require(BuiltInRole power) {
     if (!rights.has(power)) {
       throw denied("permission denied: only administrators and members of %s may do that".formatted(power.sqlName()));
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param aliases the other names under which such a record may have had that value
  * @param leavesKeysAlone whether it was added to a source without changing the text of any key.
  *     This goes for all that were added since release 0.5.0.
+ * @param written the expression as its statement had it. Releases up to 0.5.0 did not keep that.
  */
 public record ColumnDefault(
     int column,
@@ -25,16 +26,20 @@ public record ColumnDefault(
     Expr.@Nullable Literal earlier,
     boolean mayBeUnread,
     List<String> aliases,
-    boolean leavesKeysAlone) {
+    boolean leavesKeysAlone, String written) {
   /** Stands for the time zone of the session that writes the row. */
   public static final Expr ZONE = new Expr.Call("(zone)", List.of(), SqlType.TEXT);
 
   public ColumnDefault(int column, Expr value, Expr.@Nullable Literal earlier) {
-    this(column, value, earlier, false, List.of(), false);
+    this(column, value, earlier, false, List.of(), false, "");
+  }
+
+  public ColumnDefault writtenAs(String text) {
+    return new ColumnDefault(column, value, earlier, mayBeUnread, aliases, leavesKeysAlone, text);
   }
 
   public ColumnDefault withAliases(List<String> names) {
-    return new ColumnDefault(column, value, earlier, mayBeUnread, names, leavesKeysAlone);
+    return new ColumnDefault(column, value, earlier, mayBeUnread, names, leavesKeysAlone, written);
   }
 
   /** Returns a source's default, which is a constant, in a type that holds its own. */
@@ -44,8 +49,7 @@ public record ColumnDefault(
         value.withType(type),
         earlier == null ? null : new Expr.Literal(earlier.text(), type),
         mayBeUnread,
-        aliases,
-        leavesKeysAlone);
+        aliases, leavesKeysAlone, written);
   }
 
   /** Returns the default of one column, for a session in the given zone. */

@@ -52,6 +52,13 @@ public final class SecretOptions {
     }
   }
 
+  /** Returns those of some options that are no secrets. */
+  public static Map<String, String> others(Map<String, String> options) {
+    Map<String, String> kept = leaveOut(options);
+    kept.values().removeIf(LEFT_OUT::equals);
+    return kept;
+  }
+
   private static Map<String, String> leaveOut(Map<String, String> options) {
     Map<String, String> kept = new TreeMap<>(options);
     kept.replaceAll((name, value) ->

@@ -299,6 +299,11 @@ public final class SystemRelations {
               new Column("last_millis", SqlType.DOUBLE),
               new Column("last_node", SqlType.TEXT)));
 
+  public static final Relation.Virtual AUDIT_LOG =
+      new Relation.Virtual(new RelationId(90), RelationHeader.inTidemark("audit_log"),
+          List.of(new Column("at", SqlType.TIMESTAMPTZ), new Column("user_name", SqlType.TEXT), new Column("client", SqlType.TEXT),
+              new Column("action", SqlType.TEXT), new Column("object", SqlType.TEXT), new Column("outcome", SqlType.TEXT)));
+
   public static final List<Relation> ALL =
       List.of(
           REJECTIONS,
@@ -318,7 +323,7 @@ public final class SystemRelations {
           RELATIONS,
           DEPENDENCIES,
           MARKS,
-          USERS,
+          AUDIT_LOG, USERS,
           VIEW_OFFSETS,
           SOURCE_GAPS,
           FAILURES,

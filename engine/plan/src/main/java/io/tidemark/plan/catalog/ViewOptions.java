@@ -93,6 +93,14 @@ public final class ViewOptions {
     return some;
   }
 
+  /** Returns the options that a statement would write to create such a view, and lose nothing. */
+  public static Map<String, String> written(Map<String, String> options) {
+    Map<String, String> some = new TreeMap<>(options);
+    some.keySet().retainAll(VALUES.keySet());
+    some.replace(HISTORY, DISCARD, AVAILABLE);
+    return some;
+  }
+
   /** Returns the value of one of those, or throws if ALTER cannot set it. */
   public static String valueOf(String name, Map<String, String> options) {
     String usual = ALTERABLE.get(name);

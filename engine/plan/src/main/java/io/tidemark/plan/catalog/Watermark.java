@@ -55,6 +55,13 @@ public record Watermark(int column, long delayMicros, long maxAheadMicros, long 
     }
   }
 
+  /** Returns the options that a user has written. */
+  public static Map<String, String> withoutStoredForm(Map<String, String> options) {
+    Map<String, String> written = new TreeMap<>(options);
+    written.keySet().removeAll(List.of(COLUMN, DELAY));
+    return written;
+  }
+
   /** Returns the options that stand for the clause. */
   public static SortedMap<String, String> storedForm(int column, long delayMicros) {
     return new TreeMap<>(

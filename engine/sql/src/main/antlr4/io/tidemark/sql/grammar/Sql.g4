@@ -7,7 +7,13 @@ tokens { NAME, QUOTED_NAME, STRING, NUMBER, PARAMETER, OPERATOR, STRAY }
 
 script: statement? (';' statement?)* EOF;
 
-statement: query | definition | write | copy | session | explain | subscribe;
+statement: query | definition | write | copy | session | explain | subscribe | showCreate;
+
+showCreate
+  : 'show' 'create' ((kind='source' | kind='table' | kind='materialized' 'view' | kind='view'
+      | kind='index' | kind='sink') qualifiedName
+      | 'function' signature | kind=('schema' | 'role' | 'user' | 'backup') name)
+  ;
 
 subscribe
   : 'subscribe' 'to'? (qualifiedName | '(' query ')')

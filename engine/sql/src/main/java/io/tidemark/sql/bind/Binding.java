@@ -57,7 +57,7 @@ public final class Binding {
   private final List<Expr> namedColumns = new ArrayList<>();
   private final Set<Expr> written = Sets.newIdentityHashSet();
   private long expressionNodes;
-  private int tables;
+  private int tables; private String script = "";
   private Optional<Rel> replacedPlan = Optional.empty();
 
   /** Starts to bind a statement. */
@@ -89,6 +89,15 @@ public final class Binding {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  /** Returns the text that the statement was parsed from. */
+  public String script() {
+    return script;
+  }
+
+  public void setScript(String text) {
+    script = text;
   }
 
   public Outlook outlook() {

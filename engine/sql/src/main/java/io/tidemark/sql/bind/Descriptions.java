@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What the catalog's functions say about one version of the definitions, by object id. */
-final class Descriptions {
+public final class Descriptions {
 
   private final List<ClassEntry> entries;
   private final Map<Integer, Relation.SqlFunction> functions;
@@ -168,7 +168,7 @@ final class Descriptions {
         .collect(Collectors.joining(", "));
   }
 
-  private static String direction(SortKey part) {
+  public static String direction(SortKey part) {
     String nulls = part.nullsFirst() ? " NULLS FIRST" : " NULLS LAST";
     return (part.descending() ? " DESC" : "")
         + (part.descending() == part.nullsFirst() ? "" : nulls);

@@ -438,7 +438,7 @@ class GrantsTest {
   }
 
   /** Returns the first column. */
-  private static List<String> run(Connection connection, String sql) throws SQLException {
+  static List<String> run(Connection connection, String sql) throws SQLException {
     List<String> values = new ArrayList<>();
     try (Statement statement = connection.createStatement()) {
       ResultSet rows = statement.execute(sql) ? statement.getResultSet() : null;

@@ -1,5 +1,6 @@
 package io.tidemark.systemtests.sql;
 
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.Map;
 import java.util.Random;

@@ -88,9 +88,9 @@ final class AlterBinder {
     List<ColumnDefault> defaults = new ArrayList<>(relation.defaults());
     for (int column = relation.columns().size(); column < columns.size(); column++) {
       Expr.Literal none = new Expr.Literal(null, columns.get(column).type());
-      Expr value = none;
+      Expr value = none; String written = "";
       for (ColumnDefault given : elements.defaults()) {
-        value = given.column() == column ? given.value() : value;
+        value = given.column() == column ? given.value() : value; written = given.column() == column ? given.written() : written;
       }
       if (relation instanceof Relation.Table
           && elements.notNull().contains(column)
@@ -108,7 +108,7 @@ final class AlterBinder {
                   : none,
               Upserts.feed(relation),
               List.of(),
-              relation instanceof Relation.Source));
+              relation instanceof Relation.Source, written));
     }
     if (relation instanceof Relation.Table table) {
       return table

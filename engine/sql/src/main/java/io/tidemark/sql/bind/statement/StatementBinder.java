@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.grammar.SqlParser.ShowCreateContext;
 import io.tidemark.sql.bind.Outlook;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
@@ -40,7 +41,7 @@ public final class StatementBinder {
     ParserRuleContext subject =
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
     Binding binding = new Binding(catalog, parameters, subject, outlook);
-    Statement bound = bind(rule, script, binding);
+    binding.setScript(script); Statement bound = bind(rule, script, binding);
     // A view that is made of a marked text is refused when it is read.
     if (!(rule instanceof DefinitionContext)) {
       binding.inputs().refuseMarkedTexts();
@@ -57,7 +58,8 @@ public final class StatementBinder {
       case WriteContext write -> new WriteBinder(binding).bind(write);
       case CopyContext copy -> CopyBinder.bind(copy, script, binding);
       case SubscribeContext subscribe -> SubscribeBinder.bind(subscribe, script, binding, null);
-      case SessionContext session -> SessionBinder.bind(session);
+      case ShowCreateContext show -> new ShowCreateBinder(binding).bind(show);
+case SessionContext session -> SessionBinder.bind(session);
       default -> throw Errors.unknownRule(rule);
     };
   }

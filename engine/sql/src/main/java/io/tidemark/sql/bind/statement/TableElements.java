@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Relation;
@@ -115,7 +116,7 @@ final class TableElements {
     }
     for (ExpressionContext written : values) {
       Expr value = binding.inputs().withOpenZone(() -> defaultOf(written));
-      defaults.add(new ColumnDefault(columns.size() - 1, value, null));
+      defaults.add(new ColumnDefault(columns.size() - 1, value, null).writtenAs(ScriptParser.sourceOf(written, binding.script())));
     }
   }
 
