@@ -92,15 +92,7 @@ public final class ParsedStatement {
     }
   }
 
-  /** Returns the schemas that it writes before the names of relations and functions. */
-  public List<String> schemas() {
-    return Trees.findAllRuleNodes(tree, SqlParser.RULE_qualifiedName).stream()
-        .filter(name -> !(name.getParent() instanceof PrimaryContext || name.getParent() instanceof TargetContext))
-        .map(name -> Names.parts((QualifiedNameContext) name))
-        .filter(parts -> parts.size() > 1)
-        .map(parts -> parts.get(parts.size() - 2))
-        .toList();
-  }
+  
 
   /** Binds the statement in the time zone UTC. */
   public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes) {

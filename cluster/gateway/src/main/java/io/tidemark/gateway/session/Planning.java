@@ -45,6 +45,10 @@ public final class Planning implements AutoCloseable {
   private Snapshot.@Nullable Hold hold;
   private @Nullable Allowance textMemory;
   private boolean scanning;
+
+ /** Whether it is bound for its user alone, since the plan that all share has failed. */
+ private boolean isForUser;
+
   private int polls;
 
   /** How many of them a large write was the cause of. */
@@ -96,6 +100,12 @@ public final class Planning implements AutoCloseable {
       holdEpoch();
       session.waiter().await(plan);
       return false;
+    }
+    if (plan.isCompletedExceptionally() && snapshot != null && !isForUser && !session.actor().isBuiltIn()) {
+      // Whoever may not look into a schema must hear that, and not what the schema lacks.
+      isForUser = true;
+      plan = null;
+      return advance();
     }
     releaseText();
     if (mayTakeLaterEpoch() && (awaitsTables() || awaitsAlignment())) {
@@ -230,16 +240,7 @@ public final class Planning implements AutoCloseable {
 
   /** Returns the plan, or throws what is wrong with the statement. */
   public Plan plan() {
-    try {
-      return ClientFutures.result(requireNonNull(plan));
-    } catch (SqlException e) {
-      if (snapshot != null && e.state().code().startsWith("42")) {
-        // Whoever may not look into a schema does not hear what it lacks.
-        Authorizer judge = Authorizer.of(session.rightsCatalog(), session.actor());
-        text.statements().resultNow().get(index).parsed().schemas().forEach(judge::requireUsage);
-      }
-      throw e;
-    }
+    return ClientFutures.result(requireNonNull(plan));
   }
 
   /** Works as {@link Template#keep} does, for the statement's plan. */
@@ -330,7 +331,7 @@ public final class Planning implements AutoCloseable {
     List<String> path = session.pathIn(catalog);
     // Where a script is run from must not move a view's rows to other days.
     Zone zone = session.variables().current().isZoneChosen() ? zone() : template.zoneOfReplaced(catalog, path).orElse(zone());
-    return template.planFor(catalog, new Outlook(zone, path, template.parsed().isPersonal() ? session.actor() : Actor.BUILT_IN));
+    return template.planFor(catalog, new Outlook(zone, path, isForUser || template.parsed().isPersonal() ? session.actor() : Actor.BUILT_IN));
   }
 
   /**
@@ -378,7 +379,7 @@ public final class Planning implements AutoCloseable {
    * The text may need its constants in place, and its own errors are what the client should see.
    */
   private boolean advanceAsWritten() {
-    text = session.services().plans().parseAsWritten(text.sql(), List.of());
+    text = session.services().plans().parseAsWritten(text.sql(), List.of()); isForUser = false;
     plan = null;
     if (snapshot != null) {
       holdEpoch();

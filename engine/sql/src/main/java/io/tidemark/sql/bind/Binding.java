@@ -105,7 +105,7 @@ public final class Binding {
   }
 
   public TargetNames names() {
-    return new TargetNames(catalog, inputs.path(), inputs.isStored());
+    return new TargetNames(catalog, inputs.path(), inputs.isStored(), outlook.actor());
   }
 
   public Authorizer authorizer() {
@@ -223,7 +223,7 @@ public final class Binding {
 
   /** Finds a relation without reading it. A stored text's names keep the meanings that they had. */
   public Relation find(QualifiedNameContext written) {
-    List<QualifiedName> meanings = Names.meanings(written, inputs.path());
+    List<QualifiedName> meanings = names().meanings(written);
     QualifiedName name = Names.relation(written);
     return meanings.stream().flatMap(each -> inputs.meaningOf(each).stream()).findFirst()
         .flatMap(input -> input.relation().value() < Catalog.FIRST_USER_ID ? find(input.name()) : catalog.find(input.relation()).filter(found -> !(found instanceof Relation.SqlFunction)))

@@ -1,13 +1,16 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.QualifiedName;
 import java.util.List;
 import java.util.function.Predicate;
 import io.tidemark.types.SqlState;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.plan.catalog.Catalog;
-/** Finds the full names of what DDL creates or changes. */
-public record TargetNames(Catalog catalog, List<String> path, boolean isStored) {
+/** Finds the full names of what a statement reads, creates or changes. */
+public record TargetNames(Catalog catalog, List<String> path, boolean isStored, Actor actor) {
   /** Returns the name of a relation that may exist. A bare one is looked up along the path. */
   public QualifiedName existing(QualifiedNameContext written) {
     return along(written, name -> catalog.holderOf(name).isPresent());
@@ -15,8 +18,17 @@ public record TargetNames(Catalog catalog, List<String> path, boolean isStored) 
 
   /** Returns the first of a name's meanings that passes a test, or else one that is absent. */
   public QualifiedName along(QualifiedNameContext written, Predicate<QualifiedName> exists) {
-    List<QualifiedName> meanings = Names.meanings(written, path);
+    List<QualifiedName> meanings = meanings(written);
     return meanings.stream().filter(exists).findFirst().orElse(meanings.getFirst());
+  }
+
+  /** Returns what a name can stand for, unless it has a schema that the actor may not use. */
+  public List<QualifiedName> meanings(QualifiedNameContext written) {
+    List<QualifiedName> all = Names.meanings(written, path);
+    if (!isStored && !written.label().isEmpty()) {
+      new Authorizer(catalog, actor, Rights.of(catalog, actor.role())).requireUsage(all.getFirst().schema());
+    }
+    return all;
   }
 
   /** Returns the name of a user's relation, whose schema must exist. */

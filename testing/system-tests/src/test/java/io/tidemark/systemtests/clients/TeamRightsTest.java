@@ -67,7 +67,7 @@ class TeamRightsTest {
   void whatAffectsEverybodyTakesARoleOfItsOwn() throws SQLException {
     Map<String, String> statements = Map.of(
         "pg_create_source", "CREATE SOURCE s (n int) WITH (%s)".formatted(kafka()),
-        "pg_create_sink", "CREATE SINK out FROM t WITH (%s, key = 'k')".formatted(kafka()),
+        "pg_create_sink", "CREATE SINK out FROM t WITH (%s, envelope = 'upsert', key = 'k')".formatted(kafka()),
         "pg_create_critical_view", "CREATE MATERIALIZED VIEW m WITH (priority = 'critical') AS TABLE t",
         "pg_manage_backups", "DROP BACKUP IF EXISTS b");
     for (Map.Entry<String, String> each : statements.entrySet()) {
@@ -80,7 +80,7 @@ class TeamRightsTest {
     run(ann, "GRANT SELECT ON s, m TO cy");
     for (String sql : List.of("ALTER SOURCE ann.s SET (brokers = 'localhost:1')", "ALTER SOURCE ann.s PAUSE", "ALTER SINK ann.out PAUSE",
         "SHOW CREATE SOURCE ann.s", "SHOW CREATE SINK ann.out", "DROP SOURCE ann.s", "ALTER MATERIALIZED VIEW ann.m RESET (priority)",
-        "CREATE SINK leak FROM ann.t WITH (%s, key = 'k')".formatted(kafka()), "CREATE MATERIALIZED VIEW leak AS TABLE tidemark.rejected_events",
+        "CREATE SINK leak FROM ann.t WITH (%s, envelope = 'upsert', key = 'k')".formatted(kafka()), "CREATE MATERIALIZED VIEW leak AS TABLE tidemark.rejected_events",
         "TABLE tidemark.audit_log", "ALTER CLUSTER ACCEPT STATE")) {
       assertThat(outcome(cy, sql)).as(sql).isEqualTo(DENIED);
     }
@@ -91,7 +91,7 @@ class TeamRightsTest {
     run(admin, "GRANT pg_create_sink TO cy");
     run(ann, "GRANT SELECT ON t TO cy");
     run(cy, "CREATE MATERIALIZED VIEW copied AS TABLE ann.t");
-    run(cy, "CREATE SINK out FROM copied WITH (%s, key = 'k')".formatted(kafka()));
+    run(cy, "CREATE SINK out FROM copied WITH (%s, envelope = 'upsert', key = 'k')".formatted(kafka()));
     try (Subscriber subscriber = new Subscriber(connect("cy", 1), "SUBSCRIBE copied")) {
       assertThat(subscriber.until("commit", 0)).hasSize(2);
       run(ann, "REVOKE SELECT ON t FROM cy");
@@ -235,7 +235,7 @@ class TeamRightsTest {
         "CREATE MATERIALIZED VIEW m (doubled) AS SELECT twice(t.k) FROM t",
         "ALTER MATERIALIZED VIEW m SET (priority = 'background')",
         "CREATE INDEX i ON m (doubled DESC)",
-        "CREATE SINK out FROM m WITH (%s, key = 'doubled')".formatted(kafka()),
+        "CREATE SINK out FROM m WITH (%s, envelope = 'append')".formatted(kafka()),
         "ALTER TABLE t RENAME TO base")) {
       run(ann, sql);
     }

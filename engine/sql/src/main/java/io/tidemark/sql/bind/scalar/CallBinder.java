@@ -86,7 +86,7 @@ final class CallBinder {
         && call.withinGroup() == null) {
       refuseAggregateSyntax(name, call);
       List<Expr> arguments = expressions.bind(call.expressions());
-      return new FunctionCalls(expressions.binding(), name, arguments, call.depth()).bindIn(Names.relation(written).schema());
+      return new FunctionCalls(expressions.binding(), name, arguments, call.depth()).bindIn(expressions.binding().names().meanings(written).getFirst().schema());
     }
     checkSchema(written);
     if (call.window() != null) {

@@ -73,7 +73,7 @@ Statement bind(ChangeRightsContext statement) {
 
     List<QualifiedName> listed = target.qualifiedName().stream().map(binding.names()::existing).toList();
     listed.forEach(name -> catalog.access().schema(name.schema()));
-    Stream.concat(others.stream(), listed.stream().map(QualifiedName::schema)).forEach(judge::requireUsage);
+    others.forEach(judge::requireUsage);
     if (grants && listed.contains(SystemRelations.SESSIONS.qualifiedName())) {
       throw SqlException.unsupported("granting %s, which only administrators may read,".formatted(SystemRelations.SESSIONS.name()));
     }

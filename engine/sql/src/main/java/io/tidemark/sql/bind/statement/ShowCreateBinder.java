@@ -32,7 +32,7 @@ record ShowCreateBinder(Binding binding) {
   private String relation(ShowCreateContext show) {
     ObjectKind kind = show.signature() == null ? DefinitionBinder.kindOf(show.kind) : ObjectKind.FUNCTION;
     QualifiedName name = show.signature() == null ? binding.names().existing(show.qualifiedName()) : FunctionBinder.nameOf(show.signature(), binding);
-    binding.authorizer().requireUsage(name.schema());
+    
     Relation relation =
         binding.catalog().find(name).filter(found -> found.id().value() >= Catalog.FIRST_USER_ID)
             .orElseThrow(() -> Errors.of(kind == ObjectKind.FUNCTION ? SqlState.UNDEFINED_FUNCTION : SqlState.UNDEFINED_TABLE, "%s \"%s\" does not exist", kind.noun(), name));

@@ -73,13 +73,12 @@ final class ViewBinder {
 
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
     Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
-    QualifiedName name = binding.names().toCreate(create.qualifiedName());
-    binding.catalog().find(name).ifPresent(binding::noteReplaced);
+    QualifiedName name = Names.meanings(create.qualifiedName(), binding.inputs().path()).getFirst(); binding.catalog().find(name).ifPresent(binding::noteReplaced);
     Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);
     ViewTerms.check(Rels.expressions(query.plan()));
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
-        binding.headerFor(name),
+        binding.headerFor(binding.names().toCreate(create.qualifiedName())),
         query.columns(),
         binding.inputs().definition(sql),
         query.plan(),
@@ -98,11 +97,10 @@ final class ViewBinder {
   private static Relation.PlainView plain(
       CreatePlainViewContext create, String sql, Binding binding) {
     allowOnlyDiscard(create.withOptions(), "view");
-    QualifiedName name = binding.names().toCreate(create.qualifiedName());
-    Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);
+    Statement.Query query = query(create.qualifiedName().getText(), create.nameList(), create.query(), binding);
     return new Relation.PlainView(
         DefinitionBinder.UNASSIGNED,
-        binding.headerFor(name),
+        binding.headerFor(binding.names().toCreate(create.qualifiedName())),
         query.columns(),
         binding.inputs().definition(sql),
         false);
