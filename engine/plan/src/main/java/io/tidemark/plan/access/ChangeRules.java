@@ -1,5 +1,7 @@
 package io.tidemark.plan.access;
 
+import org.jspecify.annotations.Nullable;
+import io.tidemark.plan.catalog.ArchiveOptions;
 import java.util.stream.Collectors;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ViewPriority;
@@ -153,6 +155,7 @@ record ChangeRules(Catalog catalog, Rights rights) {
       requireActsAs(relation.header().owner().name());
     }
     powerFor(relation).ifPresent(this::require);
+    requireNoFolder(archiveOf(relation).get(BackupDefinition.URL));
   }
 
   private void requireNames(Relation relation) {
@@ -218,17 +221,27 @@ record ChangeRules(Catalog catalog, Rights rights) {
   private void reconnect(Relation.Source source) {
     owned(source.id());
     require(BuiltInRole.PG_CREATE_SOURCE);
+    if (catalog.find(source.id()).filter(now -> archiveOf(now).equals(archiveOf(source))).isEmpty()) {
+      requireNoFolder(archiveOf(source).get(BackupDefinition.URL));
+    }
   }
 
-  
+  /** Returns what a source does to the files of its archive, if it has one. */
+  private static Map<String, String> archiveOf(Relation relation) {
+    ArchiveOptions archive = relation instanceof Relation.Source source ? ArchiveOptions.of(source) : null;
+    return archive == null ? Map.of() : Map.of(BackupDefinition.URL, archive.url(), "claim", archive.claim(), "keep", String.valueOf(archive.keep()));
+  }
+
+  private void requireNoFolder(@Nullable String url) {
+    if (url != null && !url.startsWith("s3://")) {
+      requireAdministrator(rights, "name the nodes' folders");
+    }
+  }
 
   private void backup(Statement.ChangeBackup change) {
     require(BuiltInRole.PG_MANAGE_BACKUPS);
-    Stream<Map<String, String>> options =
-        Stream.concat(Stream.of(change.options()), catalog.backup(change.name()).map(BackupDefinition::options).stream());
-    if (options.map(each -> each.get("url")).anyMatch(url -> url != null && !url.startsWith("s3://"))) {
-      requireAdministrator(rights, "name the nodes' folders");
-    }
+    requireNoFolder(change.options().get(BackupDefinition.URL));
+    catalog.backup(change.name()).ifPresent(backup -> requireNoFolder(backup.url()));
   }
 
   private void give(Relation relation, String heir) {

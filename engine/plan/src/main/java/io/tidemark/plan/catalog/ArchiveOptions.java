@@ -35,6 +35,11 @@ public record ArchiveOptions(Map<String, String> options) {
     return name.equals(URL) || name.startsWith(PREFIX);
   }
 
+  /** Returns those of a source's options that a user may write. */
+  public static Map<String, String> written(Map<String, String> options) {
+    return OptionValues.changed(options, Map.of(CLAIM, ""));
+  }
+
   /** Refuses the options that have the prefix, and that no user may write. */
   public static void checkGiven(Map<String, String> given) {
     if (given.containsKey(CLAIM)) {

@@ -77,6 +77,9 @@ class TeamRightsTest {
       run(admin, "GRANT " + each.getKey() + " TO cy");
     }
     assertThat(outcome(ann, "CREATE BACKUP b WITH (url = 'file:///nonexistent/b')")).isEqualTo(DENIED);
+    String archive = "archive = 'file:///nonexistent/a'";
+    assertThat(outcome(ann, "CREATE SOURCE a (n int) WITH (%s, %s)".formatted(kafka(), archive))).isEqualTo(DENIED);
+    assertThat(outcome(ann, "ALTER SOURCE s SET (%s)".formatted(archive))).isEqualTo(DENIED);
     run(ann, "GRANT SELECT ON s, m TO cy");
     for (String sql : List.of("ALTER SOURCE ann.s SET (brokers = 'localhost:1')", "ALTER SOURCE ann.s PAUSE", "ALTER SINK ann.out PAUSE",
         "SHOW CREATE SOURCE ann.s", "SHOW CREATE SINK ann.out", "DROP SOURCE ann.s", "ALTER MATERIALIZED VIEW ann.m RESET (priority)",

@@ -1,5 +1,6 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.ArchiveOptions;
 import io.tidemark.plan.catalog.Definition;
 import org.antlr.v4.runtime.ParserRuleContext;
 import io.tidemark.plan.catalog.ViewPurpose;
@@ -50,7 +51,7 @@ record CreateStatements(Catalog catalog) {
     return switch (relation) {
       case Relation.Table table -> head + elements(table, table.notNull(), key(table, table.primaryKey()).map(key -> "CONSTRAINT " + Identifiers.quoted(table.keyName()) + " " + key));
       case Relation.Source source ->
-          head + elements(source, List.of(), Stream.concat(key(source, source.primaryKey()), watermark(source))) + with(Watermark.withoutStoredForm(source.options()));
+          head + elements(source, List.of(), Stream.concat(key(source, source.primaryKey()), watermark(source))) + with(ArchiveOptions.written(Watermark.withoutStoredForm(source.options())));
       case Relation.View view ->
           switch (view.purpose()) {
             case ViewPurpose.Materialized _ ->
