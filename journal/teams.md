@@ -1,0 +1,47 @@
+# Teams: one authorizer, PostgreSQL's lists, and a path in the plan's key
+
+## The problem
+
+Whoever could create a view or insert one row was an administrator, and there was one schema. Reads were checked in the gateway's `Restriction`, changes by one line in `Principal`, and the catalog's functions had a third copy of the rule.
+
+## Where privileges are stored
+
+| Option | Why not |
+| --- | --- |
+| One map from grantee to relations for each privilege, like the one for `SELECT` | It cannot say that an owner has revoked its own rights, nor in which order `\dp` lists grantees. |
+| A list in each relation's header | A `GRANT` would change the relation, so it would conflict with a replacement that is building, and be lost at the switch. |
+| **PostgreSQL's ordered list for each object, beside the relations, by id** | Chosen. Relations, schemas, the database and default privileges share one type, `Acl`. |
+
+The old map stays, and counts beside the lists. Migrating it would have gained one look-up, but the frozen code that replays old logs writes it, and backups and pinned catalogs hold it. All new fields read as empty, and empty means the old behaviour, so nothing is migrated.
+
+## Who decides
+
+`Authorizer` has two inputs. A query or write gives `Needs`, which are worked out once for each plan. DDL is judged whole by `ChangeRules`, at the gateway and each time that the leader applies it: when it arrives, and again when its build ends. Each step of a transaction carries its own actor, since migrations say `SET LOCAL ROLE`. Neither switch has a default. A transaction's writes note the privileges that they used, and these are checked against a confirmed catalog at the commit.
+
+## Where PostgreSQL is not enough
+
+- **A materialized view goes on copying after a `REVOKE`,** where PostgreSQL's would only grow stale. Refusing the `REVOKE` would let the reader hold the owner hostage. Suspending the view would lose totals that Kafka cannot give again. So the view runs on, and each read checks its owner's rights, as for a plain view. A sink has no read to check, so it is paused.
+- **A plain view that is replaced feeds the materialized views above it at once.** PostgreSQL checks nothing when a view is created, so one could have pointed one's own view at another team's table, and let a sink above send the rows. Such a replacement needs the rights up front.
+- **A materialized view over another's plain view** gets the barrier that queries have, or its `WHERE` could fail on hidden rows.
+- **A subscription is bound again for each catalog,** but its rights are checked by the names that it began with. With a path, a new table earlier on it could have taken a name over unchecked. Its names are now fixed to their schemas.
+
+## The plan cache
+
+Plans go by time zone and by the path after `$user`, missing schemas and missing `USAGE` are resolved, and not by role: thousands of sellers share one plan. Only DDL is bound for its user. The first design found "permission denied for schema" after a failed bind by walking the parse tree. The random scripts showed 14 statements in 1,000 with PostgreSQL's other error, because its order is that of binding. Now a shared plan that fails is bound again for its user, and the binder checks as it goes.
+
+A stored text keeps its path, and its inputs by id, so `SET SCHEMA`, renames and new namesakes change no meaning.
+
+## The judge
+
+`TeamsTest` runs one written script and random ones against PostgreSQL 15. What the random ones found:
+
+| Difference | What became of it |
+| --- | --- |
+| `CREATE TABLE` with a key needs `USAGE` as well as `CREATE` | Followed. |
+| A `REVOKE` by somebody who holds only `DELETE` fails instead of warning | Followed. |
+| An ignored `GRANT` writes the default list out | Not followed. Both mean the same. |
+| `pg_write_all_data` is ignored for `UPDATE` if the role has `INSERT` directly | Not followed. |
+| A session keeps `SET ROLE`, and a cached path, after its membership is revoked | Not followed: here a lost right counts at once. |
+| `SET SCHEMA` fails if the key's name is taken there | Not followed. |
+
+I guessed that `DROP USER` could simply refuse as PostgreSQL's does. The tests of release 0.5.0 drop users who still have `CONNECT`, `USAGE` and `SELECT`, as its manual allowed. So `DROP USER` revokes what that release could grant, and `DROP ROLE` refuses for anything.
