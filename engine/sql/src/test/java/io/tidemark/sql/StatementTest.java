@@ -111,29 +111,29 @@ class StatementTest {
                 new Statement.PauseSource(QualifiedName.inPublic("s"), false)),
             Map.entry(
                 "start transaction isolation level serializable, read only",
-                new Statement.Begin(new Statement.Modes(true, "serializable"))),
-            Map.entry("end work", new Statement.Commit()),
-            Map.entry("abort", new Statement.Rollback()),
+                new SessionStatement.Begin(new SessionStatement.Modes(true, "serializable"))),
+            Map.entry("end work", new SessionStatement.Commit()),
+            Map.entry("abort", new SessionStatement.Rollback()),
             Map.entry(
                 "set local DateStyle to ISO, 'MDY'",
-                new Statement.SetVariable("datestyle", "iso, MDY", true)),
+                new SessionStatement.SetVariable("datestyle", "iso, MDY", true)),
             Map.entry(
                 "set extra_float_digits = -3",
-                new Statement.SetVariable("extra_float_digits", "-3", false)),
+                new SessionStatement.SetVariable("extra_float_digits", "-3", false)),
             Map.entry(
-                "set read_epoch to default", new Statement.SetVariable("read_epoch", null, false)),
-            Map.entry("set time zone 'UTC'", new Statement.SetVariable("timezone", "UTC", false)),
+                "set read_epoch to default", new SessionStatement.SetVariable("read_epoch", null, false)),
+            Map.entry("set time zone 'UTC'", new SessionStatement.SetVariable("timezone", "UTC", false)),
             Map.entry(
                 "set transaction read only",
-                new Statement.SetModes(new Statement.Modes(true, null), false)),
+                new SessionStatement.SetModes(new SessionStatement.Modes(true, null), false)),
             Map.entry(
                 "set session characteristics as transaction isolation level read committed",
-                new Statement.SetModes(new Statement.Modes(null, "read committed"), true)),
-            Map.entry("reset all", new Statement.SetVariable("all", null, false)),
+                new SessionStatement.SetModes(new SessionStatement.Modes(null, "read committed"), true)),
+            Map.entry("reset all", new SessionStatement.SetVariable("all", null, false)),
             Map.entry(
-                "show transaction isolation level", new Statement.Show("transaction_isolation")),
-            Map.entry("deallocate prepare p", new Statement.Deallocate("p")),
-            Map.entry("discard all", new Statement.DiscardAll()))
+                "show transaction isolation level", new SessionStatement.Show("transaction_isolation")),
+            Map.entry("deallocate prepare p", new SessionStatement.Deallocate("p")),
+            Map.entry("discard all", new SessionStatement.DiscardAll()))
         .forEach(
             (sql, expected) -> assertThat(database.statement(sql)).as(sql).isEqualTo(expected));
   }

@@ -77,31 +77,31 @@ public final class Executions {
       }
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
       case Statement.Ddl ddl -> Restriction.over(Definitions.start(session, planning, ddl, alone), restriction);
-      case Statement.Begin begin -> {
+      case SessionStatement.Begin begin -> {
         change(session, variables -> variables.set(begin.modes(), false));
         session.begin();
         yield Execution.done("BEGIN");
       }
-      case Statement.Commit _ when session.status() == Session.Status.FAILED ->
+      case SessionStatement.Commit _ when session.status() == Session.Status.FAILED ->
           commitFailed(session);
-      case Statement.Commit _ ->
+      case SessionStatement.Commit _ ->
           commit(
               session,
               () -> {
                 session.changes().setCommittedEarly(false);
                 return Execution.done("COMMIT");
               });
-      case Statement.Rollback _ -> rollBack(session);
-      case Statement.Savepoint point -> savepoint(session, point);
-      case Statement.SetVariable set -> set(session, set);
-      case Statement.SetModes set -> {
+      case SessionStatement.Rollback _ -> rollBack(session);
+      case SessionStatement.Savepoint point -> savepoint(session, point);
+      case SessionStatement.SetVariable set -> set(session, set);
+      case SessionStatement.SetModes set -> {
         change(session, variables -> variables.set(set.modes(), set.byDefault()));
         yield Execution.done("SET");
       }
-      case Statement.Show show -> new Showing(show.name(), session.variables().current());
-      case Statement.Deallocate(var name) -> deallocate(session, name);
-      case Statement.DiscardAll _ -> discardAll(session);
-      case Statement.Nothing(var tag) -> Execution.done(tag);
+      case SessionStatement.Show show -> new Showing(show.name(), session.variables().current());
+      case SessionStatement.Deallocate(var name) -> deallocate(session, name);
+      case SessionStatement.DiscardAll _ -> discardAll(session);
+      case SessionStatement.Nothing(var tag) -> Execution.done(tag);
     };
   }
 
@@ -162,7 +162,7 @@ public final class Executions {
   }
 
   /** Drivers wrap their own statements in savepoints. Nothing can roll back to one. */
-  private static Execution savepoint(Session session, Statement.Savepoint point) {
+  private static Execution savepoint(Session session, SessionStatement.Savepoint point) {
     if (!session.inBlock()) {
       throw new SqlException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION, "savepoints can only be used in transaction blocks");
@@ -175,13 +175,8 @@ public final class Executions {
     return Execution.done("SAVEPOINT");
   }
 
-  static Execution set(Session session, Statement.SetVariable set) {
-    String role = set.value();
-    if (role != null && Setting.ROLE.sqlName().equalsIgnoreCase(set.name()) && !role.equals("none")) {
-      Catalog catalog = session.rightsCatalog();
-      if (!catalog.roles().exists(role)) {
-        throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist".formatted(role));
-      }
+  static Execution set(Session session, SessionStatement.SetVariable set) {
+    Privileges.checkSet(session, set);
       var _ = Authorizer.of(catalog, new Actor(session.user(), session.principal().id(), role));
     }
     change(
@@ -226,7 +221,7 @@ public final class Executions {
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     session.statements().deallocateAll();
-    session.variables().resetAll(); session.variables().set(Setting.ROLE, null, false);
+    session.variables().resetAll(); session.variables().set(Setting.SESSION_AUTHORIZATION, null, false);
     return Execution.done("DISCARD ALL");
   }
 }

@@ -79,6 +79,25 @@ final class Privileges {
     }
   }
 
+  /** Checks SET ROLE and SET SESSION AUTHORIZATION, however they are written. */
+  static void checkSet(Session session, SessionStatement.SetVariable set) {
+    String role = set.value();
+    boolean setsUser = Setting.SESSION_AUTHORIZATION.sqlName().equalsIgnoreCase(set.name());
+    if (role == null || !(setsUser || (Setting.ROLE.sqlName().equalsIgnoreCase(set.name()) && !role.equals("none")))) {
+      return;
+    }
+    Catalog catalog = session.rightsCatalog();
+    if (!catalog.roles().exists(role)) {
+      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist".formatted(role));
+    }
+    if (!setsUser && !Rights.of(catalog, session.variables().current().sessionUser()).isMemberOf(role)) {
+      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(role));
+    }
+    if (setsUser && !role.equals(session.user())) {
+      Authorizer.of(catalog, Actor.of(session.principal())).requireAdministrator("set session authorization");
+    }
+  }
+
   static boolean readsCatalog(Plan plan) {
     for (RelationId id : plan.query() == null ? List.<RelationId>of() : plan.query().reads()) {
       if (id.value() < Catalog.FIRST_USER_ID && CatalogSchema.find(id).isPresent()) {
@@ -99,7 +118,7 @@ final class Privileges {
   }
 
   private static boolean staysInSession(Statement statement) {
-    return statement instanceof Statement.SetVariable || Plan.isLocal(statement);
+    return statement instanceof SessionStatement.SetVariable || Plan.isLocal(statement);
   }
 
   private static boolean isForEverybody(SessionCall call) {

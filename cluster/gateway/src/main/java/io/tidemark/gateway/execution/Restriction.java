@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a statement may show to a user who does not read everything.
  *
- * @param hidesRows whether it reads views over relations that the user may not read
+ * @param hidesRows whether it touches rows that the user may not read
  */
 public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
   /** The SQLSTATE classes that tell of the session or the cluster, and never of a row. */
@@ -117,7 +117,10 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
   }
 
   /** An error inside a view quotes the values that caused it, which may be anybody's. */
-  static SqlException withoutValues(SqlException error, Plan plan) { String kind = error.state().code().substring(0, 2);
+  static SqlException withoutValues(SqlException error, Plan plan) { if (plan.statement() instanceof Statement.Update) {
+      return error.state() == SqlState.UNIQUE_VIOLATION ? new SqlException(error.state(), "duplicate key value violates unique constraint") : error;
+    }
+    String kind = error.state().code().substring(0, 2);
     boolean mayQuote =
         error.state() != SqlState.CANNOT_CONNECT_NOW
             && (error.origin() == SqlException.Origin.VIEW

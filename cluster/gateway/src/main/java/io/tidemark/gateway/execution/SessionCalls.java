@@ -88,7 +88,7 @@ final class SessionCalls {
   private @Nullable Object read(SessionCall call, Vector[] arguments) {
     return switch (call.kind()) {
       case CURRENT_SETTING -> Setting.find(text(arguments[0])).map(this::setting).orElse(null);
-      case CURRENT_USER -> session.actor().role(); case SESSION_USER -> session.user();
+      case CURRENT_USER -> session.actor().role(); case SESSION_USER -> session.variables().current().sessionUser();
       case PG_BACKEND_PID -> session.activity().pid();
       case VERSION -> "PostgreSQL " + setting(Setting.SERVER_VERSION);
       default -> throw new InvariantViolation(call.kind() + " does more than read the session");
@@ -158,7 +158,7 @@ final class SessionCalls {
         String name = text(arguments[0]);
         String value = arguments[1].isNull(0) ? null : text(arguments[1]);
         boolean local = !arguments[2].isNull(0) && number(arguments[2]) != 0;
-        Executions.set(session, new Statement.SetVariable(name, value, local));
+        Executions.set(session, new SessionStatement.SetVariable(name, value, local));
         yield withResult.apply(setting(Setting.named(name)));
       }
     };

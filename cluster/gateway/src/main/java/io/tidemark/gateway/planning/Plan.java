@@ -125,7 +125,7 @@ public record Plan(
             List.of(),
             false);
       }
-      case Statement.Show show ->
+      case SessionStatement.Show show ->
           new Plan(
               statement,
               types,
@@ -186,12 +186,12 @@ public record Plan(
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ ->
           false;
-      case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _ ->
+      case SessionStatement.Begin _, SessionStatement.Commit _, SessionStatement.Rollback _, SessionStatement.Savepoint _ ->
           true;
       // Another gateway may have granted the role just now.
- case Statement.SetVariable set -> !set.name().equals("role") || set.value() == null;
- case Statement.SetModes _, Statement.Show _ -> true;
-      case Statement.Deallocate _, Statement.DiscardAll _, Statement.Nothing _ -> true;
+ case SessionStatement.SetVariable set -> !set.name().matches("role|session_authorization") || set.value() == null;
+ case SessionStatement.SetModes _, SessionStatement.Show _ -> true;
+      case SessionStatement.Deallocate _, SessionStatement.DiscardAll _, SessionStatement.Nothing _ -> true;
     };
   }
 
@@ -269,6 +269,6 @@ public record Plan(
   }
 
   public boolean endsTransaction() {
-    return statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
+    return statement instanceof SessionStatement.Commit || statement instanceof SessionStatement.Rollback;
   }
 }

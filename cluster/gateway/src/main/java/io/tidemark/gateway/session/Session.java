@@ -80,7 +80,9 @@ public final class Session implements AutoCloseable {
 
   /** Returns who the next statement runs as. */
   public Actor actor() {
-    return new Actor(principal.name(), principal.id(), variables.current().role());
+    Settings settings = variables.current();
+    boolean isOwn = settings.role() != null || settings.sessionUser().equals(principal.name());
+    return new Actor(principal.name(), principal.id(), isOwn ? settings.role() : settings.sessionUser());
   }
 
   /** Returns the same for a change that is made now. */

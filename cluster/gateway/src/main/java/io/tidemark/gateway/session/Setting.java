@@ -45,7 +45,9 @@ public enum Setting {
   SERVER_ENCODING("server_encoding", "UTF8"),
   SERVER_VERSION("server_version", "15.0 (Tidemark)"),
   SERVER_VERSION_NUM("server_version_num", "150000"),
-  STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
+  /** A session starts with the name of its user. */
+ SESSION_AUTHORIZATION("session_authorization", ""),
+STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
   TIME_ZONE("TimeZone", "UTC"),
   TRANSACTION_ISOLATION("transaction_isolation", "repeatable read"),
   TRANSACTION_READ_ONLY("transaction_read_only", "off");
@@ -102,7 +104,7 @@ public enum Setting {
   String accept(String value) {
     require(value.length() <= MAX_VALUE_LENGTH, value);
     return switch (this) {
-      case APPLICATION_NAME, CLIENT_MIN_MESSAGES, ROLE -> value;
+      case APPLICATION_NAME, CLIENT_MIN_MESSAGES, ROLE, SESSION_AUTHORIZATION -> value;
       case READ_EPOCH -> {
         require(value.matches("\\d{0,18}"), value);
         yield value;

@@ -73,9 +73,20 @@ public final class Settings {
     return role;
   }
 
-  /** Returns the settings with a role's own path, unless the client has asked for one. */
+  /** Returns the settings of a user's session, with its own path unless the client has asked for one. */
   public Settings forUser(User user) {
-    return user.searchPath() == null || changed.containsKey(Setting.SEARCH_PATH) ? this : withAccepted(Setting.SEARCH_PATH, user.searchPath());
+    Settings own = withAccepted(Setting.SESSION_AUTHORIZATION, user.name());
+    return user.searchPath() == null || changed.containsKey(Setting.SEARCH_PATH) ? own : own.withAccepted(Setting.SEARCH_PATH, user.searchPath());
+  }
+
+  /** Returns {@code session_user}. */
+  public String sessionUser() {
+    return get(Setting.SESSION_AUTHORIZATION);
+  }
+
+  /** Returns the settings with the user and the role of others. */
+  Settings withRolesOf(Settings other) {
+    return with(Setting.SESSION_AUTHORIZATION, other.sessionUser()).with(Setting.ROLE, other.get(Setting.ROLE));
   }
 
   public OptionalLong readEpoch() {

@@ -39,14 +39,15 @@ public final class Variables {
     if (!local) {
       afterCommit = forNextTransaction(afterCommit.with(setting, next));
     }
-    if (setting == Setting.TIME_ZONE) {
+    if (setting == Setting.SESSION_AUTHORIZATION) { set(Setting.ROLE, Setting.ROLE.defaultValue(), local); }
+if (setting == Setting.TIME_ZONE) {
       current = current.withZoneChosen(value != null);
       afterCommit = local ? afterCommit : afterCommit.withZoneChosen(value != null);
     }
   }
 
   /** Sets the modes of this transaction, or of those that follow it. */
-  public void set(Statement.Modes modes, boolean byDefault) {
+  public void set(SessionStatement.Modes modes, boolean byDefault) {
     if (modes.readOnly() != null) {
       set(
           byDefault ? Setting.DEFAULT_TRANSACTION_READ_ONLY : Setting.TRANSACTION_READ_ONLY,
@@ -74,8 +75,8 @@ public final class Variables {
     }
   }
 
-  /** As in PostgreSQL, this leaves the role. */
- public void resetAll() { afterCommit = initial.with(Setting.ROLE, afterCommit.get(Setting.ROLE)); current = initial.with(Setting.ROLE, current.get(Setting.ROLE))
+  /** As in PostgreSQL, this leaves the user and the role. */
+ public void resetAll() { afterCommit = initial.withRolesOf(afterCommit); current = initial.withRolesOf(current)
             .with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY))
             .withAccepted(
                 Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION));

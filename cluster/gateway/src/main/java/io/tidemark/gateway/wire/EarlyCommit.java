@@ -110,7 +110,7 @@ final class EarlyCommit implements Task {
         return false;
       }
       if (checking.statementCount() > 0) {
-        if (checking.plan().statement() instanceof Statement.Commit) {
+        if (checking.plan().statement() instanceof SessionStatement.Commit) {
           unchecked.clear();
         } else if (!mayFollow(checking.plan())) {
           throw refusal;
@@ -128,7 +128,7 @@ final class EarlyCommit implements Task {
   private static boolean mayFollow(Plan plan) {
     return switch (plan.statement()) {
       case Statement.Write _, Statement.CopyIn _, Statement.Ddl _ -> false;
-      case Statement.Begin _, Statement.Rollback _, Statement.Savepoint _ -> false;
+      case SessionStatement.Begin _, SessionStatement.Rollback _, SessionStatement.Savepoint _ -> false;
       default -> true;
     };
   }

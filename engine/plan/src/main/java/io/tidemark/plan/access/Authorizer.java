@@ -142,6 +142,9 @@ public void requireAdministrator(String action) {
       
       Rights owner = Rights.of(rights.in(), requireNonNullElse(presentOf(link.view()), link.view()).header().owner().name());
       Relation input = link.input();
+      if (showsSessions(input)) {
+        ChangeRules.requireAdministrator(owner, "see other sessions");
+      }
       boolean allowed =
           presentOf(input) == null
               ? Rights.of(needs.then(), link.view().header().owner().name()).has(Privilege.SELECT, input)
@@ -150,6 +153,12 @@ public void requireAdministrator(String action) {
         throw ChangeRules.deniedFor(input);
       }
     }
+  }
+
+  /** A subscription is not planned here again when its view is replaced by one that reads these. */
+  private static boolean showsSessions(Relation relation) {
+    return relation.id().equals(SystemRelations.SESSIONS.id())
+        || (relation.id().value() < Catalog.FIRST_USER_ID && relation.name().equals("pg_catalog.pg_stat_activity"));
   }
 
   private void requireHeld(Rights holder, Needs.Need need, Permissions then) {

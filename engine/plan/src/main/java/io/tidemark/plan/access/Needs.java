@@ -23,7 +23,7 @@ import io.tidemark.types.RelationId;
  * @param own what its user needs. A function needs only the USAGE of its schema.
  * @param links the views that it reads, directly or not, with their inputs. Those of the built-in
  * user are left out.
- * @param behind the inputs of all these views
+ * @param behind the relations whose rows its errors may quote, such as the inputs of all these views
  */
 public record Needs(Permissions then, List<Need> own, List<Link> links, List<Relation> behind) {
   public static final Needs NONE = new Needs(Permissions.of(Catalog.EMPTY), List.of(), List.of(), List.of());
@@ -50,10 +50,7 @@ public record Needs(Permissions then, List<Need> own, List<Link> links, List<Rel
           case Statement.Update update -> on(catalog, update.table(), Privilege.UPDATE);
           case Statement.Delete delete -> on(catalog, delete.table(), Privilege.DELETE);
           case Statement.Truncate truncate -> truncate.tables().stream().flatMap(id -> on(catalog, id, Privilege.TRUNCATE));
-          case Statement.Query _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _, Statement.Ddl _ -> Stream.empty();
-          case Statement.Begin _, Statement.Commit _, Statement.Rollback _, Statement.Savepoint _,
-              Statement.SetVariable _, Statement.SetModes _, Statement.Show _, Statement.Deallocate _,
-              Statement.DiscardAll _, Statement.Nothing _ -> Stream.empty();
+          case Statement.Query _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _, Statement.Ddl _, SessionStatement _ -> Stream.empty();
         };
     if (statement instanceof Statement.Ddl ddl) {
       // A build's errors may quote the rows that it has read.
@@ -61,6 +58,10 @@ public record Needs(Permissions then, List<Need> own, List<Link> links, List<Rel
       return new Needs(Permissions.of(catalog), List.of(), List.of(), Stream.concat(inputs.stream(), toRead(inputs, catalog).behind.stream()).toList());
     }
     Needs reads = toRead(named, catalog);
+    if (statement instanceof Statement.Update update) {
+      // A duplicate key is quoted whole, with the columns that the statement has not set.
+      return new Needs(reads.then, Stream.concat(changes, reads.own.stream()).toList(), List.of(), List.of(catalog.get(update.table())));
+    }
     return new Needs(reads.then, Stream.concat(changes, reads.own.stream()).toList(), reads.links, reads.behind);
   }
 

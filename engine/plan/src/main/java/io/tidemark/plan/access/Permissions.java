@@ -28,10 +28,7 @@ public record Permissions(Roles roles, Grants grants, Access access) {
 
   /** Returns all privileges on a relation. */
   public Acl aclOf(Relation relation) {
-    Acl all = ownAclOf(relation);
-    for (Grantee reader : grants.grantees().filter(each -> grants.has(each, relation.id())).toList()) {
-      all = all.changing(true, reader.user(), List.of(Privilege.SELECT));
-    }
-    return all;
+    List<String> readers = grants.grantees().filter(each -> grants.has(each, relation.id())).map(Grantee::user).toList();
+ return ownAclOf(relation).changing(true, readers, List.of(Privilege.SELECT));
   }
 }

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement: names are resolved and expressions are typed. */
-public sealed interface Statement {
+public sealed interface Statement permits SessionStatement, Statement.CopyIn, Statement.CopyOut, Statement.Ddl, Statement.Explain, Statement.Query, Statement.Subscribe, Statement.Write {
   /** A SELECT. */
   record Query(Rel plan, List<Column> columns) implements Statement {}
 
@@ -459,39 +459,6 @@ public sealed interface Statement {
           .toList();
     }
   }
-
-  /** What a statement says of a transaction, with null for what it leaves as it is. */
-  record Modes(@Nullable Boolean readOnly, @Nullable String isolation) {}
-
-  /** BEGIN or START TRANSACTION. */
-  record Begin(Modes modes) implements Statement {}
-
-  /** SET TRANSACTION, or with {@code byDefault} SET SESSION CHARACTERISTICS. */
-  record SetModes(Modes modes, boolean byDefault) implements Statement {}
-
-  /** COMMIT or END. */
-  record Commit() implements Statement {}
-
-  /** ROLLBACK or ABORT. */
-  record Rollback() implements Statement {}
-
-  /** SAVEPOINT or RELEASE. */
-  record Savepoint(String name, boolean release) implements Statement {}
-
-  /** SET, or with a null value RESET. The name is in lower case, and {@code all} for RESET ALL. */
-  record SetVariable(String name, @Nullable String value, boolean local) implements Statement {}
-
-  /** SHOW. */
-  record Show(String name) implements Statement {}
-
-  /** DEALLOCATE one prepared statement, or with a null name all. */
-  record Deallocate(@Nullable String name) implements Statement {}
-
-  /** DISCARD ALL. */
-  record DiscardAll() implements Statement {}
-
-  /** Gives up what no session can have, as pools do with {@code UNLISTEN *}. */
-  record Nothing(String tag) implements Statement {}
 
   /** Returns the error of a statement whose relation is no longer the one that it was bound to. */
   static SqlException takenMeanwhile(String name) {

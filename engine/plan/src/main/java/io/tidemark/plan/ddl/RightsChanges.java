@@ -50,13 +50,8 @@ public final class RightsChanges {
 
   private static UnaryOperator<Acl> edit(Catalog catalog, boolean grants, List<Grantee> grantees, List<Privilege> privileges) {
     grantees.stream().filter(each -> !each.equals(Grants.PUBLIC)).forEach(each -> catalog.roles().require(each.user()));
-    return before -> {
-      Acl acl = before;
-      for (Grantee grantee : grantees) {
-        acl = acl.changing(grants, grantee.user(), privileges);
-      }
-      return acl;
-    };
+    List<String> roles = grantees.stream().map(Grantee::user).toList();
+ return acl -> acl.changing(grants, roles, privileges);
   }
 
   private static Catalog onRelations(Catalog catalog, AccessChange.ChangeRights change, UnaryOperator<Acl> edit) {

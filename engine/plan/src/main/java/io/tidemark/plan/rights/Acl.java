@@ -10,27 +10,32 @@ import java.util.Map;
 /**
  * Who holds which privileges on one object, in the order of their first grants. The owner is listed
  * like anybody else, and counts as the grantor of all.
+ *
+ * @param letters each role's privileges, as PostgreSQL writes them. It is never changed.
  */
-public record Acl(List<Holder> holders) {
+public record Acl(Map<String, String> letters) {
   /** The name under which PUBLIC is listed. */
   public static final String EVERYBODY = "";
 
-  public static final Acl NONE = new Acl(List.of());
+  public static final Acl NONE = new Acl(Map.of());
 
-  /** One role's privileges, as PostgreSQL's letters. */
-  public record Holder(String role, String letters) {
-    public List<Privilege> privileges() {
-      return Stream.of(Privilege.values()).filter(each -> each.isIn(letters)).toList();
-    }
-  }
+  /** One role's privileges. */
+  public record Holder(String role, List<Privilege> privileges) {}
 
   public static Acl of(String role, Collection<Privilege> privileges) {
     return NONE.changing(true, role, privileges);
   }
 
+  public List<Holder> holders() {
+    return letters.entrySet().stream()
+        .map(each -> new Holder(each.getKey(), Stream.of(Privilege.values()).filter(any -> any.isIn(each.getValue())).toList()))
+        .toList();
+  }
+
+  /** It takes no longer if thousands are listed. */
   public boolean allows(Set<String> roles, Privilege privilege) {
-    for (Holder holder : holders) {
-      if (privilege.isIn(holder.letters) && roles.contains(holder.role)) {
+    for (String role : roles) {
+      if (privilege.isIn(letters.getOrDefault(role, ""))) {
         return true;
       }
     }
@@ -38,17 +43,26 @@ public record Acl(List<Holder> holders) {
   }
 
   public boolean mentions(String role) {
-    return holders.stream().anyMatch(holder -> holder.role.equals(role));
+    return letters.containsKey(role);
   }
 
   /** Returns the list after a GRANT, or else a REVOKE. */
   public Acl changing(boolean grants, String role, Collection<Privilege> privileges) {
-    Map<String, String> all = new LinkedHashMap<>();
-    holders.forEach(holder -> all.put(holder.role, holder.letters));
-    String held = all.getOrDefault(role, "");
-    all.put(role, Privilege.lettersOf(each -> privileges.contains(each) ? grants : each.isIn(held)));
-    all.values().removeIf(String::isEmpty);
-    return new Acl(all.entrySet().stream().map(each -> new Holder(each.getKey(), each.getValue())).toList());
+    return changing(grants, List.of(role), privileges);
+  }
+
+  public Acl changing(boolean grants, List<String> roles, Collection<Privilege> privileges) {
+    return changing(grants, roles.stream().map(role -> new Holder(role, List.copyOf(privileges))).toList());
+  }
+
+  private Acl changing(boolean grants, List<Holder> changes) {
+    Map<String, String> all = new LinkedHashMap<>(letters);
+    for (Holder change : changes) {
+      String held = all.getOrDefault(change.role, "");
+      String next = Privilege.lettersOf(each -> change.privileges.contains(each) ? grants : each.isIn(held));
+      all.compute(change.role, (_, _) -> next.isEmpty() ? null : next);
+    }
+    return new Acl(all);
   }
 
   public Acl without(String role) {
@@ -56,26 +70,22 @@ public record Acl(List<Holder> holders) {
   }
 
   public Acl plus(Acl other) {
-    Acl sum = this;
-    for (Holder holder : other.holders) {
-      sum = sum.changing(true, holder.role, holder.privileges());
-    }
-    return sum;
+    return changing(true, other.holders());
   }
 
   /** Returns the list in which a new owner has what the old one had. */
   public Acl passedOn(String from, String to) {
-    return NONE.plus(new Acl(holders.stream().map(each -> each.role.equals(from) ? new Holder(to, each.letters) : each).toList()));
+    return NONE.changing(true, holders().stream().map(each -> each.role.equals(from) ? new Holder(to, each.privileges) : each).toList());
   }
 
   /** Returns the list in the order in which its roles were created. */
   public Acl sortedBy(Roles roles) {
-    return new Acl(holders.stream().sorted(Comparator.comparingInt(each -> roles.oidOf(each.role))).toList());
+    return NONE.changing(true, holders().stream().sorted(Comparator.comparingInt(each -> roles.oidOf(each.role))).toList());
   }
 
   /** Returns its items as PostgreSQL writes them, such as {@code ann=r/bob}. */
   public List<String> shown(String owner) {
-    return holders.stream().map(each -> quoted(each.role) + "=" + each.letters + "/" + quoted(owner)).toList();
+    return letters.entrySet().stream().map(each -> quoted(each.getKey()) + "=" + each.getValue() + "/" + quoted(owner)).toList();
   }
 
   private static String quoted(String role) {

@@ -180,6 +180,8 @@ session
   | 'set' ('session' | local='local')?
       (timeZone | variable ('to' | '=')) optionValue (',' optionValue)*       # set
   | 'set' ('session' | local='local')? (word='role' (name | STRING) | word='schema' STRING) # setByWord
+  | 'set' ('session' | local='local')? 'session' 'authorization' (name | STRING | 'default') # setUser
+  | verb=('reset' | 'show') 'session' 'authorization'                         # sessionUser
   | 'reset' (variable | timeZone | all='all')                                 # reset
   | 'show' (variable | timeZone | all='all' | 'transaction' 'isolation' level='level') # show
   | 'deallocate' 'prepare'? (name | 'all')                                    # deallocate

@@ -119,8 +119,7 @@ public final class Binding {
 
   /** Returns whether the statement's own conditions must not see the rows that a view hides. */
   public boolean mustGuard(Relation.PlainView view) {
-    return Permissions.of(catalog).lists(view)
-        && !(definesView && Rights.of(catalog, outlook.actor().role()).owns(view));
+    return definesView ? !Rights.of(catalog, outlook.actor().role()).owns(view) : Permissions.of(catalog).lists(view);
   }
 
   /** Returns what the client is to be told whenever the statement runs, in a list to add to. */

@@ -28,7 +28,6 @@ final class UnsupportedSyntax {
           unlisten, vacuum, rollback to, rollback work to, rollback transaction to,
           commit prepared, rollback prepared, discard plans, discard sequences, discard temp,
           set constraints, set names, set transaction snapshot,
-          set session authorization, reset session authorization, show session authorization,
           alter table = this form of ALTER TABLE, alter source ? drop = DROP COLUMN,
           alter materialized view = this form of ALTER MATERIALIZED VIEW,
           alter view = this form of ALTER VIEW, alter index = this form of ALTER INDEX, create unique index,

@@ -140,6 +140,8 @@ class TeamRightsTest {
     }
     run(cy, "CREATE MATERIALIZED VIEW guess AS SELECT k FROM ann.first WHERE note::int = 7");
     assertThat(run(cy, "TABLE guess")).containsExactly("1");
+    run(ann, "CREATE TABLE pairs (a int, b text, PRIMARY KEY (a, b)); INSERT INTO pairs VALUES (1, 'secret'), (2, 'secret'); GRANT UPDATE ON pairs TO cy");
+    assertThatThrownBy(() -> run(cy, "UPDATE ann.pairs SET a = 3")).hasMessageContaining("duplicate key").hasMessageNotContaining("secret");
     assertThat(outcome(cy, "INSERT INTO own SELECT pid FROM pg_stat_activity")).isEqualTo(DENIED);
   }
 
@@ -189,6 +191,17 @@ class TeamRightsTest {
       run(cy, "UPDATE cy.t SET note = 'still own'");
       long epoch = Long.parseLong(run(cy, "SELECT current_epoch()").getFirst());
       assertThat(subscriber.until("commit", epoch)).containsExactly("still own");
+    }
+  }
+
+  @Test
+  void aSubscribedViewCannotBeTurnedToOthersSessions() throws SQLException {
+    run(cy, "CREATE VIEW v AS SELECT 'nothing'::text AS query");
+    try (Subscriber subscriber = new Subscriber(connect("cy", 1), "SUBSCRIBE v")) {
+      subscriber.until("commit", 0);
+      run(cy, "CREATE OR REPLACE VIEW v AS SELECT query FROM pg_stat_activity");
+      long epoch = Long.parseLong(run(cy, "SELECT current_epoch()").getFirst());
+      assertThatThrownBy(() -> subscriber.until("commit", epoch)).hasMessageContaining("other sessions");
     }
   }
 

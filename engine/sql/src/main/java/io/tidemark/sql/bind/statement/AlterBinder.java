@@ -28,7 +28,7 @@ final class AlterBinder {
   private AlterBinder() {}
 
   static Statement bind(AddColumnsContext alter, ObjectKind kind, Binding binding) {
-    Statement nothing = new Statement.Nothing("ALTER " + kind.keywords());
+    Statement nothing = new SessionStatement.Nothing("ALTER " + kind.keywords());
     QualifiedName name = binding.names().existing(alter.qualifiedName());
     if (alter.exists != null && binding.catalog().find(name).isEmpty()) {
       return nothing;

@@ -39,41 +39,44 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that control a session and its transactions. */
 final class SessionBinder {
-  static final String SEARCH_PATH = "search_path";
+  static final String SEARCH_PATH = "search_path"; private static final String SESSION_USER = "session_authorization";
 
 private SessionBinder() {}
 
   static Statement bind(SessionContext session) {
     return switch (session) {
-      case BeginContext begin -> new Statement.Begin(modes(begin.transactionModes()));
-      case CommitContext _ -> new Statement.Commit();
-      case RollbackContext _ -> new Statement.Rollback();
-      case SetModesContext set -> new Statement.SetModes(modes(set.transactionModes()), false);
+      case BeginContext begin -> new SessionStatement.Begin(modes(begin.transactionModes()));
+      case CommitContext _ -> new SessionStatement.Commit();
+      case RollbackContext _ -> new SessionStatement.Rollback();
+      case SetModesContext set -> new SessionStatement.SetModes(modes(set.transactionModes()), false);
       case SetDefaultModesContext set ->
-          new Statement.SetModes(modes(set.transactionModes()), true);
+          new SessionStatement.SetModes(modes(set.transactionModes()), true);
       case SetContext set ->
-          new Statement.SetVariable(nameOf(set.variable()), valueOf(set), set.local != null);
+          new SessionStatement.SetVariable(nameOf(set.variable()), valueOf(set), set.local != null);
       case SetByWordContext set -> {
         String value = set.getStop().getText();
         yield set.word.getText().equals("role")
-            ? new Statement.SetVariable("role", value, set.local != null)
-            : new Statement.SetVariable(SEARCH_PATH, Identifiers.quoted(value), set.local != null);
+            ? new SessionStatement.SetVariable("role", value, set.local != null)
+            : new SessionStatement.SetVariable(SEARCH_PATH, Identifiers.quoted(value), set.local != null);
       }
+      case SetUserContext set ->
+          new SessionStatement.SetVariable(SESSION_USER, set.name() == null && set.STRING() == null ? null : set.getStop().getText(), set.local != null);
+      case SessionUserContext user -> user.verb.getText().equals("show") ? new SessionStatement.Show(SESSION_USER) : new SessionStatement.SetVariable(SESSION_USER, null, false);
       case SetZoneIntervalContext set ->
-          new Statement.SetVariable("timezone", offsetOf(set), set.local != null);
+          new SessionStatement.SetVariable("timezone", offsetOf(set), set.local != null);
       case ResetContext reset ->
-          new Statement.SetVariable(
+          new SessionStatement.SetVariable(
               reset.all != null ? "all" : nameOf(reset.variable()), null, false);
-      case ShowContext show when show.level != null -> new Statement.Show("transaction_isolation");
+      case ShowContext show when show.level != null -> new SessionStatement.Show("transaction_isolation");
       case ShowContext show ->
-          new Statement.Show(show.all != null ? "all" : nameOf(show.variable()));
+          new SessionStatement.Show(show.all != null ? "all" : nameOf(show.variable()));
       case DeallocateContext deallocate ->
-          new Statement.Deallocate(deallocate.name() == null ? null : deallocate.name().getText());
+          new SessionStatement.Deallocate(deallocate.name() == null ? null : deallocate.name().getText());
       case SavepointContext point ->
-          new Statement.Savepoint(point.name().getText(), point.release != null);
-      case DiscardContext _ -> new Statement.DiscardAll();
+          new SessionStatement.Savepoint(point.name().getText(), point.release != null);
+      case DiscardContext _ -> new SessionStatement.DiscardAll();
       case ReleaseAllContext release ->
-          new Statement.Nothing(
+          new SessionStatement.Nothing(
               release.getStart().getText().equals("close") ? "CLOSE CURSOR ALL" : "UNLISTEN");
       default -> throw Errors.unknownRule(session);
     };
@@ -116,12 +119,12 @@ private SessionBinder() {}
    * A transaction reads one epoch, which meets every level up to REPEATABLE READ. One that only
    * reads is serializable too, but two that write can each miss the other's change.
    */
-  private static Statement.Modes modes(@Nullable TransactionModesContext written) {
+  private static SessionStatement.Modes modes(@Nullable TransactionModesContext written) {
     if (written == null) {
-      return new Statement.Modes(null, null);
+      return new SessionStatement.Modes(null, null);
     }
-    Statement.Modes modes =
-        new Statement.Modes(
+    SessionStatement.Modes modes =
+        new SessionStatement.Modes(
             access(written).map("only"::equals).orElse(null), isolation(written).orElse(null));
     if ("serializable".equals(modes.isolation()) && !Objects.equals(modes.readOnly(), true)) {
       throw SqlException.unsupported("SERIALIZABLE in a transaction that is not READ ONLY");

@@ -26,7 +26,7 @@ final class WideningBinder {
   private WideningBinder() {}
 
   static Statement bind(WidenColumnsContext alter, Binding binding) {
-    Statement nothing = new Statement.Nothing("ALTER SOURCE");
+    Statement nothing = new SessionStatement.Nothing("ALTER SOURCE");
     Catalog catalog = binding.catalog();
     QualifiedName name = binding.names().existing(alter.qualifiedName());
     if (alter.exists != null && catalog.find(name).isEmpty()) {

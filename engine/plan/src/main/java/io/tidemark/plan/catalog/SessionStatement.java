@@ -1,0 +1,38 @@
+package io.tidemark.plan.catalog;
+
+/** A statement that controls a session or its transaction, and uses no relation. */
+public sealed interface SessionStatement extends Statement {
+  /** What a statement says of a transaction, with null for what it leaves as it is. */
+  record Modes(@Nullable Boolean readOnly, @Nullable String isolation) {}
+
+  /** BEGIN or START TRANSACTION. */
+  record Begin(Modes modes) implements SessionStatement {}
+
+  /** SET TRANSACTION, or with {@code byDefault} SET SESSION CHARACTERISTICS. */
+  record SetModes(Modes modes, boolean byDefault) implements SessionStatement {}
+
+  /** COMMIT or END. */
+  record Commit() implements SessionStatement {}
+
+  /** ROLLBACK or ABORT. */
+  record Rollback() implements SessionStatement {}
+
+  /** SAVEPOINT or RELEASE. */
+  record Savepoint(String name, boolean release) implements SessionStatement {}
+
+  /** SET, or with a null value RESET. The name is in lower case, and {@code all} for RESET ALL. */
+  record SetVariable(String name, @Nullable String value, boolean local) implements SessionStatement {}
+
+  /** SHOW. */
+  record Show(String name) implements SessionStatement {}
+
+  /** DEALLOCATE one prepared statement, or with a null name all. */
+  record Deallocate(@Nullable String name) implements SessionStatement {}
+
+  /** DISCARD ALL. */
+  record DiscardAll() implements SessionStatement {}
+
+  /** Gives up what no session can have, as pools do with {@code UNLISTEN *}. */
+  record Nothing(String tag) implements SessionStatement {}
+
+}
