@@ -1,5 +1,6 @@
 package io.tidemark.sql;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.Catalog;
@@ -177,9 +178,7 @@ public final class Executions {
 
   static Execution set(Session session, SessionStatement.SetVariable set) {
     Privileges.checkSet(session, set);
-      var _ = Authorizer.of(catalog, new Actor(session.user(), session.principal().id(), role));
-    }
-    change(
+ change(
         session,
         set.value() == null && set.name().equals("all")
             ? Variables::resetAll

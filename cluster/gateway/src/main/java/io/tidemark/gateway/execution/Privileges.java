@@ -1,5 +1,8 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.catalog.SessionStatement;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.gateway.session.Setting;
 import io.tidemark.types.SqlException;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.gateway.session.Session;

@@ -81,7 +81,9 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
         return cursor.shared();
       }
 
-      @Override
+      @Override public void rest() { cursor.rest(); }
+
+@Override
       public boolean mayBlock() {
         return cursor.mayBlock();
       }

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.execution;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Catalog;

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.planning;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import java.util.stream.Collectors;
 import io.tidemark.plan.access.Needs;
 import io.tidemark.plan.Expr;

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlException;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.tidemark.gateway.wire;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.futures.ClientFutures;

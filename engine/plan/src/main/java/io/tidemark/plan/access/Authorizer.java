@@ -1,5 +1,6 @@
 package io.tidemark.plan.access;
 
+import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.catalog.Catalog;

@@ -1,5 +1,6 @@
 package io.tidemark.plan.access;
 
+import io.tidemark.plan.catalog.SessionStatement;
 import java.util.Map;
 import java.util.LinkedHashMap;
 import io.tidemark.plan.rights.Privilege;

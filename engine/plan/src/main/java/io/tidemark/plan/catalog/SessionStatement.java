@@ -1,5 +1,6 @@
 package io.tidemark.plan.catalog;
 
+import org.jspecify.annotations.Nullable;
 /** A statement that controls a session or its transaction, and uses no relation. */
 public sealed interface SessionStatement extends Statement {
   /** What a statement says of a transaction, with null for what it leaves as it is. */

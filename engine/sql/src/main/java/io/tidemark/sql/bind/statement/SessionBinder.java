@@ -1,5 +1,8 @@
 package io.tidemark.sql.bind.statement;
 
+import io.tidemark.plan.catalog.SessionStatement;
+import io.tidemark.sql.grammar.SqlParser.SessionUserContext;
+import io.tidemark.sql.grammar.SqlParser.SetUserContext;
 import io.tidemark.types.text.Identifiers;
 import io.tidemark.sql.grammar.SqlParser.SetByWordContext;
 import com.google.common.base.Ascii;
