@@ -186,7 +186,7 @@ final class FakeCluster implements Cluster {
 
   @Override
   public CompletableFuture<Void> execute(Statement.Ddl statement, CompletableFuture<?> cancel) {
-    ddl.add(statement);
+    ddl.add(statement instanceof Statement.Steps signed ? signed.unwrapped() : statement);
     cancels.add(cancel);
     return changeOutcome;
   }

@@ -206,6 +206,14 @@ class TeamRightsTest {
   }
 
   @Test
+  void psqlListsTheDatabaseWithItsPrivileges() throws Exception {
+    run(admin, "GRANT CREATE ON DATABASE tidemark TO ann");
+    String url = "postgresql://ann@127.0.0.1:%d/tidemark".formatted(cluster.sqlPort(1));
+    assertThat(Commands.run(PostgresServer.program("psql"), "-XAt", "-c", "\\l+", url).checkedOutput())
+        .startsWith("tidemark|tidemark|UTF8|").contains("=Tc/tidemark\ntidemark=CTc/tidemark\nann=C/tidemark", "pg_default");
+  }
+
+  @Test
   void theAuditLogSaysWhoDidWhatThroughARestart() throws Exception {
     String since = run(admin, "SELECT max(at) FROM tidemark.audit_log").getFirst();
     run(ann, "ALTER USER ann PASSWORD 'hunter2'");
