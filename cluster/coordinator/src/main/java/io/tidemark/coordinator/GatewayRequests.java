@@ -97,7 +97,9 @@ record GatewayRequests(
       answer(gateway, id, reporter.costs(state.history().newestCatalog()));
     } else if (command instanceof Command.ReportSteps) {
       answer(gateway, id, leader.trace.report());
-    } else if (command instanceof Command.ReportAudit) { answer(gateway, id, new Command.Audit(state.audited())); } else if (command instanceof Command.ReportLastDay) {
+    } else if (command instanceof Command.ReportAudit) {
+      answer(gateway, id, new Command.Audit(state.audited()));
+    } else if (command instanceof Command.ReportLastDay) {
       answer(gateway, id, leader.lastDay());
     } else if (command instanceof Command.Pin
         && PinLimits.refusal(workers) instanceof Outcome.Failed refusal) {

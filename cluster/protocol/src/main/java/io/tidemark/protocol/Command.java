@@ -1,11 +1,10 @@
 package io.tidemark.protocol;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.catalog.Actor;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.NodeId;
 import java.util.List;

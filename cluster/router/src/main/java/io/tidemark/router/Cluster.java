@@ -161,8 +161,8 @@ public interface Cluster {
   /** Makes this gateway's sessions known to operators on all gateways. */
   default void serve(Sessions sessions) {}
 
- /** Adds a refusal to the audit log, without waiting for that. */
- default void audit(AuditEvent refusal) {}
+  /** Adds a refusal to the audit log, without waiting for that. */
+  default void audit(AuditEvent refusal) {}
 
   /** Cancels or terminates sessions on any gateway, and completes with those that exist. */
   default CompletableFuture<Set<Integer>> signal(SessionOrder order) {

@@ -1,8 +1,8 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.access.AuditEvent;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
@@ -67,7 +67,8 @@ public final class ClusterClient implements Cluster {
   private final Lease lease;
   private final Visibility visibility;
   private final SessionDirectory sessions;
-  private final CoordinatorCommands commands; private final Refusals refusals;
+  private final CoordinatorCommands commands;
+  private final Refusals refusals;
   private final UserWrites writes;
   private final DefinitionChanges definitions;
   private final Map<Long, Snapshot> pinned = new ConcurrentHashMap<>();
@@ -101,7 +102,8 @@ public final class ClusterClient implements Cluster {
 
     visibility = new Visibility(platform.clock(), loop, feed, confirmer);
     sessions = new SessionDirectory(platform, loop, roster);
-    commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation()); refusals = new Refusals(commands, loop);
+    commands = new CoordinatorCommands(platform, loop, roster, lease.incarnation());
+    refusals = new Refusals(commands, loop);
     writes = new UserWrites(this, platform, loop, feed, visibility, confirmer, this::use);
     definitions = new DefinitionChanges(this, platform, loop, visibility, commands, writes);
   }

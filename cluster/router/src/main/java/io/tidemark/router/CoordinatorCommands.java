@@ -1,7 +1,6 @@
 package io.tidemark.router;
 
 import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CoordinatorList;

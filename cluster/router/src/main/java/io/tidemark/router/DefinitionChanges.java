@@ -1,14 +1,13 @@
 package io.tidemark.router;
 
-import io.tidemark.plan.catalog.Actor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.dataflow.compiler.NewViews;
 import io.tidemark.dataflow.lane.DataflowPlan;
 import io.tidemark.dataflow.reuse.StateReuse;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;

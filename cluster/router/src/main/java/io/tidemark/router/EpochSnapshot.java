@@ -191,8 +191,10 @@ final class EpochSnapshot implements Snapshot {
     if (table.id().equals(SystemRelations.EPOCH_STEPS.id())) {
       return client.steps().thenApply(SystemRows::epochSteps);
     }
-    if (table.id().equals(SystemRelations.AUDIT_LOG.id())) { return client.auditLog().thenApply(SystemRows::auditLog); }
-if (table.id().equals(SystemRelations.INCIDENTS.id())) {
+    if (table.id().equals(SystemRelations.AUDIT_LOG.id())) {
+      return client.auditLog().thenApply(SystemRows::auditLog);
+    }
+    if (table.id().equals(SystemRelations.INCIDENTS.id())) {
       return client.lastDay().thenApply(SystemRows::incidents);
     }
     if (table.id().equals(SystemRelations.FRESHNESS.id())) {

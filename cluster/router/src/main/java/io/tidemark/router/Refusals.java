@@ -1,12 +1,13 @@
 package io.tidemark.router;
 
-import java.util.List;
-import io.tidemark.protocol.Command;
-import java.time.Duration;
 import io.tidemark.plan.access.AuditEvent;
-import io.tidemark.types.SqlState;
+import io.tidemark.protocol.Command;
 import io.tidemark.runtime.Loop;
+import io.tidemark.types.SqlState;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+
 /**
  * Sends what a gateway has refused to the audit log. One batch is under way at a time, and a flood
  * is only counted, so that no client can keep the coordinators busy. Thread-safe.
@@ -43,11 +44,21 @@ final class Refusals {
       return;
     }
     if (leftOut > 0) {
-      waiting.add(new AuditEvent(waiting.getLast().atMicros(), null, "", "REFUSALS", leftOut + " more", SqlState.INSUFFICIENT_RESOURCES.code()));
+      waiting.add(
+          new AuditEvent(
+              waiting.getLast().atMicros(),
+              null,
+              "",
+              "REFUSALS",
+              leftOut + " more",
+              SqlState.INSUFFICIENT_RESOURCES.code()));
     }
     Command batch = new Command.Audit(List.copyOf(waiting));
     waiting.clear();
     leftOut = 0;
-    var _ = commands.run(batch, Long.class, Outcomes.UNKNOWN).whenComplete((_, _) -> loop.execute(() -> loop.schedule(PAUSE, this::send)));
+    var _ =
+        commands
+            .run(batch, Long.class, Outcomes.UNKNOWN)
+            .whenComplete((_, _) -> loop.execute(() -> loop.schedule(PAUSE, this::send)));
   }
 }

@@ -1,11 +1,9 @@
 package io.tidemark.router;
 
-import io.tidemark.protocol.Command;
-import io.tidemark.plan.access.AuditEvent;
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
@@ -14,6 +12,7 @@ import io.tidemark.plan.progress.ArchiveStanding;
 import io.tidemark.plan.state.ViewWork;
 import io.tidemark.protocol.BackupManifest;
 import io.tidemark.protocol.ClusterReport;
+import io.tidemark.protocol.Command;
 import io.tidemark.protocol.CommittedEpoch;
 import io.tidemark.protocol.CostReport;
 import io.tidemark.protocol.Incident;
@@ -30,6 +29,7 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.Vector;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -172,8 +172,17 @@ final class SystemRows {
 
   static Batch auditLog(Command.Audit log) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    log.events().stream().sorted(Comparator.comparingLong(AuditEvent::atMicros))
-        .forEach(each -> rows.add(row(each.atMicros(), each.user(), each.client(), each.action(), each.object(), each.outcome())));
+    log.events().stream()
+        .sorted(Comparator.comparingLong(AuditEvent::atMicros))
+        .forEach(each ->
+            rows.add(
+                row(
+                    each.atMicros(),
+                    each.user(),
+                    each.client(),
+                    each.action(),
+                    each.object(),
+                    each.outcome())));
     return batch(SystemRelations.AUDIT_LOG, rows);
   }
 

@@ -1,24 +1,18 @@
 package io.tidemark.sql;
 
-import org.antlr.v4.runtime.tree.TerminalNode;
-import io.tidemark.sql.grammar.SqlParser.NameContext;
-import io.tidemark.sql.grammar.SqlParser.PrivilegeContext;
-import org.antlr.v4.runtime.tree.ParseTree;
 import com.google.common.base.Ascii;
-import io.tidemark.sql.grammar.SqlParser.PrimaryContext;
-import io.tidemark.sql.grammar.SqlParser;
-import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
-import io.tidemark.sql.grammar.SqlParser.TargetContext;
-import io.tidemark.sql.bind.Outlook;
-import org.antlr.v4.runtime.tree.Trees;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.statement.StatementBinder;
 import io.tidemark.sql.grammar.SqlParser.CreatePlainViewContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
+import io.tidemark.sql.grammar.SqlParser.NameContext;
+import io.tidemark.sql.grammar.SqlParser.PrivilegeContext;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.types.SqlException;
@@ -26,6 +20,9 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Optional;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.TerminalNode;
+import org.antlr.v4.runtime.tree.Trees;
 
 /** One statement with valid syntax. It is immutable, and may be bound often and on any thread. */
 public final class ParsedStatement {
@@ -63,17 +60,28 @@ public final class ParsedStatement {
 
   /** Returns a definition's first words, such as DROP TABLE. */
   public String action() {
-    List<String> words = Trees.getDescendants(tree).stream().filter(TerminalNode.class::isInstance).map(ParseTree::getText)
-        .filter(word -> !word.equals("or") && !word.equals("replace")).toList();
-    int count = words.getFirst().matches("grant|revoke") ? 1 : words.get(1).matches("materialized|default") ? 3 : 2;
+    List<String> words =
+        Trees.getDescendants(tree).stream()
+            .filter(TerminalNode.class::isInstance)
+            .map(ParseTree::getText)
+            .filter(word -> !word.equals("or") && !word.equals("replace"))
+            .toList();
+    int count =
+        words.getFirst().matches("grant|revoke")
+            ? 1
+            : words.get(1).matches("materialized|default") ? 3 : 2;
     return Ascii.toUpperCase(String.join(" ", words.subList(0, count))).replace(" USER", " ROLE");
   }
 
   /** Returns the first name that a definition writes, which is no option's value. */
   public String object() {
     return Trees.getDescendants(tree).stream()
-        .filter(node -> (node instanceof QualifiedNameContext || node instanceof NameContext) && !(node.getParent() instanceof PrivilegeContext))
-        .map(ParseTree::getText).findFirst().orElse("");
+        .filter(node ->
+            (node instanceof QualifiedNameContext || node instanceof NameContext)
+                && !(node.getParent() instanceof PrivilegeContext))
+        .map(ParseTree::getText)
+        .findFirst()
+        .orElse("");
   }
 
   /** Returns the name of the view, if it is CREATE OR REPLACE. */
@@ -92,11 +100,10 @@ public final class ParsedStatement {
     }
   }
 
-  
-
   /** Binds the statement in the time zone UTC. */
   public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes) {
-    return bind(catalog, declaredTypes, Zone.UTC); }
+    return bind(catalog, declaredTypes, Zone.UTC);
+  }
 
   /** Binds the statement for the built-in user, in the schema public. */
   public BoundStatement bind(Catalog catalog, List<SqlType> declaredTypes, Zone zone) {

@@ -1,12 +1,12 @@
 package io.tidemark.sql;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.Column;
 import io.tidemark.types.RelationId;
@@ -122,17 +122,21 @@ class StatementTest {
                 "set extra_float_digits = -3",
                 new SessionStatement.SetVariable("extra_float_digits", "-3", false)),
             Map.entry(
-                "set read_epoch to default", new SessionStatement.SetVariable("read_epoch", null, false)),
-            Map.entry("set time zone 'UTC'", new SessionStatement.SetVariable("timezone", "UTC", false)),
+                "set read_epoch to default",
+                new SessionStatement.SetVariable("read_epoch", null, false)),
+            Map.entry(
+                "set time zone 'UTC'", new SessionStatement.SetVariable("timezone", "UTC", false)),
             Map.entry(
                 "set transaction read only",
                 new SessionStatement.SetModes(new SessionStatement.Modes(true, null), false)),
             Map.entry(
                 "set session characteristics as transaction isolation level read committed",
-                new SessionStatement.SetModes(new SessionStatement.Modes(null, "read committed"), true)),
+                new SessionStatement.SetModes(
+                    new SessionStatement.Modes(null, "read committed"), true)),
             Map.entry("reset all", new SessionStatement.SetVariable("all", null, false)),
             Map.entry(
-                "show transaction isolation level", new SessionStatement.Show("transaction_isolation")),
+                "show transaction isolation level",
+                new SessionStatement.Show("transaction_isolation")),
             Map.entry("deallocate prepare p", new SessionStatement.Deallocate("p")),
             Map.entry("discard all", new SessionStatement.DiscardAll()))
         .forEach(

@@ -15,7 +15,7 @@ public enum CatalogType {
   REGNAMESPACE(4089),
   REGPROC(24),
   REGROLE(4096),
- REGTYPE(2206),
+  REGTYPE(2206),
   /** A smallint array whose subscripts start at 0, and whose text has spaces and no braces. */
   INT2VECTOR(22);
 

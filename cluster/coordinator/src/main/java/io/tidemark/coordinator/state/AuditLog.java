@@ -1,15 +1,17 @@
 package io.tidemark.coordinator.state;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.plan.access.AuditEvent;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.ArrayDeque;
-import io.tidemark.plan.access.AuditEvent;
-import java.util.Comparator;
 import java.util.TreeMap;
-import java.util.Collections;
-import static java.util.Objects.requireNonNullElse;
+
 /**
  * The latest events of {@code tidemark.audit_log}. When it is full, the user with the most events
  * loses the oldest. Failures count apart, so that guesses at a password push out no change.
@@ -30,10 +32,13 @@ final class AuditLog {
 
   void add(List<AuditEvent> events) {
     for (AuditEvent event : events) {
-      Author author = new Author(requireNonNullElse(event.user(), ""), event.outcome().equals(AuditEvent.DONE));
+      Author author =
+          new Author(requireNonNullElse(event.user(), ""), event.outcome().equals(AuditEvent.DONE));
       byAuthor.computeIfAbsent(author, _ -> new ArrayDeque<>()).add(event);
       if (++size > MAX_EVENTS) {
-        Map.Entry<Author, Deque<AuditEvent>> most = Collections.max(byAuthor.entrySet(), Comparator.comparingInt(each -> each.getValue().size()));
+        Map.Entry<Author, Deque<AuditEvent>> most =
+            Collections.max(
+                byAuthor.entrySet(), Comparator.comparingInt(each -> each.getValue().size()));
         most.getValue().remove();
         if (most.getValue().isEmpty()) {
           byAuthor.remove(most.getKey());

@@ -26,7 +26,8 @@ public record CatalogChange(
     SortedMap<RelationId, CommitLogRecord.Submitted> begunBuilds,
     List<RelationId> endedBuilds,
     List<RelationId> restartedSources,
-    List<Answer> answers, List<AuditEvent> audited) {
+    List<Answer> answers,
+    List<AuditEvent> audited) {
   /** The outcome of a gateway's request. */
   public record Answer(NodeId gateway, RequestId id, Outcome outcome) {}
 
@@ -35,6 +36,7 @@ public record CatalogChange(
         && begunBuilds.isEmpty()
         && endedBuilds.isEmpty()
         && restartedSources.isEmpty()
-        && answers.isEmpty() && audited.isEmpty();
+        && answers.isEmpty()
+        && audited.isEmpty();
   }
 }

@@ -1,10 +1,10 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.rights.Access;
-import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.rights.Access;
+import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.RelationId;
@@ -29,7 +29,13 @@ import java.util.stream.IntStream;
  * @param keepsSchemas whether its schemas and default privileges are the earlier ones
  */
 public record CatalogDelta(
-    Catalog own, List<Run> relations, List<Run> builds, List<Run> users, List<Grantee> ungranted, List<RelationId> unlisted, boolean keepsSchemas) {
+    Catalog own,
+    List<Run> relations,
+    List<Run> builds,
+    List<Run> users,
+    List<Grantee> ungranted,
+    List<RelationId> unlisted,
+    boolean keepsSchemas) {
   private static final int OWN = -1;
 
   /** So many items in a row, from a position in the earlier list or else from {@code own}. */
@@ -59,7 +65,9 @@ public record CatalogDelta(
     Access before = earlier.access();
     Access now = later.access();
     SortedMap<RelationId, Acl> lists = new TreeMap<>(now.relations());
-    lists.entrySet().removeIf(each -> each.getValue().equals(before.relations().get(each.getKey())));
+    lists
+        .entrySet()
+        .removeIf(each -> each.getValue().equals(before.relations().get(each.getKey())));
     boolean keepsSchemas = now.withRelations(before.relations()).equals(before);
     return new CatalogDelta(
         new Catalog(
@@ -75,12 +83,18 @@ public record CatalogDelta(
             versions,
             later.clusterVersion(),
             later.backups(),
-            later.timeResets(), (keepsSchemas ? Access.INITIAL : now).withRelations(lists)),
+            later.timeResets(),
+            (keepsSchemas ? Access.INITIAL : now).withRelations(lists)),
         relationRuns,
         buildRuns,
         userRuns,
         earlier.granted().keySet().stream()
-            .filter(grantee -> !later.granted().containsKey(grantee)).toList(), before.relations().keySet().stream().filter(id -> !now.relations().containsKey(id)).toList(), keepsSchemas);
+            .filter(grantee -> !later.granted().containsKey(grantee))
+            .toList(),
+        before.relations().keySet().stream()
+            .filter(id -> !now.relations().containsKey(id))
+            .toList(),
+        keepsSchemas);
   }
 
   Catalog after(Catalog earlier) {
@@ -107,7 +121,10 @@ public record CatalogDelta(
         versions.equals(earlier.earlierVersions()) ? earlier.earlierVersions() : versions,
         own.clusterVersion(),
         own.backups(),
-        own.timeResets(), (keepsSchemas ? earlier.access() : own.access().withRelations(earlier.access().relations())).after(unlisted, Map.of()).listing(own.access().relations()));
+        own.timeResets(),
+        (keepsSchemas ? earlier.access() : own.access().withRelations(earlier.access().relations()))
+            .after(unlisted, Map.of())
+            .listing(own.access().relations()));
   }
 
   /** Returns where the items of a later list come from, and adds those that are new to a list. */

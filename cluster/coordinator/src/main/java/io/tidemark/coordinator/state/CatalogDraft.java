@@ -1,11 +1,11 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.access.AuditEvent;
-import io.tidemark.protocol.Command;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.protocol.Command;
 import io.tidemark.protocol.Outcome;
 import io.tidemark.protocol.RequestId;
 import io.tidemark.types.NodeId;
@@ -25,7 +25,7 @@ public final class CatalogDraft {
   private final SortedSet<RelationId> stoppedSources;
   private final List<CatalogChange.Answer> answers = new ArrayList<>();
   private long withheldUntil;
- private final List<AuditEvent> audited = new ArrayList<>();
+  private final List<AuditEvent> audited = new ArrayList<>();
 
   public CatalogDraft(ClusterState state) {
     this.state = state;
@@ -76,7 +76,8 @@ public final class CatalogDraft {
   /** Notes what has become of a request for DDL, right after it has made the present catalog. */
   void audit(CommitLogRecord.Submitted request, String outcome) {
     if (request.command() instanceof Command.Define command) {
-      audited.addAll(DdlAudit.of(command, outcome, catalogs.get(Math.max(0, catalogs.size() - 2)), catalog()));
+      audited.addAll(
+          DdlAudit.of(command, outcome, catalogs.get(Math.max(0, catalogs.size() - 2)), catalog()));
     }
   }
 
@@ -106,6 +107,7 @@ public final class CatalogDraft {
         state.stoppedSources().keySet().stream()
             .filter(id -> !stoppedSources.contains(id))
             .toList(),
-        List.copyOf(answers), List.copyOf(audited));
+        List.copyOf(answers),
+        List.copyOf(audited));
   }
 }

@@ -1,8 +1,8 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.access.AuditEvent;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
@@ -68,7 +68,8 @@ final class CatalogKeeper {
       Catalog catalog = draft.catalog();
       Build build = catalog.buildOf(id).orElse(null);
       if (build != null) {
-        publish(build, Transactions.commitWritten(catalog, build)); draft.audit(draft.requestOf(build), AuditEvent.DONE);
+        publish(build, Transactions.commitWritten(catalog, build));
+        draft.audit(draft.requestOf(build), AuditEvent.DONE);
         builds.remove(id);
         draft.withhold();
         failDroppedBuilds();
@@ -174,7 +175,10 @@ final class CatalogKeeper {
     }
   }
 
-  private void discard(Build build) { if (build.mayBeWritten()) { draft.audit(draft.requestOf(build), SqlState.SERIALIZATION_FAILURE.code()); }
+  private void discard(Build build) {
+    if (build.mayBeWritten()) {
+      draft.audit(draft.requestOf(build), SqlState.SERIALIZATION_FAILURE.code());
+    }
     draft.define(draft.catalog().removing(build.adds()));
     builds.remove(build.id());
   }

@@ -1,12 +1,12 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.access.AuditEvent;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tidemark.coordinator.cuts.Cut;
 import io.tidemark.coordinator.cuts.CutTaker;
 import io.tidemark.coordinator.cuts.Cuts;
+import io.tidemark.plan.access.AuditEvent;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
@@ -62,7 +62,8 @@ public final class ClusterState {
   private List<ReplicaDigest> digests;
   private StateFormat format;
   private LastDay lastDay;
-  private final Cuts cuts; private final AuditLog audit;
+  private final Cuts cuts;
+  private final AuditLog audit;
 
   /** A snapshot of the log. */
   @Stored("coordinator-snapshot")
@@ -79,7 +80,8 @@ public final class ClusterState {
       StateFormat stateFormat,
       List<ReplicaDigest> digests,
       @Nullable LastDay lastDay,
-      Cuts.@Nullable Image cuts, List<AuditEvent> audited) {}
+      Cuts.@Nullable Image cuts,
+      List<AuditEvent> audited) {}
 
   /** An outcome to send. */
   public record Reply(NodeId gateway, ToGateway.Settled message) {}
@@ -94,7 +96,8 @@ public final class ClusterState {
     format = image.stateFormat();
     lastDay = Objects.requireNonNullElse(image.lastDay(), LastDay.EMPTY);
     cuts = new Cuts(Objects.requireNonNullElse(image.cuts(), Cuts.Image.EMPTY));
-    receipts = new ReceiptBook(image.receipts()); audit = new AuditLog(image.audited());
+    receipts = new ReceiptBook(image.receipts());
+    audit = new AuditLog(image.audited());
     stoppedSources = image.stoppedSources();
     builds = image.builds();
     logFormat = image.logFormat();
@@ -110,7 +113,8 @@ public final class ClusterState {
     format = other.format;
     lastDay = other.lastDay;
     cuts = new Cuts(other.cuts());
-    receipts = other.receipts.copy(); audit = new AuditLog(other.audited());
+    receipts = other.receipts.copy();
+    audit = new AuditLog(other.audited());
     stoppedSources = new TreeMap<>(other.stoppedSources);
     builds = new TreeMap<>(other.builds);
     logFormat = other.logFormat;
@@ -136,7 +140,8 @@ public final class ClusterState {
             StateFormat.UNMIGRATED,
             List.of(),
             LastDay.EMPTY,
-            null, List.of()));
+            null,
+            List.of()));
   }
 
   public static ClusterState restore(byte[] snapshot) {
@@ -159,7 +164,8 @@ public final class ClusterState {
             format,
             digests,
             lastDay,
-            cuts(), audited()));
+            cuts(),
+            audited()));
   }
 
   public ReadableEpochs history() {
@@ -170,9 +176,11 @@ public final class ClusterState {
     return format;
   }
 
-  public List<AuditEvent> audited() { return audit.events(); }
+  public List<AuditEvent> audited() {
+    return audit.events();
+  }
 
-public LastDay lastDay() {
+  public LastDay lastDay() {
     return lastDay;
   }
 
@@ -352,7 +360,8 @@ public LastDay lastDay() {
       history.withhold(change.withheldUntil());
     }
     change.endedBuilds().forEach(builds::remove);
-    builds.putAll(change.begunBuilds()); audit.add(change.audited());
+    builds.putAll(change.begunBuilds());
+    audit.add(change.audited());
     change.restartedSources().forEach(stoppedSources::remove);
     for (CatalogChange.Answer answer : change.answers()) {
       replies.add(receipts.settle(answer.gateway(), answer.id(), answer.outcome()));
@@ -397,8 +406,11 @@ public LastDay lastDay() {
         }
         case Command.Release(long epoch) ->
             LoggedOutcomes.done(history.release(epoch) ? history.latest().epoch() + 1 : 0L);
-        case Command.Audit(List<AuditEvent> events) -> { audit.add(events); yield LoggedOutcomes.done(0L); }
-case Command.FindPinned(long epoch) -> {
+        case Command.Audit(List<AuditEvent> events) -> {
+          audit.add(events);
+          yield LoggedOutcomes.done(0L);
+        }
+        case Command.FindPinned(long epoch) -> {
           CommittedEpoch found = history.pinned(epoch);
           yield LoggedOutcomes.done(
               new ToGateway.Update(found, List.of(), history.catalogOf(found), List.of()));
@@ -406,7 +418,8 @@ case Command.FindPinned(long epoch) -> {
         case Command.Define _,
             Command.Cancel _,
             Command.Report _,
-            Command.ReportCosts _, Command.ReportAudit _,
+            Command.ReportCosts _,
+            Command.ReportAudit _,
             Command.ReportSteps _,
             Command.ReportLastDay _,
             Command.Administer _ ->

@@ -1,7 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.catalog.AccessChange;
-import io.tidemark.plan.catalog.Actor;
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.ifNotExists;
 import static io.tidemark.coordinator.state.LoggedDdl.plainView;
@@ -18,7 +16,8 @@ import static io.tidemark.types.SqlState.OBJECT_IN_USE;
 import static io.tidemark.types.SqlState.SERIALIZATION_FAILURE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;

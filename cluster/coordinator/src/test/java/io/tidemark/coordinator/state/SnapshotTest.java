@@ -1,6 +1,5 @@
 package io.tidemark.coordinator.state;
 
-import io.tidemark.plan.catalog.AccessChange;
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.rename;
 import static io.tidemark.coordinator.state.LoggedDdl.table;
@@ -8,8 +7,8 @@ import static io.tidemark.coordinator.state.LoggedDdl.view;
 import static io.tidemark.plan.catalog.ObjectKind.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.protocol.Command;
 import io.tidemark.runtime.codec.Codec;

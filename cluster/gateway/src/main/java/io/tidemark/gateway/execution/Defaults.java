@@ -60,11 +60,12 @@ final class Defaults {
         each.column() < earlierWidth
             ? each
             : new ColumnDefault(
-                each.column(),
-                each.value(),
-                literal(
-                    table.types().get(each.column()),
-                    row.apply(valueOf(each.valueIn(zone), timeMicros)))).writtenAs(each.written()));
+                    each.column(),
+                    each.value(),
+                    literal(
+                        table.types().get(each.column()),
+                        row.apply(valueOf(each.valueIn(zone), timeMicros))))
+                .writtenAs(each.written()));
     for (ColumnDefault each : defaults) {
       if (each.column() >= earlierWidth
           && table.notNull().contains(each.column())

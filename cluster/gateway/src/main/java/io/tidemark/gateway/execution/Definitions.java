@@ -1,12 +1,11 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.access.DdlWords;
-import java.util.concurrent.ThreadLocalRandom;
-import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
-import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.access.DdlWords;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Statement;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Runs CREATE, ALTER and DROP. Among other statements, they are put off until the commit. */
 final class Definitions {
@@ -15,7 +14,10 @@ final class Definitions {
   static Execution start(Session session, Planning planning, Statement.Ddl bound, boolean alone) {
     Writes.checkWritable(session);
     Statement.Ddl ddl =
-        Defaults.filledIn(withIds(bound), planning.snapshot()::checkedTimeMicros, session.variables().current().zone());
+        Defaults.filledIn(
+            withIds(bound),
+            planning.snapshot()::checkedTimeMicros,
+            session.variables().current().zone());
     if (alone) {
       planning.close();
       return Pending.after(
@@ -32,10 +34,11 @@ final class Definitions {
   /** Gives each new role an id that no namesake has had. */
   private static Statement.Ddl withIds(Statement.Ddl ddl) {
     if (ddl instanceof Statement.Steps several) {
-      return several.with(several.steps().stream().map(step -> step.with(withIds(step.ddl()))).toList());
+      return several.with(
+          several.steps().stream().map(step -> step.with(withIds(step.ddl()))).toList());
     }
-    return ddl instanceof AccessChange.ChangeUser change ? change.withId(ThreadLocalRandom.current().nextLong()) : ddl;
+    return ddl instanceof AccessChange.ChangeUser change
+        ? change.withId(ThreadLocalRandom.current().nextLong())
+        : ddl;
   }
-
-
 }

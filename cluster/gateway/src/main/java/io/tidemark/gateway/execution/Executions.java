@@ -1,9 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.catalog.SessionStatement;
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.access.Authorizer;
-import io.tidemark.plan.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.copy.CopyOptions;
@@ -13,7 +9,8 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.Variables;
-import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Cluster;
@@ -74,10 +71,12 @@ public final class Executions {
           Subscribing.start(session, planning, subscribe, parameters);
       case Statement.Write write -> {
         Reads.checkStaleness(session, write, planning.snapshot());
-        yield Restriction.over(Writes.start(session, planning, write, parameters, alone), restriction);
+        yield Restriction.over(
+            Writes.start(session, planning, write, parameters, alone), restriction);
       }
       case Statement.CopyIn copy -> Writes.copyIn(session, planning, copy);
-      case Statement.Ddl ddl -> Restriction.over(Definitions.start(session, planning, ddl, alone), restriction);
+      case Statement.Ddl ddl ->
+          Restriction.over(Definitions.start(session, planning, ddl, alone), restriction);
       case SessionStatement.Begin begin -> {
         change(session, variables -> variables.set(begin.modes(), false));
         session.begin();
@@ -178,7 +177,7 @@ public final class Executions {
 
   static Execution set(Session session, SessionStatement.SetVariable set) {
     Privileges.checkSet(session, set);
- change(
+    change(
         session,
         set.value() == null && set.name().equals("all")
             ? Variables::resetAll
@@ -220,7 +219,8 @@ public final class Executions {
           SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
     }
     session.statements().deallocateAll();
-    session.variables().resetAll(); session.variables().set(Setting.SESSION_AUTHORIZATION, null, false);
+    session.variables().resetAll();
+    session.variables().set(Setting.SESSION_AUTHORIZATION, null, false);
     return Execution.done("DISCARD ALL");
   }
 }

@@ -1,37 +1,41 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.catalog.SessionStatement;
-import io.tidemark.plan.access.Rights;
-import io.tidemark.gateway.session.Setting;
-import io.tidemark.types.SqlException;
-import io.tidemark.plan.catalog.SystemRelations;
-import io.tidemark.gateway.session.Session;
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.gateway.planning.Plan;
-import io.tidemark.plan.catalog.Relation;
+import io.tidemark.gateway.planning.SessionCall;
+import io.tidemark.gateway.session.PendingDdl;
+import io.tidemark.gateway.session.Session;
+import io.tidemark.gateway.session.Setting;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.access.Needs;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.CatalogSchema;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.router.Cluster;
-import io.tidemark.plan.access.Needs;
-import io.tidemark.gateway.planning.SessionCall;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.catalog.CatalogSchema;
-import io.tidemark.gateway.session.PendingDdl;
-import io.tidemark.plan.access.Authorizer;
-import java.util.List;
+import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Asks the {@link Authorizer} whether a session may run a plan. */
 final class Privileges {
   private Privileges() {}
 
-  /** Throws unless the session may run the plan. Returns null if it may see all that comes of it. */
+  /**
+   * Throws unless the session may run the plan. Returns null if it may see all that comes of it.
+   */
   static @Nullable Restriction check(Session session, Plan plan) {
     Cluster cluster = session.services().cluster();
     // A role that has been lost must not keep the session from giving it up.
-    Actor actor = staysInSession(plan.statement()) ? Actor.of(session.principal()) : session.actor();
+    Actor actor =
+        staysInSession(plan.statement()) ? Actor.of(session.principal()) : session.actor();
     PendingDdl ddl = session.transaction().ddl();
     if (ddl == null) {
       return check(cluster, actor, plan);
@@ -43,7 +47,9 @@ final class Privileges {
 
   /** Does the same outside a transaction with DDL. */
   static @Nullable Restriction check(Cluster cluster, Actor actor, Plan plan) {
-    return actor.isBuiltIn() && plan.needs().links().isEmpty() && !(plan.statement() instanceof Statement.Ddl)
+    return actor.isBuiltIn()
+            && plan.needs().links().isEmpty()
+            && !(plan.statement() instanceof Statement.Ddl)
         ? null
         : check(Authorizer.of(cluster.newest().catalog(), actor), plan);
   }
@@ -55,8 +61,12 @@ final class Privileges {
       return null;
     }
     boolean hidesRows = !judge.seesBehind(plan.needs());
-    if (hidesRows && plan.statement() instanceof Statement.ExplainAnalyze && Restriction.namesPlainView(plan)) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: EXPLAIN ANALYZE would count the rows that a view hides");
+    if (hidesRows
+        && plan.statement() instanceof Statement.ExplainAnalyze
+        && Restriction.namesPlainView(plan)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: EXPLAIN ANALYZE would count the rows that a view hides");
     }
     return hidesRows || readsCatalog(plan) ? new Restriction(judge, plan, hidesRows) : null;
   }
@@ -72,7 +82,8 @@ final class Privileges {
     }
     if (plan.query() != null
         ? plan.query().reads().contains(SystemRelations.SESSIONS.id())
-        : plan.statement() instanceof Statement.Insert insert && Rels.scanned(insert.rows()).contains(SystemRelations.SESSIONS.id())) {
+        : plan.statement() instanceof Statement.Insert insert
+            && Rels.scanned(insert.rows()).contains(SystemRelations.SESSIONS.id())) {
       judge.requireAdministrator("see other sessions");
     }
     for (SessionCall call : plan.calls()) {
@@ -86,18 +97,24 @@ final class Privileges {
   static void checkSet(Session session, SessionStatement.SetVariable set) {
     String role = set.value();
     boolean setsUser = Setting.SESSION_AUTHORIZATION.sqlName().equalsIgnoreCase(set.name());
-    if (role == null || !(setsUser || (Setting.ROLE.sqlName().equalsIgnoreCase(set.name()) && !role.equals("none")))) {
+    if (role == null
+        || !(setsUser
+            || (Setting.ROLE.sqlName().equalsIgnoreCase(set.name()) && !role.equals("none")))) {
       return;
     }
     Catalog catalog = session.rightsCatalog();
     if (!catalog.roles().exists(role)) {
-      throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist".formatted(role));
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist".formatted(role));
     }
-    if (!setsUser && !Rights.of(catalog, session.variables().current().sessionUser()).isMemberOf(role)) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(role));
+    if (!setsUser
+        && !Rights.of(catalog, session.variables().current().sessionUser()).isMemberOf(role)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"%s\"".formatted(role));
     }
     if (setsUser && !role.equals(session.user())) {
-      Authorizer.of(catalog, Actor.of(session.principal())).requireAdministrator("set session authorization");
+      Authorizer.of(catalog, Actor.of(session.principal()))
+          .requireAdministrator("set session authorization");
     }
   }
 
@@ -115,7 +132,9 @@ final class Privileges {
     Catalog newest = session.services().cluster().newest().catalog();
     Authorizer judge = Authorizer.of(newest, session.actor());
     Relation named = newest.find(source).orElse(null);
-    if (named != null && newest.withDependents(named.id()).stream().noneMatch(each -> judge.allows(Needs.toRead(List.of(each), newest)))) {
+    if (named != null
+        && newest.withDependents(named.id()).stream()
+            .noneMatch(each -> judge.allows(Needs.toRead(List.of(each), newest)))) {
       judge.require(Needs.toRead(List.of(named), newest));
     }
   }

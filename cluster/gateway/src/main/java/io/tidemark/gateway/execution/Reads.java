@@ -44,8 +44,7 @@ final class Reads {
       planning.startScan();
     }
     session.transaction().reads().note(query.reads(), snapshot.catalog(), snapshot.epoch());
-    Restriction restriction =
-        Privileges.check(session, planning.plan());
+    Restriction restriction = Privileges.check(session, planning.plan());
     PendingDdl ddl = session.transaction().ddl();
     if (ddl != null && planning.plan().onlyDescribes()) {
       Catalog own = ddl.catalog();
@@ -56,7 +55,11 @@ final class Reads {
                   context(
                       snapshot,
                       parameters,
-                      table -> CompletableFuture.completedFuture(restriction == null ? CatalogRows.of(table, own) : restriction.rows(table, own)))));
+                      table ->
+                          CompletableFuture.completedFuture(
+                              restriction == null
+                                  ? CatalogRows.of(table, own)
+                                  : restriction.rows(table, own)))));
     }
     return open(query, snapshot, parameters, restriction);
   }

@@ -1,22 +1,18 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.access.Permissions;
-import io.tidemark.plan.access.Authorizer;
 import io.tidemark.gateway.planning.Plan;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.access.Permissions;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
-import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.postgres.CatalogRows;
-import io.tidemark.plan.rights.Grants;
-import io.tidemark.plan.rights.User;
 import io.tidemark.query.Cursor;
 import io.tidemark.query.QueryContext;
 import io.tidemark.query.SharedResult;
 import io.tidemark.query.Step;
 import io.tidemark.query.planning.PreparedQuery;
-import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
 import io.tidemark.types.Batch;
 import io.tidemark.types.SqlException;
@@ -39,32 +35,35 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
       Set.of("08", "28", "40", "53", "55", "57", "58", "72");
 
   static boolean namesPlainView(Plan plan) {
-    return plan.needs().own().stream().anyMatch(need -> need.relation() instanceof Relation.PlainView);
+    return plan.needs().own().stream()
+        .anyMatch(need -> need.relation() instanceof Relation.PlainView);
   }
 
   /** Returns a write or DDL whose errors show only what they may. */
   static Execution over(Execution change, @Nullable Restriction restriction) {
-    return restriction == null ? change : new Execution() {
-      @Override
-      public Step next() {
-        return restriction.discreetly(change::next);
-      }
+    return restriction == null
+        ? change
+        : new Execution() {
+          @Override
+          public Step next() {
+            return restriction.discreetly(change::next);
+          }
 
-      @Override
-      public boolean isReady() {
-        return change.isReady();
-      }
+          @Override
+          public boolean isReady() {
+            return change.isReady();
+          }
 
-      @Override
-      public String tag(long rowsSent) {
-        return change.tag(rowsSent);
-      }
+          @Override
+          public String tag(long rowsSent) {
+            return change.tag(rowsSent);
+          }
 
-      @Override
-      public void close() {
-        change.close();
-      }
-    };
+          @Override
+          public void close() {
+            change.close();
+          }
+        };
   }
 
   Cursor open(PreparedQuery query, Snapshot snapshot, Vector[] parameters) {
@@ -81,9 +80,12 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
         return cursor.shared();
       }
 
-      @Override public void rest() { cursor.rest(); }
+      @Override
+      public void rest() {
+        cursor.rest();
+      }
 
-@Override
+      @Override
       public boolean mayBlock() {
         return cursor.mayBlock();
       }
@@ -101,7 +103,9 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
   }
 
   private CompletableFuture<Batch> rows(Relation.Virtual table, Snapshot snapshot) {
-    return CatalogSchema.find(table.id()).isEmpty() ? snapshot.rows(table) : CompletableFuture.completedFuture(rows(table, snapshot.catalog()));
+    return CatalogSchema.find(table.id()).isEmpty()
+        ? snapshot.rows(table)
+        : CompletableFuture.completedFuture(rows(table, snapshot.catalog()));
   }
 
   /** Tools list what the catalog has, so it has only what the user can use. */
@@ -119,8 +123,11 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
   }
 
   /** An error inside a view quotes the values that caused it, which may be anybody's. */
-  static SqlException withoutValues(SqlException error, Plan plan) { if (plan.statement() instanceof Statement.Update) {
-      return error.state() == SqlState.UNIQUE_VIOLATION ? new SqlException(error.state(), "duplicate key value violates unique constraint") : error;
+  static SqlException withoutValues(SqlException error, Plan plan) {
+    if (plan.statement() instanceof Statement.Update) {
+      return error.state() == SqlState.UNIQUE_VIOLATION
+          ? new SqlException(error.state(), "duplicate key value violates unique constraint")
+          : error;
     }
     String kind = error.state().code().substring(0, 2);
     boolean mayQuote =
@@ -128,7 +135,9 @@ public record Restriction(Authorizer judge, Plan plan, boolean hidesRows) {
             && (error.origin() == SqlException.Origin.VIEW
                 || (!CLASSES_WITHOUT_VALUES.contains(kind)
                     && error.state() != SqlState.INSUFFICIENT_PRIVILEGE
-                    && (plan.statement() instanceof Statement.Ddl ? kind.startsWith("2") && !kind.equals("2B") : namesPlainView(plan))));
+                    && (plan.statement() instanceof Statement.Ddl
+                        ? kind.startsWith("2") && !kind.equals("2B")
+                        : namesPlainView(plan))));
     return mayQuote
         ? new SqlException(
             error.state(),

@@ -1,9 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import io.tidemark.plan.catalog.SessionStatement;
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.CostlyCursor;
@@ -13,7 +9,10 @@ import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Setting;
 import io.tidemark.gateway.session.TableWaits;
-import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.query.BackupPages;
 import io.tidemark.query.Cursor;
@@ -89,7 +88,8 @@ final class SessionCalls {
   private @Nullable Object read(SessionCall call, Vector[] arguments) {
     return switch (call.kind()) {
       case CURRENT_SETTING -> Setting.find(text(arguments[0])).map(this::setting).orElse(null);
-      case CURRENT_USER -> session.actor().role(); case SESSION_USER -> session.variables().current().sessionUser();
+      case CURRENT_USER -> session.actor().role();
+      case SESSION_USER -> session.variables().current().sessionUser();
       case PG_BACKEND_PID -> session.activity().pid();
       case VERSION -> "PostgreSQL " + setting(Setting.SERVER_VERSION);
       default -> throw new InvariantViolation(call.kind() + " does more than read the session");
@@ -257,8 +257,12 @@ final class SessionCalls {
     }
     Catalog catalog = planning.snapshot().catalog();
     String written = text(arguments[0]);
-    String source = session.pathIn(catalog).stream()
-        .flatMap(schema -> catalog.find(new QualifiedName(schema, written)).stream()).findFirst().map(Relation::name).orElse(written);
+    String source =
+        session.pathIn(catalog).stream()
+            .flatMap(schema -> catalog.find(new QualifiedName(schema, written)).stream())
+            .findFirst()
+            .map(Relation::name)
+            .orElse(written);
     Privileges.requireMayFollow(session, source);
     planning.close();
     int partition = (int) number(arguments[1]);

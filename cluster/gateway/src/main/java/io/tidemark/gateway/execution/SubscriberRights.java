@@ -1,15 +1,16 @@
 package io.tidemark.gateway.execution;
 
 import io.tidemark.gateway.planning.Plan;
-import io.tidemark.plan.access.Rights;
-import io.tidemark.types.SqlException;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.rights.BuiltInRole;
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.types.SqlState;
-import io.tidemark.router.Cluster;
 import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.rights.BuiltInRole;
+import io.tidemark.router.Cluster;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Checks a subscription, which follows its names from epoch to epoch. Each check is made once for
  * each version of the catalog. Safe from any thread.
@@ -41,7 +42,9 @@ final class SubscriberRights {
     Privileges.checkKind(judge, plan);
     // Subscribers share their feeds, so these cannot leave out what one user may not see.
     if (!judge.rights().has(BuiltInRole.PG_READ_ALL_DATA) && Privileges.readsCatalog(plan)) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only users who read all relations may subscribe to the catalog");
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: only users who read all relations may subscribe to the catalog");
     }
     judge.require(plan.needs().byNameIn(newest));
     judge.require(plan.needs().unnamedIn(newest));
@@ -64,6 +67,8 @@ final class SubscriberRights {
   /** Its views may have been replaced, so any of them may hide rows. */
   SqlException asShown(SqlException error) {
     Rights rights = Rights.of(cluster.newest().catalog(), actor.role());
-    return rights.has(BuiltInRole.PG_READ_ALL_DATA) ? error : Restriction.withoutValues(error, plan);
+    return rights.has(BuiltInRole.PG_READ_ALL_DATA)
+        ? error
+        : Restriction.withoutValues(error, plan);
   }
 }

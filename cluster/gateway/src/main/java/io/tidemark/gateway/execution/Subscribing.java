@@ -1,10 +1,5 @@
 package io.tidemark.gateway.execution;
 
-import java.util.Set;
-import java.util.stream.Collectors;
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.sql.bind.Outlook;
-import io.tidemark.plan.catalog.Actor;
 import io.tidemark.gateway.copy.CopyOptions;
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.gateway.planning.SessionCall;
@@ -15,10 +10,12 @@ import io.tidemark.gateway.subscribe.Subscription;
 import io.tidemark.gateway.subscribe.SubscriptionRequest;
 import io.tidemark.gateway.subscribe.Subscriptions;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.Step;
-import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.Column;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.RelationId;
@@ -33,9 +30,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,8 +81,15 @@ public record Subscribing(
             types,
             values,
             statement.query().columns(),
-            new Outlook(settings.zone(), session.pathIn(planning.snapshot().catalog()), Actor.BUILT_IN, namesOf(planning.plan())), readings(session, planning, parameters));
-    SubscriberRights rights = new SubscriberRights(session.services().cluster(), session.actor(), planning.plan()); rights.checkRunning();
+            new Outlook(
+                settings.zone(),
+                session.pathIn(planning.snapshot().catalog()),
+                Actor.BUILT_IN,
+                namesOf(planning.plan())),
+            readings(session, planning, parameters));
+    SubscriberRights rights =
+        new SubscriberRights(session.services().cluster(), session.actor(), planning.plan());
+    rights.checkRunning();
     Subscription subscription =
         new Subscription(
             epoch -> session.services().pin(epoch, session.principal()),
@@ -93,7 +99,7 @@ public record Subscribing(
             stalenessCheck(settings.maxStaleness()),
             rights::checkEpoch);
     Subscriptions feeds = session.services().subscriptions();
-    
+
     if (statement.after() != null) {
       subscription.resume(
           feeds,
@@ -114,15 +120,16 @@ public record Subscribing(
     planning.close();
     session.transaction().giveUpEpoch();
     return new Subscribing(
-        subscription,
-        statement.columns(),
-        statement.copy(),
-        rights::checkRunning, rights::asShown);
+        subscription, statement.columns(), statement.copy(), rights::checkRunning, rights::asShown);
   }
 
-  /** Only these names are checked in later epochs, so no new relation on the path may take one over. */
+  /**
+   * Only these names are checked in later epochs, so no new relation on the path may take one over.
+   */
   private static Set<QualifiedName> namesOf(Plan plan) {
-    return plan.needs().own().stream().map(need -> need.relation().qualifiedName()).collect(Collectors.toSet());
+    return plan.needs().own().stream()
+        .map(need -> need.relation().qualifiedName())
+        .collect(Collectors.toSet());
   }
 
   private static Map<Expr.Call, @Nullable String> readings(

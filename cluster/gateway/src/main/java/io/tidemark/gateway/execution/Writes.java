@@ -46,7 +46,8 @@ final class Writes {
     QueryContext context =
         Reads.context(snapshot, SessionCalls.withReadings(session, planning, parameters));
     Executor background = session.services().background();
-    transaction.keep(snapshot); transaction.claims().add(session.actor(), planning.plan().needs());
+    transaction.keep(snapshot);
+    transaction.claims().add(session.actor(), planning.plan().needs());
     Transaction writes = transaction.writes();
     return Pending.afterCancellable(
         startOn(background, () -> writes.execute(write, catalog, context, background)),
@@ -69,7 +70,8 @@ final class Writes {
     CopyOptions options = CopyOptions.of(copy.options());
     Catalog catalog = session.transaction().catalogForWrites(planning.snapshot());
     Relation.Table table = (Relation.Table) catalog.get(copy.table());
-    session.transaction().keep(planning.snapshot()); session.transaction().claims().add(session.actor(), planning.plan().needs());
+    session.transaction().keep(planning.snapshot());
+    session.transaction().claims().add(session.actor(), planning.plan().needs());
     Transaction writes = session.transaction().writes();
     return new CopyingIn(
         new CopyReader(

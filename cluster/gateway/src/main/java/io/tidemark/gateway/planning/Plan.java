@@ -1,16 +1,14 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.plan.catalog.SessionStatement;
-import java.util.stream.Collectors;
-import io.tidemark.plan.access.Needs;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.access.Needs;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.rights.Grants;
 import io.tidemark.query.planning.Explanations;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.bind.BoundStatement;
@@ -24,6 +22,7 @@ import io.tidemark.types.text.Zone;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,8 @@ public record Plan(
     @Nullable PreparedQuery query,
     List<SessionCall> calls,
     boolean usesShards,
-    Needs needs, List<SqlException> warnings,
+    Needs needs,
+    List<SqlException> warnings,
     long bytes) {
   /** What the objects take that every plan has. */
   static final long LEAST_BYTES = 1 << 10;
@@ -61,15 +61,7 @@ public record Plan(
       @Nullable PreparedQuery query,
       List<SessionCall> calls,
       boolean usesShards) {
-    this(
-        statement,
-        parameterTypes,
-        columns,
-        query,
-        calls,
-        usesShards,
-        Needs.NONE, List.of(),
-        0);
+    this(statement, parameterTypes, columns, query, calls, usesShards, Needs.NONE, List.of(), 0);
   }
 
   static Plan of(BoundStatement bound, Catalog catalog) {
@@ -82,8 +74,15 @@ public record Plan(
         plan.query,
         plan.calls,
         plan.usesShards,
-        needs, bound.warnings(),
-        Math.max(LEAST_BYTES, bytesOf(plan.statement, Stream.concat(bound.named().stream(), needs.own().stream().map(Needs.Need::relation)).toList())));
+        needs,
+        bound.warnings(),
+        Math.max(
+            LEAST_BYTES,
+            bytesOf(
+                plan.statement,
+                Stream.concat(
+                        bound.named().stream(), needs.own().stream().map(Needs.Need::relation))
+                    .toList())));
   }
 
   private static Plan prepare(BoundStatement bound, Catalog catalog) {
@@ -187,12 +186,19 @@ public record Plan(
       case Statement.Query _, Statement.Ddl _, Statement.Write _ -> false;
       case Statement.CopyIn _, Statement.CopyOut _, Statement.Explain _, Statement.Subscribe _ ->
           false;
-      case SessionStatement.Begin _, SessionStatement.Commit _, SessionStatement.Rollback _, SessionStatement.Savepoint _ ->
+      case SessionStatement.Begin _,
+          SessionStatement.Commit _,
+          SessionStatement.Rollback _,
+          SessionStatement.Savepoint _ ->
           true;
       // Another gateway may have granted the role just now.
- case SessionStatement.SetVariable set -> !set.name().matches("role|session_authorization") || set.value() == null;
- case SessionStatement.SetModes _, SessionStatement.Show _ -> true;
-      case SessionStatement.Deallocate _, SessionStatement.DiscardAll _, SessionStatement.Nothing _ -> true;
+      case SessionStatement.SetVariable set ->
+          !set.name().matches("role|session_authorization") || set.value() == null;
+      case SessionStatement.SetModes _, SessionStatement.Show _ -> true;
+      case SessionStatement.Deallocate _,
+          SessionStatement.DiscardAll _,
+          SessionStatement.Nothing _ ->
+          true;
     };
   }
 
@@ -208,7 +214,13 @@ public record Plan(
       case Statement.CopyOut copy -> bytesOf(copy.query().plan());
       case Statement.Subscribe subscribe -> bytesOf(subscribe.query().plan());
       default ->
-          named.stream().collect(Collectors.toMap(Relation::id, relation -> relation.columns().size(), Math::max)).values().stream().mapToLong(width -> BYTES_PER_NODE * width).sum();
+          named.stream()
+              .collect(
+                  Collectors.toMap(Relation::id, relation -> relation.columns().size(), Math::max))
+              .values()
+              .stream()
+              .mapToLong(width -> BYTES_PER_NODE * width)
+              .sum();
     };
   }
 
@@ -270,6 +282,7 @@ public record Plan(
   }
 
   public boolean endsTransaction() {
-    return statement instanceof SessionStatement.Commit || statement instanceof SessionStatement.Rollback;
+    return statement instanceof SessionStatement.Commit
+        || statement instanceof SessionStatement.Rollback;
   }
 }

@@ -47,7 +47,8 @@ public record SessionCall(
     BACKUP_PAGE,
     CURRENT_SETTING,
     SET_CONFIG,
-    SESSION_USER, CURRENT_USER,
+    SESSION_USER,
+    CURRENT_USER,
     VERSION,
     PG_BACKEND_PID,
     PG_CANCEL_BACKEND,
@@ -56,7 +57,8 @@ public record SessionCall(
     /** Returns whether it needs nothing of the cluster. */
     public boolean staysInSession() {
       return switch (this) {
-        case CURRENT_SETTING, SET_CONFIG, SESSION_USER, CURRENT_USER, VERSION, PG_BACKEND_PID -> true;
+        case CURRENT_SETTING, SET_CONFIG, SESSION_USER, CURRENT_USER, VERSION, PG_BACKEND_PID ->
+            true;
         default -> false;
       };
     }

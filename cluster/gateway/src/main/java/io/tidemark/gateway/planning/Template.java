@@ -1,6 +1,5 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.sql.bind.Outlook;
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.gateway.admission.SharedWork;
 import io.tidemark.plan.catalog.Catalog;
@@ -8,6 +7,7 @@ import io.tidemark.plan.catalog.Relation;
 import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.sql.bind.BoundStatement;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.text.Zone;
@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Template {
   private static final int MAX_OUTLOOKS = 256;
 
-  private record Version(long catalogVersion, SequencedMap<Outlook, CompletableFuture<Plan>> plans) {}
+  private record Version(
+      long catalogVersion, SequencedMap<Outlook, CompletableFuture<Plan>> plans) {}
 
   private final ParsedStatement parsed;
   private final List<SqlType> declaredTypes;
@@ -55,9 +56,11 @@ public final class Template {
     localPlan = planLocally();
   }
 
-  public ParsedStatement parsed() { return parsed; }
+  public ParsedStatement parsed() {
+    return parsed;
+  }
 
-public List<SqlType> declaredTypes() {
+  public List<SqlType> declaredTypes() {
     return declaredTypes;
   }
 
@@ -138,7 +141,7 @@ public List<SqlType> declaredTypes() {
   }
 
   /** A plan has its session's time zone and path written into it, so each gets its own. */
- public CompletableFuture<Plan> planFor(Catalog catalog, Outlook outlook) {
+  public CompletableFuture<Plan> planFor(Catalog catalog, Outlook outlook) {
     if (latest == null || latest.catalogVersion != catalog.version()) {
       Version wanted =
           previous != null && previous.catalogVersion == catalog.version()

@@ -39,7 +39,8 @@ public final class Activity {
   /** One for each of its statements that keeps an epoch readable. */
   private final List<Long> heldEpochs = new ArrayList<>();
 
-  private int pid; private String client = "";
+  private int pid;
+  private String client = "";
   private State state = State.IDLE;
   private String query = "";
   private long transactionNanos;

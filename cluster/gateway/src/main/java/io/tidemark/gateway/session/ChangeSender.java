@@ -1,16 +1,14 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.plan.catalog.Actor;
-import java.util.function.Supplier;
-import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a session's writes and DDL to the cluster, and knows whether one is on its way. */
@@ -83,7 +81,8 @@ public final class ChangeSender {
     Function<byte[], CompletableFuture<byte[]>> send =
         request -> services.cluster().write(request, stop, lockTimeout);
     return track(
-        claims.confirm(services, null)
+        claims
+            .confirm(services, null)
             .thenComposeAsync(_ -> writes.prepare(), services.background())
             .thenApplyAsync(_ -> writes.request(), services.background())
             .thenCompose(send)
@@ -113,7 +112,8 @@ public final class ChangeSender {
 
   CompletableFuture<?> commit(PendingDdl ddl, @Nullable Transaction writes, Claims claims) {
     return track(
-        new DdlCommit(services, Actor.of(actor.get().user()), start(writes != null && !writes.isEmpty()))
+        new DdlCommit(
+                services, Actor.of(actor.get().user()), start(writes != null && !writes.isEmpty()))
             .commit(ddl, writes, claims, lockTimeout()));
   }
 

@@ -1,17 +1,18 @@
 package io.tidemark.gateway.session;
 
-import java.util.concurrent.CompletableFuture;
-import io.tidemark.plan.access.Needs;
-import java.util.List;
-import java.util.HashMap;
-import io.tidemark.plan.rights.Privilege;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.tidemark.plan.catalog.Actor;
 import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.types.RelationId;
 import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.access.Needs;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.types.RelationId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** The privileges that a transaction's writes have used, and that must last until it commits. */
 public final class Claims {
   private record Key(Actor actor, List<Privilege> privileges, List<RelationId> relations) {}
@@ -21,7 +22,10 @@ public final class Claims {
   public void add(Actor actor, Needs needs) {
     if (!actor.isBuiltIn()) {
       all.putIfAbsent(
-          new Key(actor, needs.own().stream().map(Needs.Need::privilege).toList(), needs.own().stream().map(need -> need.relation().id()).toList()),
+          new Key(
+              actor,
+              needs.own().stream().map(Needs.Need::privilege).toList(),
+              needs.own().stream().map(need -> need.relation().id()).toList()),
           needs);
     }
   }
@@ -34,7 +38,11 @@ public final class Claims {
   CompletableFuture<?> confirm(Services services, @Nullable Catalog start) {
     return all.isEmpty()
         ? ClientFutures.NOW
-        : services.cluster().confirmed(services.background())
-            .thenAccept(epoch -> all.forEach((key, needs) -> Authorizer.requireStill(epoch.catalog(), key.actor(), needs, start)));
+        : services
+            .cluster()
+            .confirmed(services.background())
+            .thenAccept(epoch ->
+                all.forEach((key, needs) ->
+                    Authorizer.requireStill(epoch.catalog(), key.actor(), needs, start)));
   }
 }

@@ -1,14 +1,10 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.catalog.AccessChange;
-import io.tidemark.gateway.futures.ClientFutures;
-import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.types.RelationId;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -31,7 +27,9 @@ record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
       return apply(pending.withoutWrites(token));
     }
     Statement.Steps steps = pending.asTransaction(token, true).by(author);
- return claims.confirm(services, pending.start()).thenCompose(_ -> services.sourceChecks().apply(steps))
+    return claims
+        .confirm(services, pending.start())
+        .thenCompose(_ -> services.sourceChecks().apply(steps))
         .thenComposeAsync(
             checked -> writes.prepare().thenApply(_ -> (Statement.Steps) checked),
             services.background())
@@ -41,7 +39,8 @@ record DdlCommit(Services services, Actor author, CompletableFuture<?> cancel) {
 
   /** Names the author for the coordinators to check. */
   private Statement.Ddl signed(Statement.Ddl ddl) {
-    Statement.Steps steps = ddl instanceof Statement.Steps several ? several : Statement.Steps.around(ddl);
+    Statement.Steps steps =
+        ddl instanceof Statement.Steps several ? several : Statement.Steps.around(ddl);
     return steps.author() == null ? steps.by(author) : steps;
   }
 

@@ -1,9 +1,9 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.catalog.Actor;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.write.TablesRead;
@@ -40,7 +40,8 @@ public final class OpenTransaction implements AutoCloseable {
   private boolean queried;
   private boolean changedEpoch;
   private @Nullable Transaction writes;
-  private TablesRead reads = new TablesRead(); private Claims claims = new Claims();
+  private TablesRead reads = new TablesRead();
+  private Claims claims = new Claims();
   private @Nullable Upload loneUpload;
   private @Nullable PendingDdl ddl;
 
@@ -143,9 +144,11 @@ public final class OpenTransaction implements AutoCloseable {
     return writes;
   }
 
-  public Claims claims() { return claims; }
+  public Claims claims() {
+    return claims;
+  }
 
-public TablesRead reads() {
+  public TablesRead reads() {
     return reads;
   }
 
@@ -250,7 +253,8 @@ public TablesRead reads() {
     writes = null;
     ddl = null;
     committed = null;
-    claims = new Claims(); reads = new TablesRead();
+    claims = new Claims();
+    reads = new TablesRead();
     savepoints.clear();
   }
 }

@@ -1,11 +1,12 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.access.Authorizer;
 import static java.util.Objects.requireNonNull;
-import io.tidemark.plan.catalog.AccessChange;
+
 import io.tidemark.gateway.planning.Plan;
 import io.tidemark.plan.Rels;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
@@ -47,10 +48,15 @@ public final class PendingDdl {
   }
 
   /** Adds a statement, or throws what the cluster would say to it at the transaction's epoch. */
-  void add(Statement.Ddl ddl, Actor actor) { ddl.parts().forEach(part -> addPart(part, actor)); }
+  void add(Statement.Ddl ddl, Actor actor) {
+    ddl.parts().forEach(part -> addPart(part, actor));
+  }
 
-  private void addPart(Statement.Ddl ddl, Actor actor) { Authorizer.of(catalog, actor).require(ddl);
-    if (!(ddl instanceof AccessChange.ChangeUser || ddl instanceof AccessChange.ChangeMembers || ddl instanceof AccessChange.ChangeRights)
+  private void addPart(Statement.Ddl ddl, Actor actor) {
+    Authorizer.of(catalog, actor).require(ddl);
+    if (!(ddl instanceof AccessChange.ChangeUser
+            || ddl instanceof AccessChange.ChangeMembers
+            || ddl instanceof AccessChange.ChangeRights)
         && ++changesOfRelations > MAX_CHANGES_OF_RELATIONS) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

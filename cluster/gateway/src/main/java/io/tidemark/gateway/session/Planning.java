@@ -1,8 +1,5 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.sql.bind.Outlook;
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.access.Authorizer;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Admission;
@@ -13,11 +10,13 @@ import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
 import io.tidemark.gateway.planning.TextMemory;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.query.Allowance;
 import io.tidemark.query.write.WaitingPins;
 import io.tidemark.router.LockTimeouts;
 import io.tidemark.router.Snapshot;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -46,8 +45,8 @@ public final class Planning implements AutoCloseable {
   private @Nullable Allowance textMemory;
   private boolean scanning;
 
- /** Whether it is bound for its user alone, since the plan that all share has failed. */
- private boolean isForUser;
+  /** Whether it is bound for its user alone, since the plan that all share has failed. */
+  private boolean isForUser;
 
   private int polls;
 
@@ -101,7 +100,10 @@ public final class Planning implements AutoCloseable {
       session.waiter().await(plan);
       return false;
     }
-    if (plan.isCompletedExceptionally() && snapshot != null && !isForUser && !session.actor().isBuiltIn()) {
+    if (plan.isCompletedExceptionally()
+        && snapshot != null
+        && !isForUser
+        && !session.actor().isBuiltIn()) {
       // Whoever may not look into a schema must hear that, and not what the schema lacks.
       isForUser = true;
       plan = null;
@@ -302,7 +304,8 @@ public final class Planning implements AutoCloseable {
 
   /** Returns null while the epoch is awaited. */
   private @Nullable CompletableFuture<Plan> startPlanning(Template template) {
-    session.attempts(template.parsed()); CompletableFuture<Plan> local = template.localPlan();
+    session.attempts(template.parsed());
+    CompletableFuture<Plan> local = template.localPlan();
     if (session.status() == Session.Status.FAILED
         && (local == null || !ClientFutures.result(local).endsTransaction())) {
       throw new SqlException(
@@ -330,8 +333,16 @@ public final class Planning implements AutoCloseable {
     Catalog catalog = ddl == null ? snapshot().catalog() : ddl.catalog();
     List<String> path = session.pathIn(catalog);
     // Where a script is run from must not move a view's rows to other days.
-    Zone zone = session.variables().current().isZoneChosen() ? zone() : template.zoneOfReplaced(catalog, path).orElse(zone());
-    return template.planFor(catalog, new Outlook(zone, path, isForUser || template.parsed().isPersonal() ? session.actor() : Actor.BUILT_IN));
+    Zone zone =
+        session.variables().current().isZoneChosen()
+            ? zone()
+            : template.zoneOfReplaced(catalog, path).orElse(zone());
+    return template.planFor(
+        catalog,
+        new Outlook(
+            zone,
+            path,
+            isForUser || template.parsed().isPersonal() ? session.actor() : Actor.BUILT_IN));
   }
 
   /**
@@ -379,7 +390,8 @@ public final class Planning implements AutoCloseable {
    * The text may need its constants in place, and its own errors are what the client should see.
    */
   private boolean advanceAsWritten() {
-    text = session.services().plans().parseAsWritten(text.sql(), List.of()); isForUser = false;
+    text = session.services().plans().parseAsWritten(text.sql(), List.of());
+    isForUser = false;
     plan = null;
     if (snapshot != null) {
       holdEpoch();

@@ -1,10 +1,5 @@
 package io.tidemark.gateway.session;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.access.AuditEvent;
-import io.tidemark.sql.ParsedStatement;
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Capacity;
@@ -12,15 +7,20 @@ import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.TextMemory;
 import io.tidemark.gateway.planning.TransactionTexts;
+import io.tidemark.plan.access.AuditEvent;
+import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.query.write.Transaction;
 import io.tidemark.router.Snapshot;
+import io.tidemark.sql.ParsedStatement;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's state between statements.
@@ -53,7 +53,8 @@ public final class Session implements AutoCloseable {
   private final OwnPins pins;
   private Status status = Status.IMPLICIT;
   private int blocksEnded;
-  private boolean admitted; private @Nullable ParsedStatement attempted;
+  private boolean admitted;
+  private @Nullable ParsedStatement attempted;
 
   /** Whether a text that starts with BEGIN has come, and has yet to run. */
   private boolean owesBegin;
@@ -82,7 +83,8 @@ public final class Session implements AutoCloseable {
   public Actor actor() {
     Settings settings = variables.current();
     boolean isOwn = settings.role() != null || settings.sessionUser().equals(principal.name());
-    return new Actor(principal.name(), principal.id(), isOwn ? settings.role() : settings.sessionUser());
+    return new Actor(
+        principal.name(), principal.id(), isOwn ? settings.role() : settings.sessionUser());
   }
 
   /** Returns the same for a change that is made now. */
@@ -91,7 +93,8 @@ public final class Session implements AutoCloseable {
   }
 
   /** Notes the statement that is about to be bound, for the audit log in case it is refused. */
-  void attempts(ParsedStatement statement) { attempted =  statement.isDefinition() ? statement : null;
+  void attempts(ParsedStatement statement) {
+    attempted = statement.isDefinition() ? statement : null;
   }
 
   /** Returns the catalog that has the rights: the newest, or what the transaction's DDL leaves. */
@@ -167,7 +170,8 @@ public final class Session implements AutoCloseable {
   }
 
   /** Notes that the client has been told that the session is ready for more. */
-  public void ready() { attempted = null;
+  public void ready() {
+    attempted = null;
     admitted = false;
     owesBegin = false;
   }
@@ -215,14 +219,16 @@ public final class Session implements AutoCloseable {
     endBlock();
     PendingDdl ddl = transaction.ddl();
     Claims claims = transaction.claims();
-Transaction writes = transaction.takeWrites();
+    Transaction writes = transaction.takeWrites();
     transaction.close();
     if (ddl == null && (writes == null || writes.isEmpty())) {
       return NOTHING_TO_DO;
     }
     confirmations.expire();
     CompletableFuture<?> outcome =
-        ddl != null ? changes.commit(ddl, writes, claims) : changes.commit(requireNonNull(writes), claims);
+        ddl != null
+            ? changes.commit(ddl, writes, claims)
+            : changes.commit(requireNonNull(writes), claims);
     if (writes != null) {
       var _ = outcome.whenComplete((_, _) -> writes.close());
     }
@@ -270,8 +276,14 @@ Transaction writes = transaction.takeWrites();
   /** Handles an error in a statement. */
   public void fail(SqlException error) {
     // The coordinators note the outcome of what has reached them.
-    if (attempted != null && error.state() == SqlState.INSUFFICIENT_PRIVILEGE && !changes.isInDoubt()) {
-      services.cluster().audit(AuditEvent.of(author(), attempted.action(), attempted.object(), error.state().code()));
+    if (attempted != null
+        && error.state() == SqlState.INSUFFICIENT_PRIVILEGE
+        && !changes.isInDoubt()) {
+      services
+          .cluster()
+          .audit(
+              AuditEvent.of(
+                  author(), attempted.action(), attempted.object(), error.state().code()));
     }
     attempted = null;
     // What a client has sent behind a BEGIN that got no turn must not commit by itself.

@@ -1,7 +1,7 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.access.SearchPath;
 import io.tidemark.gateway.planning.SessionCall;
+import io.tidemark.plan.access.SearchPath;
 import io.tidemark.types.InvariantViolation;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -41,13 +41,13 @@ public enum Setting {
   LOCK_TIMEOUT("lock_timeout", "0"),
   MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
   ROLE("role", "none"),
- SEARCH_PATH("search_path", SearchPath.DEFAULT),
+  SEARCH_PATH("search_path", SearchPath.DEFAULT),
   SERVER_ENCODING("server_encoding", "UTF8"),
   SERVER_VERSION("server_version", "15.0 (Tidemark)"),
   SERVER_VERSION_NUM("server_version_num", "150000"),
   /** A session starts with the name of its user. */
- SESSION_AUTHORIZATION("session_authorization", ""),
-STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
+  SESSION_AUTHORIZATION("session_authorization", ""),
+  STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
   TIME_ZONE("TimeZone", "UTC"),
   TRANSACTION_ISOLATION("transaction_isolation", "repeatable read"),
   TRANSACTION_READ_ONLY("transaction_read_only", "off");
@@ -121,7 +121,10 @@ STANDARD_CONFORMING_STRINGS("standard_conforming_strings", "on"),
       case CLIENT_ENCODING -> only("'?(utf-?8|unicode|sql_ascii)'?", value);
       case DATE_STYLE -> only("iso(, *(mdy|us))?", value);
       case EXTRA_FLOAT_DIGITS -> only("[123]", value);
-      case SEARCH_PATH -> { var _ = SearchPath.parse(value); yield value; }
+      case SEARCH_PATH -> {
+        var _ = SearchPath.parse(value);
+        yield value;
+      }
       case TIME_ZONE -> Zone.ofSetting(value).name();
       // A stronger level than the one asked for is always allowed.
       case DEFAULT_TRANSACTION_ISOLATION, TRANSACTION_ISOLATION ->

@@ -2,11 +2,11 @@ package io.tidemark.gateway.session;
 
 import io.tidemark.plan.access.SearchPath;
 import io.tidemark.plan.rights.User;
-import org.jspecify.annotations.Nullable;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** The values of all variables. Immutable, so that a transaction rolls back by keeping the old. */
 public final class Settings {
@@ -18,7 +18,9 @@ public final class Settings {
   private final Duration statementTimeout;
   private final Duration lockTimeout;
   private final Duration idleInTransactionTimeout;
-  private final Zone zone; private final SearchPath searchPath; private final @Nullable String role;
+  private final Zone zone;
+  private final SearchPath searchPath;
+  private final @Nullable String role;
   private final boolean zoneIsChosen;
 
   private Settings(EnumMap<Setting, String> changed, boolean zoneIsChosen) {
@@ -30,7 +32,9 @@ public final class Settings {
     statementTimeout = Setting.duration(get(Setting.STATEMENT_TIMEOUT));
     lockTimeout = Setting.duration(get(Setting.LOCK_TIMEOUT));
     idleInTransactionTimeout = Setting.duration(get(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT));
-    zone = Zone.named(get(Setting.TIME_ZONE)); searchPath = SearchPath.parse(get(Setting.SEARCH_PATH)); role = get(Setting.ROLE).equals(Setting.ROLE.defaultValue()) ? null : get(Setting.ROLE);
+    zone = Zone.named(get(Setting.TIME_ZONE));
+    searchPath = SearchPath.parse(get(Setting.SEARCH_PATH));
+    role = get(Setting.ROLE).equals(Setting.ROLE.defaultValue()) ? null : get(Setting.ROLE);
   }
 
   public String get(Setting setting) {
@@ -73,10 +77,15 @@ public final class Settings {
     return role;
   }
 
-  /** Returns the settings of a user's session, with its own path unless the client has asked for one. */
+  /**
+   * Returns the settings of a user's session, with its own path unless the client has asked for
+   * one.
+   */
   public Settings forUser(User user) {
     Settings own = withAccepted(Setting.SESSION_AUTHORIZATION, user.name());
-    return user.searchPath() == null || changed.containsKey(Setting.SEARCH_PATH) ? own : own.withAccepted(Setting.SEARCH_PATH, user.searchPath());
+    return user.searchPath() == null || changed.containsKey(Setting.SEARCH_PATH)
+        ? own
+        : own.withAccepted(Setting.SEARCH_PATH, user.searchPath());
   }
 
   /** Returns {@code session_user}. */
@@ -86,7 +95,8 @@ public final class Settings {
 
   /** Returns the settings with the user and the role of others. */
   Settings withRolesOf(Settings other) {
-    return with(Setting.SESSION_AUTHORIZATION, other.sessionUser()).with(Setting.ROLE, other.get(Setting.ROLE));
+    return with(Setting.SESSION_AUTHORIZATION, other.sessionUser())
+        .with(Setting.ROLE, other.get(Setting.ROLE));
   }
 
   public OptionalLong readEpoch() {

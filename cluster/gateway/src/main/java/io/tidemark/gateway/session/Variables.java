@@ -1,7 +1,6 @@
 package io.tidemark.gateway.session;
 
 import io.tidemark.plan.catalog.SessionStatement;
-import io.tidemark.plan.catalog.Statement;
 import io.tidemark.types.SqlException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +39,10 @@ public final class Variables {
     if (!local) {
       afterCommit = forNextTransaction(afterCommit.with(setting, next));
     }
-    if (setting == Setting.SESSION_AUTHORIZATION) { set(Setting.ROLE, Setting.ROLE.defaultValue(), local); }
-if (setting == Setting.TIME_ZONE) {
+    if (setting == Setting.SESSION_AUTHORIZATION) {
+      set(Setting.ROLE, Setting.ROLE.defaultValue(), local);
+    }
+    if (setting == Setting.TIME_ZONE) {
       current = current.withZoneChosen(value != null);
       afterCommit = local ? afterCommit : afterCommit.withZoneChosen(value != null);
     }
@@ -77,7 +78,11 @@ if (setting == Setting.TIME_ZONE) {
   }
 
   /** As in PostgreSQL, this leaves the user and the role. */
- public void resetAll() { afterCommit = initial.withRolesOf(afterCommit); current = initial.withRolesOf(current)
+  public void resetAll() {
+    afterCommit = initial.withRolesOf(afterCommit);
+    current =
+        initial
+            .withRolesOf(current)
             .with(Setting.TRANSACTION_READ_ONLY, current.get(Setting.TRANSACTION_READ_ONLY))
             .withAccepted(
                 Setting.TRANSACTION_ISOLATION, current.get(Setting.TRANSACTION_ISOLATION));

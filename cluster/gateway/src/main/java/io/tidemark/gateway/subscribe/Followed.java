@@ -1,6 +1,5 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.sql.bind.Outlook;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.expression.function.Functions;
@@ -23,13 +22,13 @@ import io.tidemark.query.planning.PreparedQuery;
 import io.tidemark.router.Snapshot;
 import io.tidemark.sql.ParsedStatement;
 import io.tidemark.sql.bind.BoundStatement;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WorkLimit;
-import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -198,7 +198,9 @@ final class SubscriptionFeed {
     for (int i = 0; i < request.parameters().size(); i++) {
       values.add(
           TextFormat.parse(
-              planned.parameterTypes().get(i), request.parameters().get(i), request.outlook().zone()));
+              planned.parameterTypes().get(i),
+              request.parameters().get(i),
+              request.outlook().zone()));
     }
     for (Expr.Call call : planned.readings()) {
       if (!request.readings().containsKey(call)) {

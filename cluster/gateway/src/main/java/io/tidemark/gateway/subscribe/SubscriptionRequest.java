@@ -1,10 +1,9 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.sql.bind.Outlook;
 import io.tidemark.plan.Expr;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.sql.bind.Outlook;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.admission.Admission;
@@ -11,10 +10,10 @@ import io.tidemark.gateway.planning.RecentValues;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import io.tidemark.types.text.Zone;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -125,7 +124,9 @@ public final class Subscriptions implements AutoCloseable {
 
   Followed.Planned plan(SubscriptionRequest request, Catalog catalog) {
     Supplier<Followed.Planned> planning =
-        () -> Followed.Planned.of(request.sql(), request.parameterTypes(), request.outlook(), catalog);
+        () ->
+            Followed.Planned.of(
+                request.sql(), request.parameterTypes(), request.outlook(), catalog);
     // A long text is charged to its session, and so must not outlive that.
     if (!PlanCache.keeps(request.sql())) {
       return planning.get();

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.plan.rights.User;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -18,6 +17,7 @@ import io.tidemark.gateway.session.Waiter;
 import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.rights.SessionOrder;
 import io.tidemark.plan.rights.SessionRow;
+import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.io.IOException;
@@ -327,7 +327,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
 
   private void connect(Startup.Connect request) {
     cancelStartupTimeout();
-    User user = requireNonNull(login).user(); Principal principal = Principal.of(user);
+    User user = requireNonNull(login).user();
+    Principal principal = Principal.of(user);
     login = null;
     Services own = services.forUser(principal);
     own.capacity().lobby().leave(this);
@@ -335,7 +336,8 @@ public final class Connection extends ChannelInboundHandlerAdapter implements Lo
     chargeMemory();
     cancelKey = sessions.add(this);
     session = new Session(own, waiter, principal, request.settings().forUser(user));
-    session.activity().setClient(Login.addressOf(channel).getHostAddress()); session.activity().setPid(OpenSessions.pidOf(cancelKey));
+    session.activity().setClient(Login.addressOf(channel).getHostAddress());
+    session.activity().setPid(OpenSessions.pidOf(cancelKey));
     idleWatch = new IdleWatch(session, channel.eventLoop(), this::refuse);
     conversation = new MessageHandler(new Client(session, in, out), channel.eventLoop());
     shortPath = new ShortPath(shared, this, channel, session);

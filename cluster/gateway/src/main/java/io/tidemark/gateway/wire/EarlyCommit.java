@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.gateway.execution.Execution;
 import io.tidemark.gateway.execution.Executions;
 import io.tidemark.gateway.futures.ClientFutures;
@@ -9,6 +8,7 @@ import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.session.OpenTransaction;
 import io.tidemark.gateway.session.Planning;
 import io.tidemark.gateway.session.Session;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.query.Step;
 import io.tidemark.query.planning.PreparedQuery;
@@ -129,7 +129,8 @@ final class EarlyCommit implements Task {
   private static boolean mayFollow(Plan plan) {
     return switch (plan.statement()) {
       case Statement.Write _, Statement.CopyIn _, Statement.Ddl _ -> false;
-      case SessionStatement.Begin _, SessionStatement.Rollback _, SessionStatement.Savepoint _ -> false;
+      case SessionStatement.Begin _, SessionStatement.Rollback _, SessionStatement.Savepoint _ ->
+          false;
       default -> true;
     };
   }

@@ -1,11 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.plan.access.AuditEvent;
-import java.util.concurrent.Future;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import io.tidemark.plan.rights.Privilege;
-import io.tidemark.plan.access.Rights;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,7 +11,9 @@ import io.tidemark.gateway.auth.WrongPasswords;
 import io.tidemark.gateway.futures.ClientFutures;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Waiter;
-import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.access.AuditEvent;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.User;
 import io.tidemark.router.Cluster;
 import io.tidemark.router.Snapshot;
@@ -25,8 +21,11 @@ import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +42,8 @@ final class Login {
   private final @Nullable Security security;
   private Startup.@Nullable Connect request;
   private @Nullable CompletableFuture<Optional<User>> user;
-  private @Nullable Scram scram; private boolean mayConnect = true;
+  private @Nullable Scram scram;
+  private boolean mayConnect = true;
 
   /** What the client is to hear of its password, once its wait is over. */
   private @Nullable CompletableFuture<String> verdict;
@@ -64,9 +64,11 @@ final class Login {
     this.security = security;
   }
 
-  static InetAddress addressOf(Channel channel) { return ((InetSocketAddress) channel.remoteAddress()).getAddress(); }
+  static InetAddress addressOf(Channel channel) {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
 
-static boolean isEncrypted(Channel channel) {
+  static boolean isEncrypted(Channel channel) {
     return channel.pipeline().first() instanceof SslHandler;
   }
 
@@ -78,7 +80,8 @@ static boolean isEncrypted(Channel channel) {
       return proceed();
     } catch (SqlException e) {
       // A wrong password was noted when it was judged, since its client need not wait to hear so.
-      if (e.state() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION || e.state() == SqlState.INSUFFICIENT_PRIVILEGE) {
+      if (e.state() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION
+          || e.state() == SqlState.INSUFFICIENT_PRIVILEGE) {
         audit(e.state());
       }
       throw e;
@@ -86,9 +89,14 @@ static boolean isEncrypted(Channel channel) {
   }
 
   private void audit(SqlState outcome) {
-    String name = user != null && user.state() == Future.State.SUCCESS ? user.resultNow().map(User::name).orElse(null) : null;
+    String name =
+        user != null && user.state() == Future.State.SUCCESS
+            ? user.resultNow().map(User::name).orElse(null)
+            : null;
     long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-    cluster.audit(new AuditEvent(now, name, addressOf(channel).getHostAddress(), "LOGIN", "", outcome.code()));
+    cluster.audit(
+        new AuditEvent(
+            now, name, addressOf(channel).getHostAddress(), "LOGIN", "", outcome.code()));
   }
 
   private @Nullable Startup proceed() {
@@ -129,10 +137,14 @@ static boolean isEncrypted(Channel channel) {
           "role \"%s\" does not exist; use \"%s\"".formatted(request.user(), User.BUILT_IN));
     }
     if (known.get().noLogin()) {
-      throw new SqlException(SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "role \"%s\" is not permitted to log in".formatted(request.user()));
+      throw new SqlException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "role \"%s\" is not permitted to log in".formatted(request.user()));
     }
     if (!mayConnect) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied for database \"%s\"".formatted(Session.DATABASE));
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for database \"%s\"".formatted(Session.DATABASE));
     }
     if (!request.database().equals(Session.DATABASE)) {
       throw new SqlException(
@@ -144,7 +156,9 @@ static boolean isEncrypted(Channel channel) {
   }
 
   /** Returns the user whose password was checked, once the session is granted. */
-  User user() { return ClientFutures.result(requireNonNull(user)).orElseThrow(); }
+  User user() {
+    return ClientFutures.result(requireNonNull(user)).orElseThrow();
+  }
 
   private void encrypt(boolean tls) {
     if (!tls || security == null || isEncrypted(channel)) {
@@ -161,9 +175,7 @@ static boolean isEncrypted(Channel channel) {
   }
 
   private void begin(Startup.Connect connect) {
-    if (security != null
-        && !isEncrypted(channel)
-        && !addressOf(channel).isLoopbackAddress()) {
+    if (security != null && !isEncrypted(channel) && !addressOf(channel).isLoopbackAddress()) {
       throw new SqlException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "connections from other machines must use TLS; connect with sslmode=verify-full");
@@ -186,7 +198,10 @@ static boolean isEncrypted(Channel channel) {
     return cluster
         .confirmed(channel.eventLoop())
         .thenApply(Snapshot::catalog)
-        .thenApply(catalog -> { mayConnect = Rights.of(catalog, name).hasOnDatabase(Privilege.CONNECT); return catalog.user(name); });
+        .thenApply(catalog -> {
+          mayConnect = Rights.of(catalog, name).hasOnDatabase(Privilege.CONNECT);
+          return catalog.user(name);
+        });
   }
 
   private boolean hasProvedItself(Scram exchange, WrongPasswords wrong, String name) {
@@ -219,7 +234,9 @@ static boolean isEncrypted(Channel channel) {
     }
     if (judged.outcome().isCompletedExceptionally()) {
       // Not the user's name: people type passwords there too.
-      LOG.warn("Refusing a wrong user or password from {}", channel.remoteAddress()); audit(SqlState.INVALID_PASSWORD); }
+      LOG.warn("Refusing a wrong user or password from {}", channel.remoteAddress());
+      audit(SqlState.INVALID_PASSWORD);
+    }
     return judged.outcome();
   }
 }

@@ -214,11 +214,14 @@ abstract class MessageWriter {
   void error(String severity, SqlException error) {
     GatewayMetrics.ERRORS.labelValues(error.state().code()).inc();
     report('E', severity, error);
- }
+  }
 
- void warning(SqlException warning) { report('N', "WARNING", warning); }
+  void warning(SqlException warning) {
+    report('N', "WARNING", warning);
+  }
 
- private void report(char type, String severity, SqlException error) { begin(type);
+  private void report(char type, String severity, SqlException error) {
+    begin(type);
     field('S', severity);
     field('V', severity);
     field('C', error.state().code());

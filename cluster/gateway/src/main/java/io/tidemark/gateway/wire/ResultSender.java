@@ -77,7 +77,7 @@ final class ResultSender implements AutoCloseable {
       throw e;
     }
     planning.plan().warnings().forEach(client.out()::warning);
-columns =
+    columns =
         execution instanceof CopyingOut copy
             ? copy.writer().columns()
             : Objects.requireNonNullElse(planning.plan().columns(), List.of());

@@ -1,8 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.plan.access.SearchPath;
-import io.tidemark.sql.bind.Outlook;
-import io.tidemark.plan.catalog.Actor;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -16,8 +13,10 @@ import io.tidemark.gateway.planning.PlanCache;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.gateway.session.Session;
 import io.tidemark.gateway.session.Settings;
+import io.tidemark.plan.access.SearchPath;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Principal;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.text.Zone;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +43,8 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   private static final Named[] NONE = {};
 
   /** The settings that a short query depends on. */
-  record Profile(Actor user, SearchPath path, Zone zone, Duration maxStaleness, Duration statementTimeout) {}
+  record Profile(
+      Actor user, SearchPath path, Zone zone, Duration maxStaleness, Duration statementTimeout) {}
 
   private record Named(String name, Prepared statement) {}
 
@@ -97,7 +97,8 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
       profile =
           shared.share(
               new Profile(
-                  session.actor(), settings.searchPath(),
+                  session.actor(),
+                  settings.searchPath(),
                   settings.zone(),
                   settings.maxStaleness(),
                   settings.statementTimeout()));
@@ -210,7 +211,8 @@ final class ShortPath implements Poller.Reader, ShortRequest.Context {
   @Override
   public Outlook outlook(Catalog newest) {
     Profile own = requireNonNull(profile);
-    return new Outlook(own.zone(), own.path().in(newest, newest, own.user().role()), Actor.BUILT_IN);
+    return new Outlook(
+        own.zone(), own.path().in(newest, newest, own.user().role()), Actor.BUILT_IN);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.wire;
 
-import io.tidemark.sql.bind.Outlook;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -10,6 +9,7 @@ import io.tidemark.gateway.planning.SqlText;
 import io.tidemark.gateway.planning.Template;
 import io.tidemark.gateway.session.Prepared;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.Vector;
 import io.tidemark.types.text.Zone;
 import java.util.List;
@@ -45,7 +45,7 @@ record ShortRequest(
 
     Zone zone();
 
- Outlook outlook(Catalog newest);
+    Outlook outlook(Catalog newest);
 
     Prepared statement(String name);
   }
@@ -150,7 +150,9 @@ record ShortRequest(
       return null;
     }
     List<Template> statements = text.statements().resultNow();
-    if (statements.size() != 1 || statements.getFirst().localPlan() != null || statements.getFirst().parsed().isPersonal()) {
+    if (statements.size() != 1
+        || statements.getFirst().localPlan() != null
+        || statements.getFirst().parsed().isPersonal()) {
       return null;
     }
     CompletableFuture<Plan> plan = statements.getFirst().planFor(catalog, context.outlook(catalog));

@@ -1,12 +1,12 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.sql.bind.Outlook;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.gateway.admission.Admission;
 import io.tidemark.gateway.admission.Planners;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,12 +1,12 @@
 package io.tidemark.gateway.planning;
 
-import io.tidemark.sql.bind.Outlook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.admission.Capacity;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.sql.Fingerprint;
 import io.tidemark.sql.Literals;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.MemoryPool;
 import io.tidemark.types.text.Zone;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.sql.bind.Outlook;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -10,6 +9,7 @@ import io.tidemark.plan.catalog.Statement;
 import io.tidemark.runtime.CpuBudget;
 import io.tidemark.runtime.system.SystemClock;
 import io.tidemark.sql.ParsedStatement;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.text.Zone;
@@ -41,7 +41,8 @@ class FollowedTest {
     assertThat(budget.isReached()).isFalse();
     SqlException refusal =
         catchThrowableOfType(
-            SqlException.class, () -> Followed.Planned.of(sql, List.of(), Outlook.of(Zone.UTC), Catalog.EMPTY));
+            SqlException.class,
+            () -> Followed.Planned.of(sql, List.of(), Outlook.of(Zone.UTC), Catalog.EMPTY));
     assertThat(budget.isReached()).as("it has used up its CPU time").isFalse();
     assertThat(refusal.state()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }

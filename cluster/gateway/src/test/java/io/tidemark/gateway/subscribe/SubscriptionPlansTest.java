@@ -1,9 +1,9 @@
 package io.tidemark.gateway.subscribe;
 
-import io.tidemark.sql.bind.Outlook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.types.text.Zone;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +22,7 @@ class SubscriptionPlansTest {
   }
 
   private static SubscriptionRequest request(String sql) {
-    return new SubscriptionRequest(sql, List.of(), List.of(), List.of(), Outlook.of(Zone.UTC), Map.of());
+    return new SubscriptionRequest(
+        sql, List.of(), List.of(), List.of(), Outlook.of(Zone.UTC), Map.of());
   }
 }

@@ -1,7 +1,7 @@
 package io.tidemark.upgrade.log;
 
-import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.coordinator.state.LogFormat;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;

@@ -1,10 +1,10 @@
 package io.tidemark.upgrade.log;
 
 import io.tidemark.coordinator.state.LogFormat;
+import io.tidemark.plan.catalog.AccessChange.ChangeRights;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.AccessChange.ChangeRights;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;

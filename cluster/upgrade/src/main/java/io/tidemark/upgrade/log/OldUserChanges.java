@@ -1,11 +1,10 @@
 package io.tidemark.upgrade.log;
 
-import io.tidemark.plan.catalog.AccessChange;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.AccessChange.ChangeUser.Verb;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;

@@ -1,6 +1,5 @@
 package io.tidemark.upgrade.log;
 
-import io.tidemark.plan.catalog.AccessChange;
 import static io.tidemark.coordinator.state.LoggedDdl.drop;
 import static io.tidemark.coordinator.state.LoggedDdl.ifNotExists;
 import static io.tidemark.coordinator.state.LoggedDdl.plainView;
@@ -19,6 +18,7 @@ import io.tidemark.coordinator.state.ClusterState;
 import io.tidemark.coordinator.state.CommitLogRecord;
 import io.tidemark.coordinator.state.LogFormat;
 import io.tidemark.coordinator.state.LoggedDdl;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.rights.Grants;
@@ -171,7 +171,8 @@ class EarlierLogsTest {
     return new AccessChange.ChangeRights(true, scope, List.of(names), List.of(Grants.PUBLIC));
   }
 
-  private static Statement.Ddl user(AccessChange.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {
+  private static Statement.Ddl user(
+      AccessChange.ChangeUser.Verb verb, @Nullable Boolean needsGrants) {
     return new AccessChange.ChangeUser(verb, "intern", false, null, null, needsGrants, 0);
   }
 }

@@ -1,19 +1,20 @@
 package io.tidemark.plan.access;
 
-import io.tidemark.plan.catalog.SystemRelations;
-import io.tidemark.plan.rights.BuiltInRole;
-import io.tidemark.plan.rights.Privilege;
+import static java.util.Objects.requireNonNullElse;
+
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.types.SqlException;
-import java.util.function.Predicate;
-import java.util.List;
-import io.tidemark.plan.catalog.Actor;
-import java.util.Optional;
+import io.tidemark.plan.catalog.SystemRelations;
+import io.tidemark.plan.rights.BuiltInRole;
+import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.User;
-import static java.util.Objects.requireNonNullElse;
+import io.tidemark.types.SqlException;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides what somebody may do. Gateways ask it for each statement and each commit, and the leading
  * coordinator asks it again whenever it applies DDL.
@@ -39,9 +40,12 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
     if (!ddl.added().isEmpty()) {
       requireInputs(ddl.added().getFirst(), ddl.added());
     }
-    if (ddl instanceof Statement.AlterSink alter && alter.action() == Statement.AlterSink.Action.RESUME
+    if (ddl instanceof Statement.AlterSink alter
+        && alter.action() == Statement.AlterSink.Action.RESUME
         && now.find(alter.name()).filter(sink -> !maySend(sink, now)).isPresent()) {
-      throw ChangeRules.denied("permission denied: the owner of sink %s may not read what it sends".formatted(alter.name()));
+      throw ChangeRules.denied(
+          "permission denied: the owner of sink %s may not read what it sends"
+              .formatted(alter.name()));
     }
   }
 
@@ -50,7 +54,7 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
    * plain view that is replaced beneath it.
    */
   private void requireInputs(Relation first, List<Relation> added) {
-    
+
     if (added.stream().anyMatch(each -> each instanceof Relation.View view && !view.isIndex())) {
       Rights owner = Rights.of(rights.in(), first.header().owner().name());
       Needs needs = Needs.toRead(Needs.inputsOf(first, now), now);
@@ -89,14 +93,18 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
       var _ = of(now, Actor.of(actor.user()));
       return;
     }
-    needs.each(relation -> now.find(relation.id()).isPresent() && (start == null || start.find(relation.id()).isPresent()))
+    needs
+        .each(relation ->
+            now.find(relation.id()).isPresent()
+                && (start == null || start.find(relation.id()).isPresent()))
         .filter(one -> start == null || of(start, actor).allows(one))
         .forEach(of(now, actor)::require);
   }
 
   private static boolean mayAct(Catalog catalog, Actor actor) {
     String role = actor.setRole();
-    return role == null || (catalog.roles().exists(role) && Rights.of(catalog, actor.name()).isMemberOf(role));
+    return role == null
+        || (catalog.roles().exists(role) && Rights.of(catalog, actor.name()).isMemberOf(role));
   }
 
   public boolean allows(Needs needs) {
@@ -113,11 +121,15 @@ public record Authorizer(Catalog now, Actor actor, Rights rights) {
     ChangeRules.requireOnSchema(rights, Privilege.USAGE, schema);
   }
 
-  public void requireOwner(Relation relation) { new ChangeRules(now, rights).requireOwner(relation); }
+  public void requireOwner(Relation relation) {
+    new ChangeRules(now, rights).requireOwner(relation);
+  }
 
-public void require(BuiltInRole power) { new ChangeRules(now, rights).require(power); }
+  public void require(BuiltInRole power) {
+    new ChangeRules(now, rights).require(power);
+  }
 
-public void requireAdministrator(String action) {
+  public void requireAdministrator(String action) {
     ChangeRules.requireAdministrator(rights, action);
   }
 
@@ -134,23 +146,30 @@ public void requireAdministrator(String action) {
   /** Returns whether the catalog's tables show the actor a relation of some epoch. */
   public boolean sees(Relation relation, Permissions then) {
     return rights.owns(requireNonNullElse(presentOf(relation), relation))
-        || Privilege.ON_RELATIONS.stream().anyMatch(privilege -> holds(rights, privilege, relation, then));
+        || Privilege.ON_RELATIONS.stream()
+            .anyMatch(privilege -> holds(rights, privilege, relation, then));
   }
 
   /** A materialized view goes on copying rows after a REVOKE, so it too is judged at each read. */
   private void requireLinks(Needs needs, Rights reader) {
     for (Needs.Link link : needs.links()) {
-      
-      Rights owner = Rights.of(rights.in(), requireNonNullElse(presentOf(link.view()), link.view()).header().owner().name());
+
+      Rights owner =
+          Rights.of(
+              rights.in(),
+              requireNonNullElse(presentOf(link.view()), link.view()).header().owner().name());
       Relation input = link.input();
       if (showsSessions(input)) {
         ChangeRules.requireAdministrator(owner, "see other sessions");
       }
       boolean allowed =
           presentOf(input) == null
-              ? Rights.of(needs.then(), link.view().header().owner().name()).has(Privilege.SELECT, input)
+              ? Rights.of(needs.then(), link.view().header().owner().name())
+                  .has(Privilege.SELECT, input)
               : holds(owner, Privilege.SELECT, input, needs.then());
-      if (!allowed && !(link.view() instanceof Relation.View && holds(reader, Privilege.SELECT, input, needs.then()))) {
+      if (!allowed
+          && !(link.view() instanceof Relation.View
+              && holds(reader, Privilege.SELECT, input, needs.then()))) {
         throw ChangeRules.deniedFor(input);
       }
     }
@@ -159,7 +178,8 @@ public void requireAdministrator(String action) {
   /** A subscription is not planned here again when its view is replaced by one that reads these. */
   private static boolean showsSessions(Relation relation) {
     return relation.id().equals(SystemRelations.SESSIONS.id())
-        || (relation.id().value() < Catalog.FIRST_USER_ID && relation.name().equals("pg_catalog.pg_stat_activity"));
+        || (relation.id().value() < Catalog.FIRST_USER_ID
+            && relation.name().equals("pg_catalog.pg_stat_activity"));
   }
 
   private void requireHeld(Rights holder, Needs.Need need, Permissions then) {
@@ -186,7 +206,9 @@ public void requireAdministrator(String action) {
   /** Returns a relation as it is now, or the one that has replaced it, whatever their names. */
   private @Nullable Relation presentOf(Relation relation) {
     Optional<Relation> same = now.find(relation.id());
-    return same.isPresent() ? same.get() : now.successorOf(relation.id()).flatMap(now::find).orElse(null);
+    return same.isPresent()
+        ? same.get()
+        : now.successorOf(relation.id()).flatMap(now::find).orElse(null);
   }
 
   /** Returns whether a sink's owner may read all that it sends. */

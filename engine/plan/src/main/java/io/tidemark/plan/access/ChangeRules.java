@@ -1,26 +1,27 @@
 package io.tidemark.plan.access;
 
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.catalog.ArchiveOptions;
-import java.util.stream.Collectors;
-import io.tidemark.plan.catalog.Catalog;
-import io.tidemark.plan.catalog.ViewPriority;
-import java.util.Map;
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.BackupDefinition;
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.plan.catalog.ObjectKind;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.rights.Privilege;
-import java.util.stream.Stream;
-import java.util.List;
-import io.tidemark.plan.rights.Schema;
-import io.tidemark.plan.rights.BuiltInRole;
 import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.BackupDefinition;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.catalog.ViewPriority;
+import io.tidemark.plan.rights.BuiltInRole;
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.plan.rights.Schema;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
-import java.util.Optional;
 import io.tidemark.types.SqlState;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the {@link Authorizer} asks of each kind of DDL. No switch here has a default, so a new
  * statement or kind of relation does not compile until it has a rule. A name that stands for
@@ -38,11 +39,15 @@ record ChangeRules(Catalog catalog, Rights rights) {
       case Statement.Replace replace -> replace(replace);
       case Statement.Drop drop -> drop(drop);
       case Statement.Rename rename ->
-          owned(rename.name()).ifPresent(_ -> requireOnSchema(rights, Privilege.CREATE, rename.target().schema()));
+          owned(rename.name())
+              .ifPresent(_ -> requireOnSchema(rights, Privilege.CREATE, rename.target().schema()));
       case Statement.AddColumns change -> owned(change.widened().id());
       case Statement.WidenColumns change -> reconnect(change.source());
       case Statement.ReconnectSource change -> reconnect(change.source());
-      case Statement.PauseSource pause -> { owned(pause.name()); require(BuiltInRole.PG_CREATE_SOURCE); }
+      case Statement.PauseSource pause -> {
+        owned(pause.name());
+        require(BuiltInRole.PG_CREATE_SOURCE);
+      }
       case Statement.AcceptState accept -> owned(accept.name());
       case Statement.AlterView change -> {
         owned(change.name());
@@ -66,8 +71,11 @@ record ChangeRules(Catalog catalog, Rights rights) {
   private void access(AccessChange statement) {
     switch (statement) {
       case AccessChange.ChangeUser change -> {
-        if (change.verb() != AccessChange.ChangeUser.Verb.ALTER || !change.name().equals(rights.role())
-            || change.administrator() != null || change.login() != null || change.inherit() != null) {
+        if (change.verb() != AccessChange.ChangeUser.Verb.ALTER
+            || !change.name().equals(rights.role())
+            || change.administrator() != null
+            || change.login() != null
+            || change.inherit() != null) {
           requireAdministrator(rights, "manage roles");
         }
       }
@@ -84,7 +92,8 @@ record ChangeRules(Catalog catalog, Rights rights) {
       case AccessChange.ReassignOwned change -> {
         change.roles().forEach(this::requireActsAs);
         ownedBy(change.owners()).forEach(relation -> give(relation, change.heir()));
-        if (catalog.access().schemas().values().stream().anyMatch(schema -> change.owners().contains(schema.owner()))) {
+        if (catalog.access().schemas().values().stream()
+            .anyMatch(schema -> change.owners().contains(schema.owner()))) {
           requireCreatesSchemas();
         }
       }
@@ -95,11 +104,14 @@ record ChangeRules(Catalog catalog, Rights rights) {
         }
         if (drop.cascade()) {
           mayLose(ownedBy(drop.roles()));
-          catalog.access().schemas().forEach((name, schema) -> {
-            if (drop.roles().contains(schema.owner())) {
-              mayLose(inSchema(name));
-            }
-          });
+          catalog
+              .access()
+              .schemas()
+              .forEach((name, schema) -> {
+                if (drop.roles().contains(schema.owner())) {
+                  mayLose(inSchema(name));
+                }
+              });
         }
       }
       case AccessChange.CreateSchema create -> {
@@ -145,7 +157,9 @@ record ChangeRules(Catalog catalog, Rights rights) {
   private void create(Relation relation) {
     requireOnSchema(rights, Privilege.CREATE, relation.qualifiedName().schema());
     requireNames(relation);
-    if (relation instanceof Relation.Table table && !table.primaryKey().isEmpty() && catalog.find(table.qualifiedName()).isEmpty()) {
+    if (relation instanceof Relation.Table table
+        && !table.primaryKey().isEmpty()
+        && catalog.find(table.qualifiedName()).isEmpty()) {
       // PostgreSQL looks the table up to give it its key.
       requireOnSchema(rights, Privilege.USAGE, table.qualifiedName().schema());
     }
@@ -160,8 +174,14 @@ record ChangeRules(Catalog catalog, Rights rights) {
 
   private void requireNames(Relation relation) {
     if (relation instanceof Relation.Derived derived) {
-      derived.definition().inputs().forEach(input ->
-          catalog.find(input.relation()).ifPresent(found -> requireOnSchema(rights, Privilege.USAGE, found.qualifiedName().schema())));
+      derived
+          .definition()
+          .inputs()
+          .forEach(input ->
+              catalog
+                  .find(input.relation())
+                  .ifPresent(found ->
+                      requireOnSchema(rights, Privilege.USAGE, found.qualifiedName().schema())));
     }
   }
 
@@ -171,13 +191,16 @@ record ChangeRules(Catalog catalog, Rights rights) {
       case SOURCE -> Optional.of(BuiltInRole.PG_CREATE_SOURCE);
       case SINK -> Optional.of(BuiltInRole.PG_CREATE_SINK);
       case MATERIALIZED_VIEW ->
-          ViewPriority.in(((Relation.View) relation).options()).filter(ViewPriority.CRITICAL::equals).map(_ -> BuiltInRole.PG_CREATE_CRITICAL_VIEW);
+          ViewPriority.in(((Relation.View) relation).options())
+              .filter(ViewPriority.CRITICAL::equals)
+              .map(_ -> BuiltInRole.PG_CREATE_CRITICAL_VIEW);
       case TABLE, VIEW, INDEX, FUNCTION -> Optional.empty();
     };
   }
 
   private void replace(Statement.Replace replace) {
-    List<Relation> old = replace.replaced().stream().flatMap(id -> catalog.find(id).stream()).toList();
+    List<Relation> old =
+        replace.replaced().stream().flatMap(id -> catalog.find(id).stream()).toList();
     if (replace.widens()) {
       // The step before it has altered the source, and the queries stay as they are.
       require(BuiltInRole.PG_CREATE_SOURCE);
@@ -199,14 +222,17 @@ record ChangeRules(Catalog catalog, Rights rights) {
   private void drop(Statement.Drop drop) {
     for (QualifiedName name : drop.names()) {
       requireOnSchema(rights, Privilege.USAGE, name.schema());
-      catalog.holderOf(name).filter(found -> ObjectKind.of(found) == drop.kind()).ifPresent(relation -> {
-        if (!rights.actsAs(catalog.access().schema(name.schema()).owner())) {
-          requireOwner(relation);
-        }
-        if (drop.cascade() || powerFor(relation).isPresent()) {
-          mayLose(Stream.of(relation));
-        }
-      });
+      catalog
+          .holderOf(name)
+          .filter(found -> ObjectKind.of(found) == drop.kind())
+          .ifPresent(relation -> {
+            if (!rights.actsAs(catalog.access().schema(name.schema()).owner())) {
+              requireOwner(relation);
+            }
+            if (drop.cascade() || powerFor(relation).isPresent()) {
+              mayLose(Stream.of(relation));
+            }
+          });
     }
   }
 
@@ -221,15 +247,27 @@ record ChangeRules(Catalog catalog, Rights rights) {
   private void reconnect(Relation.Source source) {
     owned(source.id());
     require(BuiltInRole.PG_CREATE_SOURCE);
-    if (catalog.find(source.id()).filter(now -> archiveOf(now).equals(archiveOf(source))).isEmpty()) {
+    if (catalog
+        .find(source.id())
+        .filter(now -> archiveOf(now).equals(archiveOf(source)))
+        .isEmpty()) {
       requireNoFolder(archiveOf(source).get(BackupDefinition.URL));
     }
   }
 
   /** Returns what a source does to the files of its archive, if it has one. */
   private static Map<String, String> archiveOf(Relation relation) {
-    ArchiveOptions archive = relation instanceof Relation.Source source ? ArchiveOptions.of(source) : null;
-    return archive == null ? Map.of() : Map.of(BackupDefinition.URL, archive.url(), "claim", archive.claim(), "keep", String.valueOf(archive.keep()));
+    ArchiveOptions archive =
+        relation instanceof Relation.Source source ? ArchiveOptions.of(source) : null;
+    return archive == null
+        ? Map.of()
+        : Map.of(
+            BackupDefinition.URL,
+            archive.url(),
+            "claim",
+            archive.claim(),
+            "keep",
+            String.valueOf(archive.keep()));
   }
 
   private void requireNoFolder(@Nullable String url) {
@@ -245,19 +283,24 @@ record ChangeRules(Catalog catalog, Rights rights) {
   }
 
   private void give(Relation relation, String heir) {
-    if (!relation.header().owner().name().equals(heir) && ObjectKind.of(relation) != ObjectKind.INDEX) {
+    if (!relation.header().owner().name().equals(heir)
+        && ObjectKind.of(relation) != ObjectKind.INDEX) {
       requireMember(heir);
-      requireOnSchema(Rights.of(rights.in(), heir), Privilege.CREATE, relation.qualifiedName().schema());
+      requireOnSchema(
+          Rights.of(rights.in(), heir), Privilege.CREATE, relation.qualifiedName().schema());
     }
   }
 
   private Stream<Relation> ownedBy(List<String> roles) {
-    return catalog.userRelations().stream().filter(each -> roles.contains(each.header().owner().name()));
+    return catalog.userRelations().stream()
+        .filter(each -> roles.contains(each.header().owner().name()));
   }
 
   private Stream<Relation> inSchema(String name) {
-    return catalog.userRelations().stream().filter(each -> each.qualifiedName().schema().equals(name));
+    return catalog.userRelations().stream()
+        .filter(each -> each.qualifiedName().schema().equals(name));
   }
+
   private Optional<Relation> owned(QualifiedName name) {
     requireOnSchema(rights, Privilege.USAGE, name.schema());
     Optional<Relation> found = catalog.holderOf(name);
@@ -266,15 +309,19 @@ record ChangeRules(Catalog catalog, Rights rights) {
   }
 
   private void owned(RelationId id) {
-    catalog.find(id).ifPresent(relation -> {
-      requireOnSchema(rights, Privilege.USAGE, relation.qualifiedName().schema());
-      requireOwner(relation);
-    });
+    catalog
+        .find(id)
+        .ifPresent(relation -> {
+          requireOnSchema(rights, Privilege.USAGE, relation.qualifiedName().schema());
+          requireOwner(relation);
+        });
   }
 
   void requireOwner(Relation relation) {
     if (!rights.owns(relation)) {
-      throw denied("must be owner of %s %s".formatted(ObjectKind.of(relation).noun(), relation.qualifiedName().name()));
+      throw denied(
+          "must be owner of %s %s"
+              .formatted(ObjectKind.of(relation).noun(), relation.qualifiedName().name()));
     }
   }
 
@@ -307,7 +354,9 @@ record ChangeRules(Catalog catalog, Rights rights) {
 
   void require(BuiltInRole power) {
     if (!rights.has(power)) {
-      throw denied("permission denied: only administrators and members of %s may do that".formatted(power.sqlName()));
+      throw denied(
+          "permission denied: only administrators and members of %s may do that"
+              .formatted(power.sqlName()));
     }
   }
 
@@ -318,13 +367,19 @@ record ChangeRules(Catalog catalog, Rights rights) {
   }
 
   static void requireOnSchema(Rights holder, Privilege privilege, String schema) {
-    if (!holder.hasOnSchema(privilege, schema) && holder.in().access().schemas().containsKey(schema)) {
+    if (!holder.hasOnSchema(privilege, schema)
+        && holder.in().access().schemas().containsKey(schema)) {
       throw denied("permission denied for schema %s".formatted(schema));
     }
   }
 
   static SqlException deniedFor(Relation relation) {
-    return denied("permission denied for %s %s".formatted(ObjectKind.of(relation).noun(), relation.qualifiedName().name()));
+    return denied(
+        "permission denied for %s %s"
+            .formatted(ObjectKind.of(relation).noun(), relation.qualifiedName().name()));
   }
-  static SqlException denied(String message) { return new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, message); }
+
+  static SqlException denied(String message) {
+    return new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, message);
+  }
 }

@@ -1,14 +1,15 @@
 package io.tidemark.plan.access;
 
-import java.util.List;
-import java.util.Collection;
-import io.tidemark.plan.catalog.Statement;
-import io.tidemark.plan.catalog.ObjectKind;
-import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.catalog.Statement;
+import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
-import org.jspecify.annotations.Nullable;
+import java.util.Collection;
+import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Says what DDL does, without any option's value. */
 public final class DdlWords {
   private DdlWords() {}
@@ -39,13 +40,17 @@ public final class DdlWords {
   public static String object(Statement.Ddl ddl) {
     return switch (ddl) {
       case Statement.Create create -> create.relation().name();
-      case Statement.Replace replace -> replace.versions().getFirst().name() + (replace.discards() ? " replaced without its history" : " replaced");
+      case Statement.Replace replace ->
+          replace.versions().getFirst().name()
+              + (replace.discards() ? " replaced without its history" : " replaced");
       case Statement.Drop drop -> listed(drop.names());
       case Statement.Rename rename -> rename.name() + " TO " + rename.target();
       case Statement.PauseSource pause -> pause.name() + (pause.paused() ? " PAUSE" : " RESUME");
       case Statement.AlterSink alter -> alter.name() + " " + alter.action();
-      case Statement.ChangeBackup change -> change.name() + (change.verb().equals("ALTER") ? " " + change.action() : "");
-      case Statement.AlterView change -> change.name() + " SET " + listed(change.options().entrySet());
+      case Statement.ChangeBackup change ->
+          change.name() + (change.verb().equals("ALTER") ? " " + change.action() : "");
+      case Statement.AlterView change ->
+          change.name() + " SET " + listed(change.options().entrySet());
       case Statement.ReconnectSource change -> change.source().name() + " SET";
       case Statement.WidenColumns change -> change.source().name() + " ALTER COLUMN";
       case Statement.AddColumns change -> change.widened().name() + " ADD COLUMN";
@@ -55,18 +60,36 @@ public final class DdlWords {
       case Statement.ResetTime _ -> "RESET TIME";
       case Statement.Steps steps -> object(steps.parts().getFirst());
       case AccessChange.ChangeUser change ->
-          change.name() + option(change.administrator(), "SUPERUSER") + option(change.login(), "LOGIN") + option(change.inherit(), "INHERIT")
-              + (change.password() == null ? "" : " PASSWORD") + (change.searchPath() == null ? "" : " SET search_path");
-      case AccessChange.ChangeMembers change -> listed(change.groups()) + (change.grants() ? " TO " : " FROM ") + listed(change.members());
-      case AccessChange.ChangeRights change -> listed(change.privileges()) + " ON " + target(change) + grantees(change.grants(), change.grantees());
+          change.name()
+              + option(change.administrator(), "SUPERUSER")
+              + option(change.login(), "LOGIN")
+              + option(change.inherit(), "INHERIT")
+              + (change.password() == null ? "" : " PASSWORD")
+              + (change.searchPath() == null ? "" : " SET search_path");
+      case AccessChange.ChangeMembers change ->
+          listed(change.groups())
+              + (change.grants() ? " TO " : " FROM ")
+              + listed(change.members());
+      case AccessChange.ChangeRights change ->
+          listed(change.privileges())
+              + " ON "
+              + target(change)
+              + grantees(change.grants(), change.grantees());
       case AccessChange.ChangeDefaults change ->
-          "FOR " + listed(change.owners()) + (change.schemas().isEmpty() ? "" : " IN " + listed(change.schemas())) + " "
-              + listed(change.privileges()) + (change.ofSchemas() ? " ON SCHEMAS" : " ON TABLES") + grantees(change.grants(), change.grantees());
+          "FOR "
+              + listed(change.owners())
+              + (change.schemas().isEmpty() ? "" : " IN " + listed(change.schemas()))
+              + " "
+              + listed(change.privileges())
+              + (change.ofSchemas() ? " ON SCHEMAS" : " ON TABLES")
+              + grantees(change.grants(), change.grantees());
       case AccessChange.ChangeOwner change -> change.name() + " OWNER TO " + change.owner();
       case AccessChange.ReassignOwned change -> listed(change.owners()) + " TO " + change.heir();
       case AccessChange.DropOwned drop -> listed(drop.roles());
       case AccessChange.CreateSchema create -> create.name();
-      case AccessChange.AlterSchema alter -> alter.name() + (alter.owner() == null ? " TO " + alter.newName() : " OWNER TO " + alter.owner());
+      case AccessChange.AlterSchema alter ->
+          alter.name()
+              + (alter.owner() == null ? " TO " + alter.newName() : " OWNER TO " + alter.owner());
       case AccessChange.DropSchemas drop -> listed(drop.names());
     };
   }
@@ -76,13 +99,16 @@ public final class DdlWords {
       case RELATIONS -> change.names().isEmpty() ? "nothing" : listed(change.relations());
       case SCHEMAS -> "ALL TABLES IN SCHEMA " + listed(change.names());
       case EVERYTHING -> "everything";
-      case SCHEMAS_THEMSELVES -> change.names().isEmpty() ? "nothing" : "SCHEMA " + listed(change.names());
+      case SCHEMAS_THEMSELVES ->
+          change.names().isEmpty() ? "nothing" : "SCHEMA " + listed(change.names());
       case DATABASE -> "DATABASE";
     };
   }
 
   private static String grantees(boolean grants, List<Grantee> all) {
-    return (grants ? " TO " : " FROM ") + listed(all.stream().map(each -> each.equals(Grants.PUBLIC) ? "PUBLIC" : each.user()).toList());
+    return (grants ? " TO " : " FROM ")
+        + listed(
+            all.stream().map(each -> each.equals(Grants.PUBLIC) ? "PUBLIC" : each.user()).toList());
   }
 
   private static String option(@Nullable Boolean value, String word) {

@@ -1,12 +1,13 @@
 package io.tidemark.plan.catalog;
 
 import io.soabase.recordbuilder.core.RecordBuilder;
-import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.Grantee;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.List;
 import io.tidemark.plan.rights.Password;
+import io.tidemark.plan.rights.Privilege;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** DDL about roles, privileges, owners and schemas. */
 public sealed interface AccessChange extends Statement.Ddl {
   /** Returns the names of the roles that it acts on or refers to. */
@@ -38,8 +39,14 @@ public sealed interface AccessChange extends Statement.Ddl {
       @Nullable String searchPath,
       boolean keepsGrants)
       implements AccessChange, AccessChangeChangeUserBuilder.With {
-    public ChangeUser(Verb verb, String name, boolean ifExists, @Nullable Boolean administrator,
-        @Nullable Password password, @Nullable Boolean needsGrants, long id) {
+    public ChangeUser(
+        Verb verb,
+        String name,
+        boolean ifExists,
+        @Nullable Boolean administrator,
+        @Nullable Password password,
+        @Nullable Boolean needsGrants,
+        long id) {
       this(verb, name, ifExists, administrator, password, needsGrants, id, null, null, null, false);
     }
 
@@ -62,7 +69,8 @@ public sealed interface AccessChange extends Statement.Ddl {
   }
 
   /** GRANT or REVOKE of roles. */
-  record ChangeMembers(boolean grants, List<String> groups, List<String> members) implements AccessChange {
+  record ChangeMembers(boolean grants, List<String> groups, List<String> members)
+      implements AccessChange {
     @Override
     public List<String> roles() {
       return Stream.concat(groups.stream(), members.stream()).toList();
@@ -81,8 +89,14 @@ public sealed interface AccessChange extends Statement.Ddl {
    * @param privileges releases up to 0.5.0 named none, and meant SELECT
    * @param sparesReaders whether a REVOKE leaves {@link User#READ_ALL} to those who have it
    */
-  record ChangeRights(boolean grants, Scope scope, List<String> names, List<Grantee> grantees,
-      List<Privilege> privileges, boolean sparesReaders) implements AccessChange {
+  record ChangeRights(
+      boolean grants,
+      Scope scope,
+      List<String> names,
+      List<Grantee> grantees,
+      List<Privilege> privileges,
+      boolean sparesReaders)
+      implements AccessChange {
     public ChangeRights {
       privileges = privileges.isEmpty() ? List.of(Privilege.SELECT) : privileges;
     }
@@ -99,7 +113,9 @@ public sealed interface AccessChange extends Statement.Ddl {
 
     /** Returns the relations that it names one by one. */
     public List<QualifiedName> relations() {
-      return scope == Scope.RELATIONS ? names.stream().map(QualifiedName::fromStored).toList() : List.of();
+      return scope == Scope.RELATIONS
+          ? names.stream().map(QualifiedName::fromStored).toList()
+          : List.of();
     }
 
     @Override
@@ -130,8 +146,14 @@ public sealed interface AccessChange extends Statement.Ddl {
    * @param schemas none for all
    * @param ofSchemas whether it is about new schemas, and not new relations
    */
-  record ChangeDefaults(boolean grants, List<String> owners, List<String> schemas, boolean ofSchemas,
-      List<Privilege> privileges, List<Grantee> grantees) implements AccessChange {
+  record ChangeDefaults(
+      boolean grants,
+      List<String> owners,
+      List<String> schemas,
+      boolean ofSchemas,
+      List<Privilege> privileges,
+      List<Grantee> grantees)
+      implements AccessChange {
     @Override
     public List<String> roles() {
       return Stream.concat(owners.stream(), grantees.stream().map(Grantee::user)).toList();
@@ -144,7 +166,8 @@ public sealed interface AccessChange extends Statement.Ddl {
   }
 
   /** ALTER with OWNER TO. As in PostgreSQL, ALTER TABLE takes any relation. */
-  record ChangeOwner(ObjectKind kind, QualifiedName name, boolean ifExists, String owner) implements AccessChange {
+  record ChangeOwner(ObjectKind kind, QualifiedName name, boolean ifExists, String owner)
+      implements AccessChange {
     @Override
     public List<String> roles() {
       return List.of(owner);
@@ -195,7 +218,8 @@ public sealed interface AccessChange extends Statement.Ddl {
   }
 
   /** ALTER SCHEMA, with either RENAME TO or OWNER TO. */
-  record AlterSchema(String name, @Nullable String newName, @Nullable String owner) implements AccessChange {
+  record AlterSchema(String name, @Nullable String newName, @Nullable String owner)
+      implements AccessChange {
     @Override
     public List<String> roles() {
       return Stream.ofNullable(owner).toList();
@@ -208,7 +232,8 @@ public sealed interface AccessChange extends Statement.Ddl {
   }
 
   /** DROP SCHEMA. */
-  record DropSchemas(List<String> names, boolean ifExists, boolean cascade) implements AccessChange {
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade)
+      implements AccessChange {
     @Override
     public List<String> roles() {
       return List.of();

@@ -1,7 +1,8 @@
 package io.tidemark.plan.catalog;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.rights.User;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Who runs a statement: the name and id of the user who has logged in.
  *

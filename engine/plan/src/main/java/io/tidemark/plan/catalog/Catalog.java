@@ -1,11 +1,11 @@
 package io.tidemark.plan.catalog;
 
-import io.tidemark.plan.rights.Access;
-import io.tidemark.plan.rights.Roles;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.rights.Access;
 import io.tidemark.plan.rights.Grantee;
 import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.rights.Roles;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.ClusterVersion;
 import io.tidemark.types.InvariantViolation;
@@ -58,7 +58,8 @@ public record Catalog(
     SortedMap<RelationId, List<RelationId>> earlierVersions,
     int clusterVersion,
     List<BackupDefinition> backups,
-    int timeResets, Access access) {
+    int timeResets,
+    Access access) {
   /** The shard that holds users' tables, and whose leader takes all writes. */
   public static final int TABLES_SHARD = 0;
 
@@ -70,7 +71,8 @@ public record Catalog(
     if (clusterVersion > ClusterVersion.NEWEST) {
       throw ClusterVersion.tooNew(clusterVersion);
     }
-    userRelations = RelationList.of(userRelations); users = Roles.of(users);
+    userRelations = RelationList.of(userRelations);
+    users = Roles.of(users);
     failedOperators = new TreeMap<>(failedOperators);
     failedOperators.keySet().retainAll(suspended.keySet());
     heldOperators = new TreeMap<>(heldOperators);
@@ -91,7 +93,10 @@ public record Catalog(
         Collections.emptySortedMap(),
         Collections.emptySortedMap(),
         0,
-        List.of(), 0, Access.INITIAL); }
+        List.of(),
+        0,
+        Access.INITIAL);
+  }
 
   /** Begins the next version. */
   public CatalogBuilder next() {
@@ -118,13 +123,18 @@ public record Catalog(
    */
   public Optional<Relation> find(String shown) {
     return find(QualifiedName.fromShown(shown))
-        .or(() -> userRelations.stream().filter(each -> !each.building() && each.name().equals(shown)).findFirst());
+        .or(() ->
+            userRelations.stream()
+                .filter(each -> !each.building() && each.name().equals(shown))
+                .findFirst());
   }
 
   /** Finds a relation even while it is building, since its name is taken and it can be dropped. */
   public Optional<Relation> holderOf(QualifiedName name) {
     // A published relation comes before the one that is to replace it.
-    return relations().filter(relation -> relation.qualifiedName().equals(name) && holdsItsName(relation)).findFirst();
+    return relations()
+        .filter(relation -> relation.qualifiedName().equals(name) && holdsItsName(relation))
+        .findFirst();
   }
 
   public Optional<Relation> find(RelationId id) {
@@ -231,9 +241,7 @@ public record Catalog(
     return userRelations.stream()
         .filter(Relation.SqlFunction.class::isInstance)
         .map(Relation.SqlFunction.class::cast)
-        .filter(function ->
-            !function.building()
-                && function.bareName().equals(name));
+        .filter(function -> !function.building() && function.bareName().equals(name));
   }
 
   /** Finds the build that adds a relation. */

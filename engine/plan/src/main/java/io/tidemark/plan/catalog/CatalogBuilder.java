@@ -20,7 +20,8 @@ public final class CatalogBuilder {
   private VersionHistory history;
   private int clusterVersion;
   private List<BackupDefinition> backups;
-  private int timeResets; private Access access;
+  private int timeResets;
+  private Access access;
 
   CatalogBuilder(Catalog from) {
     version = from.version() + 1;
@@ -33,7 +34,8 @@ public final class CatalogBuilder {
     history = new VersionHistory(from.earlierVersions());
     clusterVersion = from.clusterVersion();
     backups = from.backups();
-    timeResets = from.timeResets(); access = from.access();
+    timeResets = from.timeResets();
+    access = from.access();
   }
 
   public CatalogBuilder version(long other) {
@@ -66,9 +68,12 @@ public final class CatalogBuilder {
     return this;
   }
 
-  public CatalogBuilder access(Access other) { access = other; return this; }
+  public CatalogBuilder access(Access other) {
+    access = other;
+    return this;
+  }
 
-CatalogBuilder suspensions(Suspensions other) {
+  CatalogBuilder suspensions(Suspensions other) {
     suspensions = other;
     return this;
   }
@@ -90,7 +95,8 @@ CatalogBuilder suspensions(Suspensions other) {
 
   /** Forgets all that is known about some relations, or passes it on to their successors. */
   CatalogBuilder forgetting(Collection<RelationId> gone, Map<RelationId, RelationId> successors) {
-    grants = grants.after(gone, successors); access = access.after(gone, successors);
+    grants = grants.after(gone, successors);
+    access = access.after(gone, successors);
     suspensions = suspensions.without(gone);
     history = history.after(gone, successors);
     return this;
@@ -109,6 +115,8 @@ CatalogBuilder suspensions(Suspensions other) {
         suspensions.held(),
         history.earlierVersions(),
         clusterVersion,
-        backups, timeResets, access);
+        backups,
+        timeResets,
+        access);
   }
 }

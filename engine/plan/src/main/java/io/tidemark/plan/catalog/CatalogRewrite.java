@@ -35,7 +35,7 @@ public interface CatalogRewrite {
         from.clusterVersion(),
         from.backups().stream().map(this::backup).toList(),
         from.timeResets(),
- // Schemas and privileges hold no secrets, and change nothing outside the cluster.
- from.access());
+        // Schemas and privileges hold no secrets, and change nothing outside the cluster.
+        from.access());
   }
 }

@@ -26,7 +26,8 @@ public record ColumnDefault(
     Expr.@Nullable Literal earlier,
     boolean mayBeUnread,
     List<String> aliases,
-    boolean leavesKeysAlone, String written) {
+    boolean leavesKeysAlone,
+    String written) {
   /** Stands for the time zone of the session that writes the row. */
   public static final Expr ZONE = new Expr.Call("(zone)", List.of(), SqlType.TEXT);
 
@@ -49,7 +50,9 @@ public record ColumnDefault(
         value.withType(type),
         earlier == null ? null : new Expr.Literal(earlier.text(), type),
         mayBeUnread,
-        aliases, leavesKeysAlone, written);
+        aliases,
+        leavesKeysAlone,
+        written);
   }
 
   /** Returns the default of one column, for a session in the given zone. */

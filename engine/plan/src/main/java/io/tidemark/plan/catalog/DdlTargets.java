@@ -1,6 +1,5 @@
 package io.tidemark.plan.catalog;
 
-import io.tidemark.plan.rights.Grantee;
 import java.util.List;
 
 /**
@@ -20,10 +19,18 @@ final class DdlTargets {
       case Statement.AddColumns change -> List.of(change.widened().qualifiedName());
       case Statement.WidenColumns change -> List.of(change.source().qualifiedName());
       case Statement.ReconnectSource change -> List.of(change.source().qualifiedName());
-      case AccessChange.ChangeRights change -> change.relations(); case AccessChange.ChangeOwner change -> List.of(change.name());
+      case AccessChange.ChangeRights change -> change.relations();
+      case AccessChange.ChangeOwner change -> List.of(change.name());
       case Statement.Create _,
           Statement.Replace _,
-          AccessChange.ChangeUser _, AccessChange.ChangeMembers _, AccessChange.ChangeDefaults _, AccessChange.ReassignOwned _, AccessChange.DropOwned _, AccessChange.CreateSchema _, AccessChange.AlterSchema _, AccessChange.DropSchemas _,
+          AccessChange.ChangeUser _,
+          AccessChange.ChangeMembers _,
+          AccessChange.ChangeDefaults _,
+          AccessChange.ReassignOwned _,
+          AccessChange.DropOwned _,
+          AccessChange.CreateSchema _,
+          AccessChange.AlterSchema _,
+          AccessChange.DropSchemas _,
           Statement.ChangeBackup _,
           Statement.AcceptAllState _,
           Statement.FinalizeUpgrade _,

@@ -19,9 +19,13 @@ import java.util.function.UnaryOperator;
 public record Definition(String sql, List<Input> inputs, String timeZone, List<String> path) {
   /** What was stored without a zone is in UTC, and without a path in the schema public. */
   public Definition {
-    timeZone = timeZone.isEmpty() ? Zone.UTC.name() : timeZone; path = path.isEmpty() ? List.of(QualifiedName.PUBLIC) : path; }
+    timeZone = timeZone.isEmpty() ? Zone.UTC.name() : timeZone;
+    path = path.isEmpty() ? List.of(QualifiedName.PUBLIC) : path;
+  }
 
- public Definition(String sql, List<Input> inputs, String timeZone) { this(sql, inputs, timeZone, List.of()); }
+  public Definition(String sql, List<Input> inputs, String timeZone) {
+    this(sql, inputs, timeZone, List.of());
+  }
 
   public Definition(String sql, List<Input> inputs) {
     this(sql, inputs, Zone.UTC.name());
@@ -72,6 +76,8 @@ public record Definition(String sql, List<Input> inputs, String timeZone, List<S
         sql,
         inputs.stream()
             .map(input -> new Input(ids.apply(input.relation()), input.name(), input.columns()))
-            .toList(), timeZone, path);
+            .toList(),
+        timeZone,
+        path);
   }
 }

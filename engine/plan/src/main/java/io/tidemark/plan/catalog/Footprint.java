@@ -22,8 +22,8 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
   /** They count as one, since no two may have the same URL. */
   private static final Subject BACKUPS = new Subject.AllOf("backups");
 
- /** Which relations each role and schema has, and which members each role. */
- private static final Subject OWNERS = new Subject.AllOf("owners");
+  /** Which relations each role and schema has, and which members each role. */
+  private static final Subject OWNERS = new Subject.AllOf("owners");
 
   /** Returns the footprint of the change that leads from one catalog to another. */
   public static Footprint between(Catalog before, Catalog after) {
@@ -124,17 +124,23 @@ public record Footprint(SortedSet<Subject> changed, SortedSet<Subject> used) {
     // The pattern names every component, so that a new kind of object has to pass here. Grants,
     // suspensions and earlier versions follow the relations and users, and merge in any order.
     if (catalog
-        instanceof Catalog(_, _, var relations, _, var users, _, _, _, _, _, _, var backups, _, var access)) {
+        instanceof
+        Catalog(_, _, var relations, _, var users, _, _, _, _, _, _, var backups, _, var access)) {
       for (Relation relation : relations) {
         if (other.find(relation.id()).filter(relation::equals).isEmpty()) {
-          changed.add(new Subject.OfRelation(relation.id())); used.add(OWNERS); used.add(ofSchema(relation.qualifiedName().schema())); used.add(new Subject.OfUser(relation.header().owner().name()));
+          changed.add(new Subject.OfRelation(relation.id()));
+          used.add(OWNERS);
+          used.add(ofSchema(relation.qualifiedName().schema()));
+          used.add(new Subject.OfUser(relation.header().owner().name()));
           if (catalog.holdsItsName(relation)) {
             changed.add(new Subject.OfName(relation.qualifiedName()));
           }
         }
       }
-      access.schemas().keySet().stream().filter(name -> !other.access().schemas().containsKey(name)).forEach(name -> changed.add(ofSchema(name)));
-if (!users.equals(other.users())) {
+      access.schemas().keySet().stream()
+          .filter(name -> !other.access().schemas().containsKey(name))
+          .forEach(name -> changed.add(ofSchema(name)));
+      if (!users.equals(other.users())) {
         Set<User> others = Set.copyOf(other.users());
         users.stream()
             .filter(user -> !others.contains(user))

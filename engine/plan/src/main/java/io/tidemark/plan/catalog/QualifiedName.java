@@ -39,9 +39,12 @@ public record QualifiedName(String schema, String name) implements Comparable<Qu
   }
 
   public boolean isInSystemSchema() {
-    return isSystemSchema(schema); }
+    return isSystemSchema(schema);
+  }
 
- public static boolean isSystemSchema(String name) { return SYSTEM_SCHEMAS.contains(name); }
+  public static boolean isSystemSchema(String name) {
+    return SYSTEM_SCHEMAS.contains(name);
+  }
 
   /** Returns another name in the same schema. */
   public QualifiedName sibling(String other) {

@@ -1,6 +1,7 @@
 package io.tidemark.plan.catalog;
 
 import org.jspecify.annotations.Nullable;
+
 /** A statement that controls a session or its transaction, and uses no relation. */
 public sealed interface SessionStatement extends Statement {
   /** What a statement says of a transaction, with null for what it leaves as it is. */
@@ -22,7 +23,8 @@ public sealed interface SessionStatement extends Statement {
   record Savepoint(String name, boolean release) implements SessionStatement {}
 
   /** SET, or with a null value RESET. The name is in lower case, and {@code all} for RESET ALL. */
-  record SetVariable(String name, @Nullable String value, boolean local) implements SessionStatement {}
+  record SetVariable(String name, @Nullable String value, boolean local)
+      implements SessionStatement {}
 
   /** SHOW. */
   record Show(String name) implements SessionStatement {}
@@ -35,5 +37,4 @@ public sealed interface SessionStatement extends Statement {
 
   /** Gives up what no session can have, as pools do with {@code UNLISTEN *}. */
   record Nothing(String tag) implements SessionStatement {}
-
 }

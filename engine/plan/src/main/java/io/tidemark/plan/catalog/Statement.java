@@ -1,13 +1,12 @@
 package io.tidemark.plan.catalog;
 
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.OnConflict;
 import io.tidemark.plan.Rel;
-import io.tidemark.plan.rights.Grantee;
-import io.tidemark.plan.rights.Password;
 import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.SourceGaps;
 import io.tidemark.types.Column;
@@ -24,7 +23,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A bound statement: names are resolved and expressions are typed. */
-public sealed interface Statement permits SessionStatement, Statement.CopyIn, Statement.CopyOut, Statement.Ddl, Statement.Explain, Statement.Query, Statement.Subscribe, Statement.Write {
+public sealed interface Statement
+    permits SessionStatement,
+        Statement.CopyIn,
+        Statement.CopyOut,
+        Statement.Ddl,
+        Statement.Explain,
+        Statement.Query,
+        Statement.Subscribe,
+        Statement.Write {
   /** A SELECT. */
   record Query(Rel plan, List<Column> columns) implements Statement {}
 
@@ -42,7 +49,24 @@ public sealed interface Statement permits SessionStatement, Statement.CopyIn, St
 
   /** A statement that changes the catalog. The leading coordinator checks it again. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-  sealed interface Ddl extends Statement permits AcceptAllState, AcceptState, AccessChange, AddColumns, AlterSink, AlterView, ChangeBackup, Create, Drop, FinalizeUpgrade, PauseSource, ReconnectSource, Rename, Replace, ResetTime, Steps, WidenColumns {
+  sealed interface Ddl extends Statement
+      permits AcceptAllState,
+          AcceptState,
+          AccessChange,
+          AddColumns,
+          AlterSink,
+          AlterView,
+          ChangeBackup,
+          Create,
+          Drop,
+          FinalizeUpgrade,
+          PauseSource,
+          ReconnectSource,
+          Rename,
+          Replace,
+          ResetTime,
+          Steps,
+          WidenColumns {
     /** Returns the statement with other ids for the relations that it names by id. */
     default Ddl renumbered(UnaryOperator<RelationId> ids) {
       return this;
@@ -84,11 +108,7 @@ public sealed interface Statement permits SessionStatement, Statement.CopyIn, St
    *     theirs
    */
   record Steps(
-      long token,
-      List<Step> steps,
-      boolean writes,
-      @Nullable Actor author,
-      List<Principal> users)
+      long token, List<Step> steps, boolean writes, @Nullable Actor author, List<Principal> users)
       implements Ddl {
     public Steps(long token, List<Step> steps, boolean writes) {
       this(token, steps, writes, null, List.of());
@@ -113,7 +133,7 @@ public sealed interface Statement permits SessionStatement, Statement.CopyIn, St
     }
 
     /** Fails unless a catalog has the users that it means. */
- public void requireUsers(Catalog catalog) {
+    public void requireUsers(Catalog catalog) {
       for (Principal meant : users) {
         if (catalog.user(meant.name()).filter(user -> user.id() != meant.id()).isPresent()) {
           throw Statement.takenMeanwhile(meant.name());
@@ -135,19 +155,25 @@ public sealed interface Statement permits SessionStatement, Statement.CopyIn, St
    * @param gaps those that a RESUME skips, which the leading coordinator fills in
    * @param targets the relation that each of its {@linkplain Ddl#targetNames names} meant when it
    *     ran, and must still mean at the commit. Release 0.2.0 noted none.
- * @param actor who ran it, which the catalog must allow whenever it is applied. It is null where no
- * check is due.
- */
+   * @param actor who ran it, which the catalog must allow whenever it is applied. It is null where
+   *     no check is due.
+   */
   record Step(
       Ddl ddl,
       int firstId,
       int idCount,
       @Nullable SourceGaps gaps,
-      SortedMap<QualifiedName, RelationId> targets, @Nullable Actor actor) {
+      SortedMap<QualifiedName, RelationId> targets,
+      @Nullable Actor actor) {
     /** The target of a name that no relation has. No catalog has a relation of this id. */
     public static final RelationId ABSENT = new RelationId(0);
 
-    public Step(Ddl ddl, int firstId, int idCount, @Nullable SourceGaps gaps, SortedMap<QualifiedName, RelationId> targets) {
+    public Step(
+        Ddl ddl,
+        int firstId,
+        int idCount,
+        @Nullable SourceGaps gaps,
+        SortedMap<QualifiedName, RelationId> targets) {
       this(ddl, firstId, idCount, gaps, targets, null);
     }
 
@@ -340,8 +366,17 @@ public sealed interface Statement permits SessionStatement, Statement.CopyIn, St
    */
   record ResetTime(SortedMap<RelationId, List<Integer>> timedOperators) implements Ddl {}
 
-  /** ALTER with RENAME TO or SET SCHEMA. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
-  record Rename(ObjectKind kind, QualifiedName name, boolean ifExists, String newName, @Nullable String newSchema) implements Ddl {
+  /**
+   * ALTER with RENAME TO or SET SCHEMA. As in PostgreSQL, ALTER TABLE and ALTER INDEX take any
+   * relation.
+   */
+  record Rename(
+      ObjectKind kind,
+      QualifiedName name,
+      boolean ifExists,
+      String newName,
+      @Nullable String newSchema)
+      implements Ddl {
     public Rename(ObjectKind kind, QualifiedName name, boolean ifExists, String newName) {
       this(kind, name, ifExists, newName, null);
     }
@@ -400,8 +435,6 @@ public sealed interface Statement permits SessionStatement, Statement.CopyIn, St
       return new ReconnectSource(source.withId(ids.apply(source.id())), earlier);
     }
   }
-
-  
 
   /** A statement that changes a table's rows. */
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

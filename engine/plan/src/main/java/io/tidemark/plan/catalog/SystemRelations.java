@@ -300,9 +300,16 @@ public final class SystemRelations {
               new Column("last_node", SqlType.TEXT)));
 
   public static final Relation.Virtual AUDIT_LOG =
-      new Relation.Virtual(new RelationId(90), RelationHeader.inTidemark("audit_log"),
-          List.of(new Column("at", SqlType.TIMESTAMPTZ), new Column("user_name", SqlType.TEXT), new Column("client", SqlType.TEXT),
-              new Column("action", SqlType.TEXT), new Column("object", SqlType.TEXT), new Column("outcome", SqlType.TEXT)));
+      new Relation.Virtual(
+          new RelationId(90),
+          RelationHeader.inTidemark("audit_log"),
+          List.of(
+              new Column("at", SqlType.TIMESTAMPTZ),
+              new Column("user_name", SqlType.TEXT),
+              new Column("client", SqlType.TEXT),
+              new Column("action", SqlType.TEXT),
+              new Column("object", SqlType.TEXT),
+              new Column("outcome", SqlType.TEXT)));
 
   public static final List<Relation> ALL =
       List.of(
@@ -323,7 +330,8 @@ public final class SystemRelations {
           RELATIONS,
           DEPENDENCIES,
           MARKS,
-          AUDIT_LOG, USERS,
+          AUDIT_LOG,
+          USERS,
           VIEW_OFFSETS,
           SOURCE_GAPS,
           FAILURES,

@@ -1,10 +1,11 @@
 package io.tidemark.plan.ddl;
 
-import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.ViewPurpose;
+
 /** Applies the statements about roles, privileges, owners and schemas. */
 final class AccessChanges {
   private AccessChanges() {}
@@ -29,7 +30,8 @@ final class AccessChanges {
   private static Catalog withoutForbiddenSinks(Catalog catalog) {
     Catalog after = catalog;
     for (Relation.View view : catalog.views().toList()) {
-      if (view.purpose() instanceof ViewPurpose.Sending sending && !Authorizer.maySend(view, catalog)) {
+      if (view.purpose() instanceof ViewPurpose.Sending sending
+          && !Authorizer.maySend(view, catalog)) {
         after = after.updating(view.withPurpose(sending.pausing()));
       }
     }

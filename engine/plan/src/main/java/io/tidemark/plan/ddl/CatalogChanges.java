@@ -1,17 +1,15 @@
 package io.tidemark.plan.ddl;
 
-import io.tidemark.plan.catalog.AccessChange;
-import io.tidemark.plan.catalog.RelationHeader;
-import java.util.stream.Stream;
-import io.tidemark.plan.catalog.Principal;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.AccessChange;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.source.EventOffset;
@@ -22,11 +20,9 @@ import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -65,8 +61,6 @@ public final class CatalogChanges {
     };
   }
 
-  
-
   private static Catalog create(Catalog catalog, Statement.Create create) {
     Relation relation = create.relation();
     Relation existing = catalog.holderOf(relation.qualifiedName()).orElse(null);
@@ -75,7 +69,9 @@ public final class CatalogChanges {
       requireOwnerAndPlace(catalog, relation);
       Targets.refuseIfBeingReplaced(catalog, relation.dependencies());
       refuseIfSuspended(catalog, List.of(relation));
-      Catalog added = Alterations.requireCurrentTypes(catalog, catalog.adding(Alterations.fitted(relation, catalog)));
+      Catalog added =
+          Alterations.requireCurrentTypes(
+              catalog, catalog.adding(Alterations.fitted(relation, catalog)));
       return RightsChanges.withDefaults(added, added.get(new RelationId(catalog.nextId())));
     }
     if (create.ifNotExists()) {
@@ -86,7 +82,9 @@ public final class CatalogChanges {
       return catalog;
     }
     if (create.orReplace()) {
-      throw existing.building() ? Targets.stillBuilding(existing) : Targets.changedMeanwhile(relation);
+      throw existing.building()
+          ? Targets.stillBuilding(existing)
+          : Targets.changedMeanwhile(relation);
     }
     throw relation instanceof Relation.SqlFunction
         ? new SqlException(
@@ -102,7 +100,9 @@ public final class CatalogChanges {
     }
     if (relation instanceof Relation.View index && index.isIndex()) {
       RelationHeader table = catalog.find(index.reads().first()).orElse(index).header();
-      if (!table.withName(table.name().sibling(index.qualifiedName().name())).equals(index.header())) {
+      if (!table
+          .withName(table.name().sibling(index.qualifiedName().name()))
+          .equals(index.header())) {
         throw Targets.changedMeanwhile(index);
       }
     }
@@ -121,21 +121,18 @@ public final class CatalogChanges {
     String schema = rename.newSchema();
     if (schema != null) {
       if (ObjectKind.of(relation) == ObjectKind.INDEX) {
-        throw new SqlException(SqlState.WRONG_OBJECT_TYPE, "an index is always in the schema of its table");
+        throw new SqlException(
+            SqlState.WRONG_OBJECT_TYPE, "an index is always in the schema of its table");
       }
-      return schema.equals(rename.name().schema()) ? catalog : SchemaChanges.moving(catalog, Targets.withIndexes(catalog, relation), schema);
+      return schema.equals(rename.name().schema())
+          ? catalog
+          : SchemaChanges.moving(catalog, Targets.withIndexes(catalog, relation), schema);
     }
     Targets.requireSettled(catalog, List.of(relation));
     Relation renamed = relation.renamed(rename.target());
     SchemaChanges.requirePlaceFor(catalog, renamed);
     return catalog.updating(renamed);
   }
-
-
-
-
-
-
 
   private static Catalog alterView(Catalog catalog, Statement.AlterView change) {
     if (change.ifExists() && catalog.holderOf(change.name()).isEmpty()) {
@@ -212,7 +209,9 @@ public final class CatalogChanges {
     Targets.refuseIfBuilding(affected);
     if (!affected.stream().map(Relation::id).toList().equals(replace.replaced())
         || !affected.stream()
-            .map(Relation::header).toList().equals(replace.versions().stream().map(Relation::header).toList())) {
+            .map(Relation::header)
+            .toList()
+            .equals(replace.versions().stream().map(Relation::header).toList())) {
       throw Targets.changedMeanwhile(replace.versions().getFirst());
     }
     SinkChanges.requireUnaltered(catalog, replace);
@@ -250,10 +249,6 @@ public final class CatalogChanges {
             .anyMatch(kept -> failed.contains(kept.earlierOperator() + 1));
   }
 
-
-
-
-
   /** A new view would start from rows that are out of date. */
   private static void refuseIfSuspended(Catalog catalog, List<Relation> added) {
     catalog
@@ -267,22 +262,19 @@ public final class CatalogChanges {
         });
   }
 
-
-
-
-
-
-
   private static Catalog drop(Catalog catalog, Statement.Drop drop) {
-    return Targets.dropping(catalog,
-        drop.names().stream().filter(name -> !drop.ifExists() || catalog.holderOf(name).isPresent()).map(name -> Targets.require(catalog, name, drop.kind())).toList(),
+    return Targets.dropping(
+        catalog,
+        drop.names().stream()
+            .filter(name -> !drop.ifExists() || catalog.holderOf(name).isPresent())
+            .map(name -> Targets.require(catalog, name, drop.kind()))
+            .toList(),
         drop.cascade());
   }
 
-
-
   private static Catalog pause(Catalog catalog, Statement.PauseSource pause) {
-    Relation.Source source = (Relation.Source) Targets.require(catalog, pause.name(), ObjectKind.SOURCE);
+    Relation.Source source =
+        (Relation.Source) Targets.require(catalog, pause.name(), ObjectKind.SOURCE);
     EventOffset reject = pause.reject();
     Map<String, String> options =
         new LinkedHashMap<>(reject == null ? source.options() : reject.listedIn(source.options()));
@@ -304,6 +296,4 @@ public final class CatalogChanges {
     }
     throw Targets.changedMeanwhile(changed);
   }
-
-
 }

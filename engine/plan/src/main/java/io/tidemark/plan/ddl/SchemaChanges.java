@@ -1,22 +1,24 @@
 package io.tidemark.plan.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.plan.catalog.AccessChange;
-import io.tidemark.plan.rights.Acl;
-import io.tidemark.plan.rights.DefaultRights;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.catalog.Principal;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.rights.Access;
-import io.tidemark.types.SqlException;
+import io.tidemark.plan.rights.Acl;
+import io.tidemark.plan.rights.DefaultRights;
 import io.tidemark.plan.rights.Schema;
-import java.util.List;
-import java.util.HashMap;
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.plan.catalog.Principal;
 import io.tidemark.types.RelationId;
-import io.tidemark.plan.catalog.ObjectKind;
-import java.util.Map;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
 /** Applies CREATE, ALTER and DROP SCHEMA. */
 final class SchemaChanges {
   private SchemaChanges() {}
@@ -29,7 +31,8 @@ final class SchemaChanges {
     }
     requireFree(access, create.name());
     Acl acl = access.firstAcl(owner, "", catalog.roles()).orElse(null);
-    return catalog.withAccess(access.withSchema(create.name(), new Schema(access.nextSchemaOid(), owner, acl)));
+    return catalog.withAccess(
+        access.withSchema(create.name(), new Schema(access.nextSchemaOid(), owner, acl)));
   }
 
   static Catalog apply(Catalog catalog, AccessChange.AlterSchema alter) {
@@ -43,14 +46,22 @@ final class SchemaChanges {
     requireFree(access, newName);
     List<DefaultRights> rules =
         access.defaults().stream()
-            .map(rule -> rule.schema().equals(alter.name()) ? new DefaultRights(rule.owner(), newName, false, rule.acl()) : rule)
+            .map(rule ->
+                rule.schema().equals(alter.name())
+                    ? new DefaultRights(rule.owner(), newName, false, rule.acl())
+                    : rule)
             .toList();
-    Catalog after = catalog.withAccess(access.withSchema(newName, schema).withSchema(alter.name(), null).withDefaults(rules));
+    Catalog after =
+        catalog.withAccess(
+            access.withSchema(newName, schema).withSchema(alter.name(), null).withDefaults(rules));
     return moving(after, contentsOf(catalog, List.of(alter.name())), newName);
   }
 
   static Catalog apply(Catalog catalog, AccessChange.DropSchemas drop) {
-    List<String> names = drop.names().stream().filter(name -> !drop.ifExists() || catalog.access().schemas().containsKey(name)).toList();
+    List<String> names =
+        drop.names().stream()
+            .filter(name -> !drop.ifExists() || catalog.access().schemas().containsKey(name))
+            .toList();
     names.forEach(name -> changeable(catalog.access(), name));
     List<Relation> contents = contentsOf(catalog, names);
     if (!contents.isEmpty() && !drop.cascade()) {
@@ -58,15 +69,23 @@ final class SchemaChanges {
       throw new SqlException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop schema %s because %s %s is in it; use CASCADE to drop that too"
-              .formatted(first.qualifiedName().schema(), ObjectKind.of(first).noun(), first.qualifiedName().name()));
+              .formatted(
+                  first.qualifiedName().schema(),
+                  ObjectKind.of(first).noun(),
+                  first.qualifiedName().name()));
     }
     Catalog after = Targets.dropping(catalog, contents, true);
     Access access = after.access();
     for (String name : names) {
       access = access.withSchema(name, null);
     }
-    return names.isEmpty() ? catalog
-        : after.withAccess(access.withDefaults(access.defaults().stream().filter(rule -> !names.contains(rule.schema())).toList()));
+    return names.isEmpty()
+        ? catalog
+        : after.withAccess(
+            access.withDefaults(
+                access.defaults().stream()
+                    .filter(rule -> !names.contains(rule.schema()))
+                    .toList()));
   }
 
   /** Puts relations into another schema, under the same names. */
@@ -89,29 +108,39 @@ final class SchemaChanges {
     QualifiedName name = relation.qualifiedName();
     var _ = changeable(catalog.access(), name.schema());
     String shown = relation.name();
-    if (catalog.userRelations().stream().anyMatch(each -> each.name().equals(shown) && catalog.holdsItsName(each))) {
+    if (catalog.userRelations().stream()
+        .anyMatch(each -> each.name().equals(shown) && catalog.holdsItsName(each))) {
       throw relation instanceof Relation.SqlFunction
-          ? new SqlException(SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(name))
-          : new SqlException(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
+          ? new SqlException(
+              SqlState.DUPLICATE_FUNCTION, "function %s already exists".formatted(name))
+          : new SqlException(
+              SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists".formatted(name));
     }
   }
 
   private static List<Relation> contentsOf(Catalog catalog, List<String> schemas) {
-    return catalog.userRelations().stream().filter(each -> schemas.contains(each.qualifiedName().schema())).toList();
+    return catalog.userRelations().stream()
+        .filter(each -> schemas.contains(each.qualifiedName().schema()))
+        .toList();
   }
+
   private static Schema changeable(Access access, String name) {
     if (QualifiedName.isSystemSchema(name)) {
-      throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: %s is a system schema".formatted(name));
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: %s is a system schema".formatted(name));
     }
     return access.schema(name);
   }
 
   private static void requireFree(Access access, String name) {
     if (name.startsWith("pg_") || QualifiedName.fromShown(name).isInSystemSchema()) {
-      throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"%s\"".formatted(name));
+      throw new SqlException(
+          SqlState.RESERVED_NAME, "unacceptable schema name \"%s\"".formatted(name));
     }
     if (access.schemas().containsKey(name)) {
-      throw new SqlException(SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name));
+      throw new SqlException(
+          SqlState.DUPLICATE_SCHEMA, "schema \"%s\" already exists".formatted(name));
     }
   }
 }

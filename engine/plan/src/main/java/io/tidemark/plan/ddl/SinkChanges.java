@@ -14,8 +14,7 @@ final class SinkChanges {
   private SinkChanges() {}
 
   static Catalog alter(Catalog catalog, Statement.AlterSink alter) {
-    Relation.View view =
-        (Relation.View) Targets.require(catalog, alter.name(), ObjectKind.SINK);
+    Relation.View view = (Relation.View) Targets.require(catalog, alter.name(), ObjectKind.SINK);
     Targets.refuseIfBeingReplaced(catalog, List.of(view.id()));
     Sink sink = Sink.of(view);
     return catalog.updating(

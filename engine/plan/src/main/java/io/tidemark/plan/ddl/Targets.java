@@ -1,26 +1,30 @@
 package io.tidemark.plan.ddl;
 
-import java.util.Optional;
-import java.util.List;
-import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Build;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.plan.catalog.Relation;
+import io.tidemark.types.RelationId;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
-import io.tidemark.types.RelationId;
-import io.tidemark.plan.catalog.Relation;
 import java.util.Collection;
-import io.tidemark.plan.catalog.QualifiedName;
-import io.tidemark.plan.catalog.ObjectKind;
-import java.util.stream.Stream;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+
 /** Finds the relations that DDL acts on, and refuses those that it cannot act on now. */
 final class Targets {
- private Targets() {}
+  private Targets() {}
 
   /** As in PostgreSQL, ALTER TABLE and ALTER INDEX take any relation. */
   static Relation requireToAlter(Catalog catalog, QualifiedName name, ObjectKind kind) {
     boolean anyKind = kind == ObjectKind.TABLE || kind == ObjectKind.INDEX;
-    return require(catalog, name, catalog.holderOf(name).filter(_ -> anyKind).map(ObjectKind::of).orElse(kind));
+    return require(
+        catalog,
+        name,
+        catalog.holderOf(name).filter(_ -> anyKind).map(ObjectKind::of).orElse(kind));
   }
 
   /** Fails if a relation is being built or replaced, so that its header must stay as it is. */
@@ -30,7 +34,10 @@ final class Targets {
   }
 
   static List<Relation> withIndexes(Catalog catalog, Relation table) {
-    return Stream.<Relation>concat(Stream.of(table), catalog.views().filter(view -> view.isIndex() && view.reads().contains(table.id()))).toList();
+    return Stream.<Relation>concat(
+            Stream.of(table),
+            catalog.views().filter(view -> view.isIndex() && view.reads().contains(table.id())))
+        .toList();
   }
 
   /** What came to depend on such a relation would lose it at the switch. */
@@ -94,9 +101,11 @@ final class Targets {
     return doomed.isEmpty() ? catalog : catalog.removing(doomed);
   }
 
-  static Relation require(Catalog catalog, QualifiedName name, ObjectKind kind) { var _ = catalog.access().schema(name.schema());
+  static Relation require(Catalog catalog, QualifiedName name, ObjectKind kind) {
+    var _ = catalog.access().schema(name.schema());
     Relation relation =
-        catalog.holderOf(name)
+        catalog
+            .holderOf(name)
             .orElseThrow(() ->
                 new SqlException(
                     switch (kind) {

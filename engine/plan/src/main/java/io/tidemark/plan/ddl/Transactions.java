@@ -1,11 +1,11 @@
 package io.tidemark.plan.ddl;
 
-import io.tidemark.plan.access.Authorizer;
-import io.tidemark.plan.catalog.AccessChange;
-import io.tidemark.plan.catalog.Actor;
 import static io.tidemark.plan.catalog.Statement.Step.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.AccessChange;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Build;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
@@ -67,12 +67,16 @@ public final class Transactions {
         ddl, before.nextId(), after.nextId() - before.nextId(), null, targets);
   }
 
-  /** Returns some statements that add no relations as one, which takes effect as a whole or not at all. */
+  /**
+   * Returns some statements that add no relations as one, which takes effect as a whole or not at
+   * all.
+   */
   public static Statement.Ddl together(Catalog catalog, List<? extends Statement.Ddl> parts) {
     if (parts.size() == 1) {
       return parts.getFirst();
     }
-    return new Statement.Steps(0, parts.stream().map(part -> step(catalog, part, catalog)).toList(), false);
+    return new Statement.Steps(
+        0, parts.stream().map(part -> step(catalog, part, catalog)).toList(), false);
   }
 
   private static RelationId idOf(Catalog catalog, QualifiedName name) {
@@ -102,7 +106,7 @@ public final class Transactions {
         continue;
       }
       Actor actor = step.actor() == null ? transaction.author() : step.actor();
-Catalog before = after;
+      Catalog before = after;
       int shift = before.nextId() - step.firstId();
       UnaryOperator<RelationId> real =
           id ->
@@ -127,7 +131,8 @@ Catalog before = after;
       }
       if (after.version() != before.version()) {
         effective.add(
-            new Statement.Step(unconditional(ddl), before.nextId(), count, step.gaps(), targets, actor));
+            new Statement.Step(
+                unconditional(ddl), before.nextId(), count, step.gaps(), targets, actor));
       }
     }
     List<Relation> added =
@@ -168,8 +173,10 @@ Catalog before = after;
 
   private static Catalog run(Catalog catalog, Statement.Step step, List<RelationStatus> errors) {
     step.targets().forEach((name, id) -> requireTarget(catalog, step.ddl(), name, id));
-    if (step.actor() != null) { Authorizer.of(catalog, step.actor()).require(step.ddl()); }
-Catalog after = applyAtOnce(catalog, step.ddl(), errors);
+    if (step.actor() != null) {
+      Authorizer.of(catalog, step.actor()).require(step.ddl());
+    }
+    Catalog after = applyAtOnce(catalog, step.ddl(), errors);
     return step.gaps() != null
             && step.ddl() instanceof Statement.PauseSource resume
             && after.find(resume.name()).orElse(null) instanceof Relation.Source source
@@ -347,7 +354,13 @@ Catalog after = applyAtOnce(catalog, step.ddl(), errors);
         .asVersion(catalog.version() + 1);
   }
 
-  private static Relation published(Relation built, RelationHeader header, Catalog done) { Relation relation = Alterations.fitted(built, done).hidden(false); return (relation.qualifiedName().equals(header.name()) ? relation : relation.renamed(header.name())).under(header); }
+  private static Relation published(Relation built, RelationHeader header, Catalog done) {
+    Relation relation = Alterations.fitted(built, done).hidden(false);
+    return (relation.qualifiedName().equals(header.name())
+            ? relation
+            : relation.renamed(header.name()))
+        .under(header);
+  }
 
   /** Returns the catalog in which a build's transaction is in another phase. */
   public static Catalog advance(Catalog catalog, Build build, StagedTransaction.Phase phase) {

@@ -1,21 +1,22 @@
 package io.tidemark.plan.postgres;
 
-import java.util.stream.Collectors;
-import io.tidemark.plan.rights.Acl;
-import io.tidemark.plan.rights.User;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.stream.IntStream;
-import io.tidemark.plan.catalog.Catalog;
-import java.util.stream.Stream;
-import io.tidemark.plan.access.Rights;
-import java.util.List;
 import io.tidemark.plan.access.Permissions;
-import java.util.HashMap;
-import io.tidemark.plan.rights.Schema;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.rights.Acl;
 import io.tidemark.plan.rights.BuiltInRole;
-import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.DefaultRights;
+import io.tidemark.plan.rights.Privilege;
+import io.tidemark.plan.rights.Schema;
+import io.tidemark.plan.rights.User;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The rows of pg_catalog's tables about roles, schemas and privileges.
  *
@@ -23,15 +24,24 @@ import io.tidemark.plan.rights.DefaultRights;
  */
 record AccessRows(Catalog catalog, Rights viewer) {
   Stream<Map<String, Object>> schemas() {
-    return catalog.access().schemas().entrySet().stream().map(each -> {
-      Schema schema = each.getValue();
-      return with(Map.of("oid", schema.oid(), "nspname", each.getKey(), "nspowner", oidOf(schema.owner())), "nspacl", schema.granted(), schema.owner());
-    });
+    return catalog.access().schemas().entrySet().stream()
+        .map(each -> {
+          Schema schema = each.getValue();
+          return with(
+              Map.of(
+                  "oid", schema.oid(), "nspname", each.getKey(), "nspowner", oidOf(schema.owner())),
+              "nspacl",
+              schema.granted(),
+              schema.owner());
+        });
   }
 
   Stream<Map<String, Object>> usableSchemas() {
     return catalog.access().schemas().entrySet().stream()
-        .filter(each -> viewer.actsAs(each.getValue().owner()) || Privilege.ON_SCHEMAS.stream().anyMatch(any -> viewer.hasOnSchema(any, each.getKey())))
+        .filter(each ->
+            viewer.actsAs(each.getValue().owner())
+                || Privilege.ON_SCHEMAS.stream()
+                    .anyMatch(any -> viewer.hasOnSchema(any, each.getKey())))
         .map(each -> Map.of("nspid", each.getValue().oid()));
   }
 
@@ -40,29 +50,51 @@ record AccessRows(Catalog catalog, Rights viewer) {
   }
 
   Stream<Map<String, Object>> roles() {
-    return visibleRoles().map(name -> {
-      User user = catalog.roles().find(name);
-      boolean isBuiltIn = name.equals(User.BUILT_IN);
-      return Map.of("oid", oidOf(name), "rolname", name,
-          "rolsuper", user == null ? isBuiltIn : user.administrator(),
-          "rolcanlogin", user == null ? isBuiltIn : !user.noLogin(),
-          "rolinherit", user == null || !user.noInherit());
-    });
+    return visibleRoles()
+        .map(name -> {
+          User user = catalog.roles().find(name);
+          boolean isBuiltIn = name.equals(User.BUILT_IN);
+          return Map.of(
+              "oid",
+              oidOf(name),
+              "rolname",
+              name,
+              "rolsuper",
+              user == null ? isBuiltIn : user.administrator(),
+              "rolcanlogin",
+              user == null ? isBuiltIn : !user.noLogin(),
+              "rolinherit",
+              user == null || !user.noInherit());
+        });
   }
 
   Stream<Map<String, Object>> members() {
-    return visibleRoles().flatMap(name -> catalog.user(name).stream())
-        .flatMap(user -> user.groups().stream().map(group -> Map.of("roleid", oidOf(group), "member", oidOf(user.name()))));
+    return visibleRoles()
+        .flatMap(name -> catalog.user(name).stream())
+        .flatMap(user ->
+            user.groups().stream()
+                .map(group -> Map.of("roleid", oidOf(group), "member", oidOf(user.name()))));
   }
 
   Stream<Map<String, Object>> defaults() {
     List<DefaultRights> rules = catalog.access().defaults();
-    return IntStream.range(0, rules.size()).mapToObj(i -> {
-      DefaultRights rule = rules.get(i);
-      return with(Map.of("oid", i + 1, "defaclrole", oidOf(rule.owner()),
-          "defaclnamespace", rule.schema().isEmpty() ? 0 : catalog.access().schema(rule.schema()).oid(),
-          "defaclobjtype", rule.ofSchemas() ? 'n' : 'r'), "defaclacl", rule.acl(), rule.owner());
-    });
+    return IntStream.range(0, rules.size())
+        .mapToObj(i -> {
+          DefaultRights rule = rules.get(i);
+          return with(
+              Map.of(
+                  "oid",
+                  i + 1,
+                  "defaclrole",
+                  oidOf(rule.owner()),
+                  "defaclnamespace",
+                  rule.schema().isEmpty() ? 0 : catalog.access().schema(rule.schema()).oid(),
+                  "defaclobjtype",
+                  rule.ofSchemas() ? 'n' : 'r'),
+              "defaclacl",
+              rule.acl(),
+              rule.owner());
+        });
   }
 
   /** Returns the privileges on a relation that the viewer has given or got. */
@@ -70,33 +102,56 @@ record AccessRows(Catalog catalog, Rights viewer) {
     String owner = entry.owner().name();
     return Permissions.of(catalog).aclOf(entry.table()).holders().stream()
         .filter(holder -> viewer.actsAs(holder.role()) || viewer.actsAs(owner))
-        .flatMap(holder -> holder.privileges().stream().map(privilege -> Map.of(
-            "relid", entry.oid(), "grantor", owner,
-            "grantee", holder.role().isEmpty() ? "PUBLIC" : holder.role(), "privilege", privilege,
-            "grantable", Rights.of(catalog, holder.role()).actsAs(owner))));
+        .flatMap(holder ->
+            holder.privileges().stream()
+                .map(privilege ->
+                    Map.of(
+                        "relid",
+                        entry.oid(),
+                        "grantor",
+                        owner,
+                        "grantee",
+                        holder.role().isEmpty() ? "PUBLIC" : holder.role(),
+                        "privilege",
+                        privilege,
+                        "grantable",
+                        Rights.of(catalog, holder.role()).actsAs(owner))));
   }
 
   /** Adds a relation's owner and privileges to its row. */
   Map<String, Object> ofClass(Map<String, Object> row, ClassEntry entry) {
     Permissions all = Permissions.of(catalog);
-    Map<String, Object> whole = with(row, "relacl", !entry.isIndex() && all.lists(entry.table()) ? all.aclOf(entry.table()) : null, entry.owner().name());
+    Map<String, Object> whole =
+        with(
+            row,
+            "relacl",
+            !entry.isIndex() && all.lists(entry.table()) ? all.aclOf(entry.table()) : null,
+            entry.owner().name());
     whole.put("relowner", oidOf(entry.owner().name()));
     return whole;
   }
 
   private Stream<String> visibleRoles() {
     return catalog.roles().names().stream()
-        .filter(name -> viewer.has(BuiltInRole.PG_READ_ALL_DATA) || catalog.user(name).isEmpty() || viewer.isMemberOf(name));
+        .filter(name ->
+            viewer.has(BuiltInRole.PG_READ_ALL_DATA)
+                || catalog.user(name).isEmpty()
+                || viewer.isMemberOf(name));
   }
 
   private int oidOf(String role) {
     return catalog.roles().oidOf(role);
   }
 
-  private static Map<String, Object> with(Map<String, Object> row, String column, @Nullable Acl acl, String owner) {
+  private static Map<String, Object> with(
+      Map<String, Object> row, String column, @Nullable Acl acl, String owner) {
     Map<String, Object> whole = new HashMap<>(row);
     if (acl != null) {
-      whole.put(column, acl.shown(owner).stream().map(item -> '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"').collect(Collectors.joining(",", "{", "}")));
+      whole.put(
+          column,
+          acl.shown(owner).stream()
+              .map(item -> '"' + item.replaceAll("[\"\\\\]", "\\\\$0") + '"')
+              .collect(Collectors.joining(",", "{", "}")));
     }
     return whole;
   }

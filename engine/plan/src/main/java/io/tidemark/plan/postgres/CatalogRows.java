@@ -1,14 +1,10 @@
 package io.tidemark.plan.postgres;
 
-import io.tidemark.plan.access.Rights;
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.plan.SortKey;
+import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.rights.Grantee;
-import io.tidemark.plan.rights.Grants;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.Batch;
 import io.tidemark.types.Column;
@@ -16,7 +12,6 @@ import io.tidemark.types.SqlType;
 import io.tidemark.types.Vector;
 import io.tidemark.types.WireType;
 import io.tidemark.types.text.TextFormat;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,17 +34,20 @@ public final class CatalogRows {
   public static final Map<String, Integer> FUNCTIONS =
       Map.of("array_in", ARRAY_IN, "array_recv", ARRAY_RECEIVE);
 
-  
   private static final int HEAP = 2;
   private static final int BTREE = 403;
   private static final int DEFAULT_COLLATION = 100;
   private static final int DESCENDING = 1;
   private static final int NULLS_FIRST = 2;
 
-  private final Relation table; private final Catalog catalog; private final AccessRows access;
+  private final Relation table;
+  private final Catalog catalog;
+  private final AccessRows access;
   private final Vector[] vectors;
 
-  private CatalogRows(Relation table, Catalog catalog, Rights viewer) { this.catalog = catalog; access = new AccessRows(catalog, viewer);
+  private CatalogRows(Relation table, Catalog catalog, Rights viewer) {
+    this.catalog = catalog;
+    access = new AccessRows(catalog, viewer);
     this.table = table;
     vectors = Batch.vectorsOf(table.types());
   }
@@ -67,8 +65,6 @@ public final class CatalogRows {
     return new Batch(rows.vectors, rows.vectors[0].size);
   }
 
-  
-
   /** Returns all types, those of arrays too, by their names in pg_type. */
   public static Map<String, SqlType> types() {
     Map<String, SqlType> types = new LinkedHashMap<>();
@@ -83,17 +79,12 @@ public final class CatalogRows {
     List<ClassEntry> indexes = entries.stream().filter(ClassEntry::isIndex).toList();
     List<ClassEntry> sources = entries.stream().filter(entry -> entry.kind() == 'f').toList();
     switch (table.qualifiedName().name()) {
-      case "pg_namespace" ->
-          access.schemas().forEach(this::add);
+      case "pg_namespace" -> access.schemas().forEach(this::add);
       case "pg_usable_schema" -> access.usableSchemas().forEach(this::add);
       case "pg_class" -> {
         Set<Integer> indexed =
             indexes.stream().map(ClassEntry::tableOid).collect(Collectors.toSet());
-        entries.forEach(entry ->
-            addClass(
-                entry,
-                
-                indexed.contains(entry.oid())));
+        entries.forEach(entry -> addClass(entry, indexed.contains(entry.oid())));
       }
       case "pg_attribute" -> entries.forEach(this::addAttributes);
       case "pg_index" -> indexes.forEach(this::addIndex);
@@ -124,7 +115,11 @@ public final class CatalogRows {
       case "pg_roles" -> access.roles().forEach(this::add);
       case "pg_auth_members" -> access.members().forEach(this::add);
       case "pg_default_acl" -> access.defaults().forEach(this::add);
-      case "pg_grant" -> entries.stream().filter(entry -> !entry.isIndex()).flatMap(access::grants).forEach(this::add);
+      case "pg_grant" ->
+          entries.stream()
+              .filter(entry -> !entry.isIndex())
+              .flatMap(access::grants)
+              .forEach(this::add);
       case "pg_database" -> add(access.database());
       case "pg_collation", "pg_tablespace" -> add(Map.of());
       default -> {}
@@ -143,14 +138,14 @@ public final class CatalogRows {
             "proname",
             function.bareName(),
             "pronamespace",
-            catalog.access().schema(function.qualifiedName().schema()).oid(), "proowner", catalog.roles().oidOf(function.header().owner().name()),
+            catalog.access().schema(function.qualifiedName().schema()).oid(),
+            "proowner",
+            catalog.roles().oidOf(function.header().owner().name()),
             "prorettype",
             WireType.oidOf(function.result()),
             "proargtypes",
             types));
   }
-
-  
 
   private static String connector(ClassEntry source) {
     return ((Relation.Source) source.table()).options().getOrDefault("connector", "");
@@ -163,19 +158,24 @@ public final class CatalogRows {
           case 'r', 'm' -> HEAP;
           default -> 0;
         };
-    add(access.ofClass(Map.of("oid", entry.oid(), "relname",
-            entry.name(),
-            "relnamespace",
-            schemaOid(entry),
-            
-            "relam",
-            method,
-            "relhasindex",
-            indexed,
-            "relkind",
-            entry.kind(),
-            "relnatts",
-            entry.columns().size()), entry));
+    add(
+        access.ofClass(
+            Map.of(
+                "oid",
+                entry.oid(),
+                "relname",
+                entry.name(),
+                "relnamespace",
+                schemaOid(entry),
+                "relam",
+                method,
+                "relhasindex",
+                indexed,
+                "relkind",
+                entry.kind(),
+                "relnatts",
+                entry.columns().size()),
+            entry));
   }
 
   private void addAttributes(ClassEntry entry) {
@@ -246,7 +246,9 @@ public final class CatalogRows {
             collation(type)));
   }
 
-  private int schemaOid(ClassEntry entry) { return catalog.access().schema(entry.schema()).oid(); }
+  private int schemaOid(ClassEntry entry) {
+    return catalog.access().schema(entry.schema()).oid();
+  }
 
   private static int flags(SortKey part) {
     return (part.descending() ? DESCENDING : 0) | (part.nullsFirst() ? NULLS_FIRST : 0);

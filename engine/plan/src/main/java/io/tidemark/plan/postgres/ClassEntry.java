@@ -4,7 +4,6 @@ import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.Principal;
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SystemRelations;
 import io.tidemark.plan.catalog.ViewPurpose;
@@ -22,7 +21,6 @@ import java.util.stream.Stream;
  */
 public record ClassEntry(
     int oid, String name, Principal owner, char kind, Relation table, List<SortKey> key) {
-  
 
   private static final int FIRST_OID = 16384;
 
@@ -91,8 +89,6 @@ public record ClassEntry(
   public String schema() {
     return table.qualifiedName().schema();
   }
-
-  
 
   public boolean isIndex() {
     return !key.isEmpty();

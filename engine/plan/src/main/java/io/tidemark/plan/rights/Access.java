@@ -1,18 +1,19 @@
 package io.tidemark.plan.rights;
 
 import io.soabase.recordbuilder.core.RecordBuilder;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import io.tidemark.types.SqlException;
-import java.util.List;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.Optional;
 import io.tidemark.types.RelationId;
+import io.tidemark.types.SqlException;
+import io.tidemark.types.SqlState;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.Map;
-import io.tidemark.types.SqlState;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A catalog's schemas, and the privileges on them, on relations and on the database. All is empty
  * in the catalogs of releases up to 0.5.0, whose rights are in {@link Grants}.
@@ -26,25 +27,29 @@ public record Access(
     SortedMap<String, Schema> ownSchemas,
     SortedMap<RelationId, Acl> relations,
     List<DefaultRights> defaults,
-    @Nullable Acl database) implements AccessBuilder.With {
+    @Nullable Acl database)
+    implements AccessBuilder.With {
   public static final Access INITIAL =
       new Access(Collections.emptySortedMap(), Collections.emptySortedMap(), List.of(), null);
 
   private static final int FIRST_SCHEMA_OID = 15000;
 
   private static final Acl USABLE =
-      Acl.of(User.BUILT_IN, Privilege.ON_SCHEMAS).changing(true, Acl.EVERYBODY, List.of(Privilege.USAGE));
+      Acl.of(User.BUILT_IN, Privilege.ON_SCHEMAS)
+          .changing(true, Acl.EVERYBODY, List.of(Privilege.USAGE));
 
   private static final Acl OPEN =
-      Acl.of(Acl.EVERYBODY, List.of(Privilege.TEMPORARY, Privilege.CONNECT)).changing(true, User.BUILT_IN, Privilege.ON_DATABASE);
+      Acl.of(Acl.EVERYBODY, List.of(Privilege.TEMPORARY, Privilege.CONNECT))
+          .changing(true, User.BUILT_IN, Privilege.ON_DATABASE);
 
   /** They have PostgreSQL's ids, where it has fixed ones. */
   private static final SortedMap<String, Schema> FIRST_SCHEMAS =
-      new TreeMap<>(Map.of(
-          "pg_catalog", new Schema(11, User.BUILT_IN, USABLE),
-          "public", new Schema(2200, User.BUILT_IN, USABLE),
-          "information_schema", new Schema(13000, User.BUILT_IN, USABLE),
-          "tidemark", new Schema(13001, User.BUILT_IN, USABLE)));
+      new TreeMap<>(
+          Map.of(
+              "pg_catalog", new Schema(11, User.BUILT_IN, USABLE),
+              "public", new Schema(2200, User.BUILT_IN, USABLE),
+              "information_schema", new Schema(13000, User.BUILT_IN, USABLE),
+              "tidemark", new Schema(13001, User.BUILT_IN, USABLE)));
 
   public SortedMap<String, Schema> schemas() {
     return ownSchemas.isEmpty() ? FIRST_SCHEMAS : ownSchemas;
@@ -54,13 +59,15 @@ public record Access(
   public Schema schema(String name) {
     Schema found = schemas().get(name);
     if (found == null) {
-      throw new SqlException(SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name));
+      throw new SqlException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist".formatted(name));
     }
     return found;
   }
 
   public int nextSchemaOid() {
-    return schemas().values().stream().mapToInt(Schema::oid).reduce(FIRST_SCHEMA_OID, Math::max) + 1;
+    return schemas().values().stream().mapToInt(Schema::oid).reduce(FIRST_SCHEMA_OID, Math::max)
+        + 1;
   }
 
   /** Returns it with another schema under a name, or with null none. */
@@ -92,14 +99,17 @@ public record Access(
 
   /** Returns it with a rule in place of the one for the same objects. */
   public Access ruling(DefaultRights rule) {
-    Stream<DefaultRights> others = defaults.stream().filter(each -> !each.reset().equals(rule.reset()));
-    return withDefaults(Stream.concat(others, Stream.of(rule)).filter(each -> !each.equals(each.reset())).toList());
+    Stream<DefaultRights> others =
+        defaults.stream().filter(each -> !each.reset().equals(rule.reset()));
+    return withDefaults(
+        Stream.concat(others, Stream.of(rule)).filter(each -> !each.equals(each.reset())).toList());
   }
 
   /** Returns the list that a new relation starts with, or with an empty schema a new schema. */
   public Optional<Acl> firstAcl(String owner, String schema, Roles roles) {
     DefaultRights general = defaultsFor(owner, "", schema.isEmpty());
-    Acl sum = general.acl().plus(defaultsFor(owner, schema, schema.isEmpty()).acl()).sortedBy(roles);
+    Acl sum =
+        general.acl().plus(defaultsFor(owner, schema, schema.isEmpty()).acl()).sortedBy(roles);
     return Optional.of(sum).filter(acl -> !acl.equals(general.reset().acl()));
   }
 

@@ -1,12 +1,13 @@
 package io.tidemark.plan.rights;
 
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.List;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * Who holds which privileges on one object, in the order of their first grants. The owner is listed
  * like anybody else, and counts as the grantor of all.
@@ -28,7 +29,10 @@ public record Acl(Map<String, String> letters) {
 
   public List<Holder> holders() {
     return letters.entrySet().stream()
-        .map(each -> new Holder(each.getKey(), Stream.of(Privilege.values()).filter(any -> any.isIn(each.getValue())).toList()))
+        .map(each ->
+            new Holder(
+                each.getKey(),
+                Stream.of(Privilege.values()).filter(any -> any.isIn(each.getValue())).toList()))
         .toList();
   }
 
@@ -52,14 +56,16 @@ public record Acl(Map<String, String> letters) {
   }
 
   public Acl changing(boolean grants, List<String> roles, Collection<Privilege> privileges) {
-    return changing(grants, roles.stream().map(role -> new Holder(role, List.copyOf(privileges))).toList());
+    return changing(
+        grants, roles.stream().map(role -> new Holder(role, List.copyOf(privileges))).toList());
   }
 
   private Acl changing(boolean grants, List<Holder> changes) {
     Map<String, String> all = new LinkedHashMap<>(letters);
     for (Holder change : changes) {
       String held = all.getOrDefault(change.role, "");
-      String next = Privilege.lettersOf(each -> change.privileges.contains(each) ? grants : each.isIn(held));
+      String next =
+          Privilege.lettersOf(each -> change.privileges.contains(each) ? grants : each.isIn(held));
       all.compute(change.role, (_, _) -> next.isEmpty() ? null : next);
     }
     return new Acl(all);
@@ -75,17 +81,27 @@ public record Acl(Map<String, String> letters) {
 
   /** Returns the list in which a new owner has what the old one had. */
   public Acl passedOn(String from, String to) {
-    return NONE.changing(true, holders().stream().map(each -> each.role.equals(from) ? new Holder(to, each.privileges) : each).toList());
+    return NONE.changing(
+        true,
+        holders().stream()
+            .map(each -> each.role.equals(from) ? new Holder(to, each.privileges) : each)
+            .toList());
   }
 
   /** Returns the list in the order in which its roles were created. */
   public Acl sortedBy(Roles roles) {
-    return NONE.changing(true, holders().stream().sorted(Comparator.comparingInt(each -> roles.oidOf(each.role))).toList());
+    return NONE.changing(
+        true,
+        holders().stream()
+            .sorted(Comparator.comparingInt(each -> roles.oidOf(each.role)))
+            .toList());
   }
 
   /** Returns its items as PostgreSQL writes them, such as {@code ann=r/bob}. */
   public List<String> shown(String owner) {
-    return letters.entrySet().stream().map(each -> quoted(each.getKey()) + "=" + each.getValue() + "/" + quoted(owner)).toList();
+    return letters.entrySet().stream()
+        .map(each -> quoted(each.getKey()) + "=" + each.getValue() + "/" + quoted(owner))
+        .toList();
   }
 
   private static String quoted(String role) {

@@ -1,8 +1,9 @@
 package io.tidemark.plan.rights;
 
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
-import java.util.Locale;
+
 /** The roles that every cluster has. They own nothing, and their members have one power each. */
 public enum BuiltInRole {
   PG_READ_ALL_DATA,

@@ -1,13 +1,23 @@
 package io.tidemark.plan.rights;
 
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.List;
+
 /** What can be granted, in the order in which PostgreSQL shows the letters. */
 public enum Privilege {
-  INSERT('a'), SELECT('r'), UPDATE('w'), DELETE('d'), TRUNCATE('D'), REFERENCES('x'), TRIGGER('t'),
-  USAGE('U'), CREATE('C'), TEMPORARY('T'), CONNECT('c');
+  INSERT('a'),
+  SELECT('r'),
+  UPDATE('w'),
+  DELETE('d'),
+  TRUNCATE('D'),
+  REFERENCES('x'),
+  TRIGGER('t'),
+  USAGE('U'),
+  CREATE('C'),
+  TEMPORARY('T'),
+  CONNECT('c');
 
   public static final List<Privilege> ON_RELATIONS =
       List.of(INSERT, SELECT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER);
@@ -25,6 +35,9 @@ public enum Privilege {
   }
 
   static String lettersOf(Predicate<Privilege> included) {
-    return Stream.of(values()).filter(included).map(each -> String.valueOf(each.letter)).collect(Collectors.joining());
+    return Stream.of(values())
+        .filter(included)
+        .map(each -> String.valueOf(each.letter))
+        .collect(Collectors.joining());
   }
 }

@@ -1,22 +1,22 @@
 package io.tidemark.plan.rights;
 
-import java.util.AbstractList;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.RandomAccess;
-import java.util.EnumSet;
-import java.util.Map;
-import java.util.Deque;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.ArrayDeque;
-import java.util.Set;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
+import java.util.AbstractList;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.RandomAccess;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A catalog's roles, with indexes that are built at first use, since every statement asks for its
  * user's memberships. Safe from any thread.
@@ -70,7 +70,8 @@ public final class Roles extends AbstractList<User> implements RandomAccess {
   /** Fails unless there is such a role, which may be a built-in one. */
   public void require(String name) {
     if (!exists(name)) {
-      throw new SqlException(SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
+      throw new SqlException(
+          SqlState.UNDEFINED_OBJECT, "role \"%s\" does not exist".formatted(name));
     }
   }
 
@@ -80,13 +81,20 @@ public final class Roles extends AbstractList<User> implements RandomAccess {
     if (position != null) {
       return FIRST_OID + position;
     }
-    return name.equals(User.BUILT_IN) ? BUILT_IN_OID : BuiltInRole.named(name).map(role -> FIRST_POWER_OID + role.ordinal()).orElse(0);
+    return name.equals(User.BUILT_IN)
+        ? BUILT_IN_OID
+        : BuiltInRole.named(name).map(role -> FIRST_POWER_OID + role.ordinal()).orElse(0);
   }
 
   /** Returns the names of all roles, the built-in ones first. */
   public List<String> names() {
-    return Stream.of(Stream.of(User.BUILT_IN), Stream.of(BuiltInRole.values()).map(BuiltInRole::sqlName), users.stream().map(User::name))
-        .flatMap(names -> names).distinct().toList();
+    return Stream.of(
+            Stream.of(User.BUILT_IN),
+            Stream.of(BuiltInRole.values()).map(BuiltInRole::sqlName),
+            users.stream().map(User::name))
+        .flatMap(names -> names)
+        .distinct()
+        .toList();
   }
 
   public Held heldBy(String name) {
@@ -95,7 +103,9 @@ public final class Roles extends AbstractList<User> implements RandomAccess {
       Set<String> roles = above(name, user -> !user.noInherit());
       Set<BuiltInRole> powers = EnumSet.noneOf(BuiltInRole.class);
       // An earlier release let a user take the name of such a role, which gives it nothing.
-      roles.stream().filter(role -> find(role) == null).forEach(role -> BuiltInRole.named(role).ifPresent(powers::add));
+      roles.stream()
+          .filter(role -> find(role) == null)
+          .forEach(role -> BuiltInRole.named(role).ifPresent(powers::add));
       roles.add(Acl.EVERYBODY);
       known = new Held(roles, powers);
       inherited.put(name, known);

@@ -2,6 +2,7 @@ package io.tidemark.plan.rights;
 
 import io.soabase.recordbuilder.core.RecordBuilder;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A space of names, with its owner.
  *

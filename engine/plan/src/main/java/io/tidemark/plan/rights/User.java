@@ -1,8 +1,8 @@
 package io.tidemark.plan.rights;
 
-import java.util.stream.Stream;
-import java.util.List;
 import io.soabase.recordbuilder.core.RecordBuilder;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +17,15 @@ import org.jspecify.annotations.Nullable;
  */
 @RecordBuilder
 public record User(
-    String name, boolean administrator, @Nullable Password password, boolean needsGrants, long id, boolean noLogin, boolean noInherit, List<String> memberOf, @Nullable String searchPath)
+    String name,
+    boolean administrator,
+    @Nullable Password password,
+    boolean needsGrants,
+    long id,
+    boolean noLogin,
+    boolean noInherit,
+    List<String> memberOf,
+    @Nullable String searchPath)
     implements UserBuilder.With {
   /** The administrator that every cluster has. It is not in the catalog. */
   public static final String BUILT_IN = "tidemark";
@@ -26,7 +34,12 @@ public record User(
   public static final String READ_ALL = "pg_read_all_data";
 
   /** Makes one who may log in, and is in no group. */
-  public User(String name, boolean administrator, @Nullable Password password, boolean needsGrants, long id) {
+  public User(
+      String name,
+      boolean administrator,
+      @Nullable Password password,
+      boolean needsGrants,
+      long id) {
     this(name, administrator, password, needsGrants, id, false, false, List.of(), null);
   }
 
@@ -41,6 +54,7 @@ public record User(
       return withNeedsGrants(!isMember);
     }
     Stream<String> others = memberOf.stream().filter(each -> !each.equals(role));
-    return withMemberOf(Stream.concat(others, Stream.of(role).filter(_ -> isMember)).sorted().toList());
+    return withMemberOf(
+        Stream.concat(others, Stream.of(role).filter(_ -> isMember)).sorted().toList());
   }
 }

@@ -1,21 +1,20 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.access.Rights;
-import io.tidemark.plan.access.Permissions;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.plan.catalog.Principal;
-import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.catalog.RelationHeader;
-import io.tidemark.plan.access.Authorizer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.access.Permissions;
+import io.tidemark.plan.access.Rights;
+import io.tidemark.plan.catalog.Actor;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.Principal;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
@@ -40,10 +39,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
 
 /** The state of binding one statement. */
 public final class Binding {
-  private final Catalog catalog; private final Outlook outlook; private final List<SqlException> warnings = new ArrayList<>();
+  private final Catalog catalog;
+  private final Outlook outlook;
+  private final List<SqlException> warnings = new ArrayList<>();
   private final boolean definesView;
   private InputOrder.Use orderUse;
   private final boolean readsSources;
@@ -57,11 +59,13 @@ public final class Binding {
   private final List<Expr> namedColumns = new ArrayList<>();
   private final Set<Expr> written = Sets.newIdentityHashSet();
   private long expressionNodes;
-  private int tables; private String script = "";
+  private int tables;
+  private String script = "";
   private Optional<Rel> replacedPlan = Optional.empty();
 
   /** Starts to bind a statement. */
-  public Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Outlook outlook) {
+  public Binding(
+      Catalog catalog, Parameters parameters, ParserRuleContext statement, Outlook outlook) {
     this(catalog, parameters, statement, outlook, null);
   }
 
@@ -72,12 +76,27 @@ public final class Binding {
   }
 
   /** Does the same for the relation's owner. */
-  public Binding(Catalog catalog, Parameters parameters, ParserRuleContext statement, Definition earlier, Principal owner) {
-    this(catalog, parameters, statement, new Outlook(Zone.named(earlier.timeZone()), earlier.path(), Actor.of(owner)), earlier);
+  public Binding(
+      Catalog catalog,
+      Parameters parameters,
+      ParserRuleContext statement,
+      Definition earlier,
+      Principal owner) {
+    this(
+        catalog,
+        parameters,
+        statement,
+        new Outlook(Zone.named(earlier.timeZone()), earlier.path(), Actor.of(owner)),
+        earlier);
   }
 
   private Binding(
-      Catalog catalog, Parameters parameters, ParserRuleContext statement, Outlook outlook, @Nullable Definition earlier) { this.outlook = outlook;
+      Catalog catalog,
+      Parameters parameters,
+      ParserRuleContext statement,
+      Outlook outlook,
+      @Nullable Definition earlier) {
+    this.outlook = outlook;
     this.catalog = catalog;
     this.definesView = statement instanceof CreateViewContext;
     orderUse = definesView ? InputOrder.Use.VIEW : InputOrder.Use.QUERY;
@@ -119,7 +138,9 @@ public final class Binding {
 
   /** Returns whether the statement's own conditions must not see the rows that a view hides. */
   public boolean mustGuard(Relation.PlainView view) {
-    return definesView ? !Rights.of(catalog, outlook.actor().role()).owns(view) : Permissions.of(catalog).lists(view);
+    return definesView
+        ? !Rights.of(catalog, outlook.actor().role()).owns(view)
+        : Permissions.of(catalog).lists(view);
   }
 
   /** Returns what the client is to be told whenever the statement runs, in a list to add to. */
@@ -224,20 +245,31 @@ public final class Binding {
   public Relation find(QualifiedNameContext written) {
     List<QualifiedName> meanings = names().meanings(written);
     QualifiedName name = Names.relation(written);
-    return meanings.stream().flatMap(each -> inputs.meaningOf(each).stream()).findFirst()
-        .flatMap(input -> input.relation().value() < Catalog.FIRST_USER_ID ? find(input.name()) : catalog.find(input.relation()).filter(found -> !(found instanceof Relation.SqlFunction)))
+    return meanings.stream()
+        .flatMap(each -> inputs.meaningOf(each).stream())
+        .findFirst()
+        .flatMap(input ->
+            input.relation().value() < Catalog.FIRST_USER_ID
+                ? find(input.name())
+                : catalog
+                    .find(input.relation())
+                    .filter(found -> !(found instanceof Relation.SqlFunction)))
         .or(() -> meanings.stream().flatMap(each -> find(each).stream()).findFirst())
-        .or(() -> Optional.of(name.lookalike()).filter(other -> !other.equals(name)).flatMap(this::find))
+        .or(() ->
+            Optional.of(name.lookalike()).filter(other -> !other.equals(name)).flatMap(this::find))
         .orElseThrow(() ->
-            name.toString().startsWith("pg_") || name.schema().equals(QualifiedName.INFORMATION_SCHEMA)
+            name.toString().startsWith("pg_")
+                    || name.schema().equals(QualifiedName.INFORMATION_SCHEMA)
                 ? SqlException.unsupported("the system catalog " + name)
                 : Errors.of(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist", name));
   }
 
   private Optional<Relation> find(QualifiedName name) {
-    return catalog.find(name)
+    return catalog
+        .find(name)
         .filter(found -> !(found instanceof Relation.SqlFunction))
-        .filter(_ -> outlook.only().isEmpty() || inputs.isInsideView() || outlook.only().contains(name))
+        .filter(
+            _ -> outlook.only().isEmpty() || inputs.isInsideView() || outlook.only().contains(name))
         .or(() -> catalogTerms.relation(name));
   }
 

@@ -1,8 +1,8 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.types.SqlException;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
 import java.util.List;
 
@@ -13,7 +13,10 @@ import java.util.List;
  * @param named the relations that its own text reads or calls, without those behind views
  */
 public record BoundStatement(
-    Statement statement, List<SqlType> parameterTypes, List<Relation> named, List<SqlException> warnings) {
+    Statement statement,
+    List<SqlType> parameterTypes,
+    List<Relation> named,
+    List<SqlException> warnings) {
   public BoundStatement(Statement statement, List<SqlType> parameterTypes) {
     this(statement, parameterTypes, List.of(), List.of());
   }

@@ -104,7 +104,13 @@ public final class CatalogTerms {
             call("||", text(relation ? "relation \"" : "object \""), name),
             text("\" does not exist"));
     Expr missing =
-        failure(switch (named.get()) { case REGCLASS -> SqlState.UNDEFINED_TABLE; case REGNAMESPACE -> SqlState.INVALID_SCHEMA_NAME; default -> SqlState.UNDEFINED_OBJECT; }, message);
+        failure(
+            switch (named.get()) {
+              case REGCLASS -> SqlState.UNDEFINED_TABLE;
+              case REGNAMESPACE -> SqlState.INVALID_SCHEMA_NAME;
+              default -> SqlState.UNDEFINED_OBJECT;
+            },
+            message);
     Expr number = Terms.cast(name, SqlType.INTEGER);
     Expr otherwise = choose(call("~", name, text("^[0-9]+$")), number, missing);
     return Terms.cast(call("coalesce", idOf(name, named.get()), otherwise), type);
@@ -194,7 +200,8 @@ public final class CatalogTerms {
         && a.index() == b.index();
   }
 
-  private @Nullable Expr constant(String name) { List<String> path = binding.outlook().path();
+  private @Nullable Expr constant(String name) {
+    List<String> path = binding.outlook().path();
     return switch (name) {
       case "current_database" -> text("tidemark");
       case "current_schema" -> path.isEmpty() ? Exprs.nullOf(SqlType.TEXT) : text(path.getFirst());
@@ -212,11 +219,15 @@ public final class CatalogTerms {
       case "current_schemas" ->
           choose(
               typing.condition(first, name),
-              texts(descriptions.get().wholePath()), texts(binding.outlook().path()));
+              texts(descriptions.get().wholePath()),
+              texts(binding.outlook().path()));
       case "to_regclass" ->
           Terms.cast(idOf(typing.settle(first), CatalogType.REGCLASS), CatalogType.REGCLASS.type());
-      case "to_regnamespace", "to_regrole" -> { CatalogType type = CatalogType.named(name.substring("to_".length())).orElseThrow(); yield Terms.cast(idOf(typing.settle(first), type), type.type()); }
- case "to_regtype" ->
+      case "to_regnamespace", "to_regrole" -> {
+        CatalogType type = CatalogType.named(name.substring("to_".length())).orElseThrow();
+        yield Terms.cast(idOf(typing.settle(first), type), type.type());
+      }
+      case "to_regtype" ->
           Terms.cast(idOf(typing.settle(first), CatalogType.REGTYPE), CatalogType.REGTYPE.type());
       case "pg_table_is_visible" ->
           Terms.cast(lookUp(id(first), descriptions.get().visibility()), SqlType.BOOLEAN);
@@ -237,10 +248,18 @@ public final class CatalogTerms {
       case "pg_typeof" ->
           Terms.cast(
               integer(WireType.oidOf(typing.settle(first).type())), CatalogType.REGTYPE.type());
-      case "pg_get_userbyid" -> call("coalesce", lookUp(id(first), descriptions.get().roles()), call("||", call("||", text("unknown (OID="), Terms.cast(id(first), SqlType.TEXT)), text(")")));
+      case "pg_get_userbyid" ->
+          call(
+              "coalesce",
+              lookUp(id(first), descriptions.get().roles()),
+              call(
+                  "||",
+                  call("||", text("unknown (OID="), Terms.cast(id(first), SqlType.TEXT)),
+                  text(")")));
       case "pg_encoding_to_char" -> text("UTF8");
       case "pg_type_is_visible", "pg_collation_is_visible" -> Exprs.TRUE;
- case "pg_function_is_visible" -> Exprs.not(Exprs.isNotNull(lookUp(id(first), descriptions.get().hiddenFunctions())));
+      case "pg_function_is_visible" ->
+          Exprs.not(Exprs.isNotNull(lookUp(id(first), descriptions.get().hiddenFunctions())));
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Exprs.FALSE;
       case "pg_get_function_result" -> lookUp(id(first), descriptions.get().results());
       case "pg_get_function_arguments" -> lookUp(id(first), descriptions.get().parameters());

@@ -1,11 +1,10 @@
 package io.tidemark.sql.bind;
 
-import io.tidemark.plan.catalog.QualifiedName;
-import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.ClassEntry;
@@ -18,6 +17,7 @@ import io.tidemark.types.TypeNames;
 import io.tidemark.types.WireType;
 import io.tidemark.types.text.Identifiers;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,22 +30,29 @@ public final class Descriptions {
   private final List<ClassEntry> entries;
   private final Map<Integer, Relation.SqlFunction> functions;
 
-  private final Catalog catalog; private final List<String> path;
+  private final Catalog catalog;
+  private final List<String> path;
 
- /** The schema in which each bare name is found. */
- private final Map<String, String> firstSchemas = new HashMap<>();
+  /** The schema in which each bare name is found. */
+  private final Map<String, String> firstSchemas = new HashMap<>();
 
- Descriptions(Catalog catalog, List<String> path) { this.catalog = catalog; this.path = path;
+  Descriptions(Catalog catalog, List<String> path) {
+    this.catalog = catalog;
+    this.path = path;
     functions = ClassEntry.functionsOf(catalog);
     entries = ClassEntry.allOf(catalog);
     for (String schema : wholePath()) {
-      entries.stream().filter(entry -> entry.schema().equals(schema)).forEach(entry -> firstSchemas.putIfAbsent(entry.name(), schema));
+      entries.stream()
+          .filter(entry -> entry.schema().equals(schema))
+          .forEach(entry -> firstSchemas.putIfAbsent(entry.name(), schema));
     }
   }
 
   /** Returns the path with pg_catalog, which is always on it. */
   List<String> wholePath() {
-    return path.contains(QualifiedName.PG_CATALOG) ? path : Stream.concat(Stream.of(QualifiedName.PG_CATALOG), path.stream()).toList();
+    return path.contains(QualifiedName.PG_CATALOG)
+        ? path
+        : Stream.concat(Stream.of(QualifiedName.PG_CATALOG), path.stream()).toList();
   }
 
   private boolean isVisible(ClassEntry entry) {
@@ -53,7 +60,9 @@ public final class Descriptions {
   }
 
   Map<Integer, String> hiddenFunctions() {
-    return Maps.transformValues(Maps.filterValues(functions, each -> !path.contains(each.qualifiedName().schema())), Relation::name);
+    return Maps.transformValues(
+        Maps.filterValues(functions, each -> !path.contains(each.qualifiedName().schema())),
+        Relation::name);
   }
 
   /** Returns the names that the values of a type such as regclass are shown with. */
@@ -62,7 +71,8 @@ public final class Descriptions {
     if (type == CatalogType.REGCLASS) {
       entries.forEach(entry ->
           names.put(
-              entry.oid(), (isVisible(entry) ? "" : quoted(entry.schema()) + ".") + quoted(entry.name())));
+              entry.oid(),
+              (isVisible(entry) ? "" : quoted(entry.schema()) + ".") + quoted(entry.name())));
     } else {
       ids(type).forEach((name, id) -> names.putIfAbsent(id, name));
     }
@@ -83,7 +93,8 @@ public final class Descriptions {
               .forEach((name, known) ->
                   Stream.of(TypeNames.of(known), name)
                       .forEach(spelling -> ids.put(spelling, WireType.oidOf(known))));
-      case REGNAMESPACE -> catalog.access().schemas().forEach((name, schema) -> ids.put(quoted(name), schema.oid()));
+      case REGNAMESPACE ->
+          catalog.access().schemas().forEach((name, schema) -> ids.put(quoted(name), schema.oid()));
       case REGROLE -> roles().forEach((oid, name) -> ids.put(quoted(name), oid));
       case REGPROC ->
           CatalogRows.FUNCTIONS.forEach((name, oid) ->
@@ -94,7 +105,8 @@ public final class Descriptions {
   }
 
   Map<Integer, String> roles() {
-    return catalog.roles().names().stream().collect(Collectors.toMap(catalog.roles()::oidOf, name -> name));
+    return catalog.roles().names().stream()
+        .collect(Collectors.toMap(catalog.roles()::oidOf, name -> name));
   }
 
   Map<Integer, Boolean> visibility() {
@@ -128,7 +140,8 @@ public final class Descriptions {
               .formatted(
                   index.isPrimaryKey() ? "UNIQUE " : "",
                   quoted(index.name()),
-                  quoted(index.schema()), quoted(index.table().qualifiedName().name()),
+                  quoted(index.schema()),
+                  quoted(index.table().qualifiedName().name()),
                   key(index)));
       for (int i = 0; i < index.key().size(); i++) {
         texts.put(index.oid() + " " + (i + 1), quoted(index.columns().get(i).name()));

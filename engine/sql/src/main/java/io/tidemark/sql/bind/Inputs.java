@@ -3,7 +3,6 @@ package io.tidemark.sql.bind;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.Rels;
-import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.QualifiedName;
@@ -36,7 +35,8 @@ public final class Inputs {
   /** Columns that the definition once saw. A parameter stands for each, since views have none. */
   private final List<String> lost = new ArrayList<>();
 
-  private final Zone zone; private final List<String> path;
+  private final Zone zone;
+  private final List<String> path;
   private @Nullable Definition earlier;
   private Zone zoneOfLiterals;
   private final Set<CallShape> calls = new HashSet<>();
@@ -49,7 +49,8 @@ public final class Inputs {
   private boolean hasGroupingSets;
   private boolean showsFirstTypes;
 
-  Inputs(@Nullable Definition earlier, Zone zone, List<String> path) { this.path = path;
+  Inputs(@Nullable Definition earlier, Zone zone, List<String> path) {
+    this.path = path;
     this.earlier = earlier;
     this.zone = zone;
     zoneOfLiterals = zone;
@@ -87,12 +88,16 @@ public final class Inputs {
 
   /** Returns what a name meant when the text being bound was written. */
   Optional<Definition.Input> meaningOf(QualifiedName name) {
-    return Optional.ofNullable(earlier).flatMap(definition -> definition.input(name).or(() -> definition.input(name.lookalike())));
+    return Optional.ofNullable(earlier)
+        .flatMap(definition -> definition.input(name).or(() -> definition.input(name.lookalike())));
   }
 
   /** Returns the name by which the text being bound knows a relation, even if that has moved. */
   public QualifiedName nameOf(Relation relation) {
-    return Optional.ofNullable(earlier).flatMap(definition -> definition.input(relation.id())).map(Definition.Input::name).orElse(relation.qualifiedName());
+    return Optional.ofNullable(earlier)
+        .flatMap(definition -> definition.input(relation.id()))
+        .map(Definition.Input::name)
+        .orElse(relation.qualifiedName());
   }
 
   /** Returns the columns of a relation that the text being bound sees, given all that it has. */
@@ -190,8 +195,7 @@ public final class Inputs {
   public Expr calling(
       Relation.SqlFunction function, boolean isQuoted, int depth, Supplier<Expr> binder) {
     if (viewDepth == 0) {
-      named.put(
-          function.id(), new Definition.Input(function.id(), nameOf(function), List.of()));
+      named.put(function.id(), new Definition.Input(function.id(), nameOf(function), List.of()));
     }
     hasCalled = true;
     callDepth += depth;

@@ -42,10 +42,14 @@ public final class Names {
         : new QualifiedName(String.join(".", parts.subList(0, parts.size() - 1)), parts.getLast());
   }
 
-  /** Returns what a name can stand for, in order. As ever, pg_catalog needs no place on the path. */
+  /**
+   * Returns what a name can stand for, in order. As ever, pg_catalog needs no place on the path.
+   */
   public static List<QualifiedName> meanings(QualifiedNameContext name, List<String> path) {
     return name.label().isEmpty()
-        ? Stream.concat(path.stream(), Stream.of(QualifiedName.PG_CATALOG)).map(schema -> new QualifiedName(schema, name.getText())).toList()
+        ? Stream.concat(path.stream(), Stream.of(QualifiedName.PG_CATALOG))
+            .map(schema -> new QualifiedName(schema, name.getText()))
+            .toList()
         : List.of(relation(name));
   }
 

@@ -1,12 +1,12 @@
 package io.tidemark.sql.bind;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Expr.ColumnRef;
 import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a FROM clause, or a part of one, makes visible.
@@ -20,10 +20,14 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
    * A name that can qualify columns. The primary key is empty if there is none.
    *
    * @param scalar whether the name by itself means the one column, as a function's alias does
- * @param schema tells it from a namesake, unless it is an alias
- */
+   * @param schema tells it from a namesake, unless it is an alias
+   */
   public record Table(
-      String name, List<OutputColumn> columns, List<Expr> primaryKey, boolean scalar, @Nullable String schema) {
+      String name,
+      List<OutputColumn> columns,
+      List<Expr> primaryKey,
+      boolean scalar,
+      @Nullable String schema) {
     public Table(String name, List<OutputColumn> columns, List<Expr> primaryKey) {
       this(name, columns, primaryKey, false, null);
     }
@@ -38,7 +42,8 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
   /** Returns the names of one relation without an alias. */
   public Namespace inSchema(String schema) {
     Table own = tables.getFirst();
-    return new Namespace(List.of(new Table(own.name(), columns, own.primaryKey(), false, schema)), columns);
+    return new Namespace(
+        List.of(new Table(own.name(), columns, own.primaryKey(), false, schema)), columns);
   }
 
   public static Namespace of(String name, List<OutputColumn> columns, List<Expr> primaryKey) {
@@ -47,7 +52,12 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
 
   public Namespace plus(Namespace other) {
     for (Table table : other.tables) {
-      if (tables.stream().anyMatch(own -> own.name().equals(table.name()) && (own.schema() == null || table.schema() == null || own.schema().equals(table.schema())))) {
+      if (tables.stream()
+          .anyMatch(own ->
+              own.name().equals(table.name())
+                  && (own.schema() == null
+                      || table.schema() == null
+                      || own.schema().equals(table.schema())))) {
         throw Errors.of(
             SqlState.DUPLICATE_ALIAS, "table name \"%s\" specified more than once", table.name());
       }
@@ -74,7 +84,12 @@ public record Namespace(List<Table> tables, List<OutputColumn> columns) {
   }
 
   Optional<Table> table(String name, @Nullable String schema) {
-    List<Table> found = tables.stream().filter(table -> table.name().equals(name) && (schema == null || table.schema() == null || schema.equals(table.schema()))).toList();
+    List<Table> found =
+        tables.stream()
+            .filter(table ->
+                table.name().equals(name)
+                    && (schema == null || table.schema() == null || schema.equals(table.schema())))
+            .toList();
     if (found.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_ALIAS, "table reference \"%s\" is ambiguous", name);
     }

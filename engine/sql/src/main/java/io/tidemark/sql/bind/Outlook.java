@@ -1,10 +1,11 @@
 package io.tidemark.sql.bind;
 
-import java.util.Set;
-import io.tidemark.plan.catalog.QualifiedName;
-import java.util.List;
 import io.tidemark.plan.catalog.Actor;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.types.text.Zone;
+import java.util.List;
+import java.util.Set;
+
 /**
  * What a statement's plan depends on besides its text and the catalog.
  *

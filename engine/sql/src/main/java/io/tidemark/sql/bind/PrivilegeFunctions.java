@@ -1,37 +1,33 @@
 package io.tidemark.sql.bind;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import io.tidemark.plan.access.Rights;
-import io.tidemark.plan.access.Permissions;
-import java.util.ArrayList;
-import io.tidemark.plan.rights.Acl;
-import java.util.HashMap;
-import io.tidemark.plan.rights.BuiltInRole;
-import com.google.common.collect.Maps;
-import io.tidemark.plan.rights.Privilege;
-import java.util.function.Function;
 import static io.tidemark.sql.bind.Terms.call;
 import static io.tidemark.sql.bind.Terms.choose;
 import static io.tidemark.sql.bind.Terms.lookUp;
 import static io.tidemark.sql.bind.Terms.text;
 
+import com.google.common.collect.Maps;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.access.Permissions;
+import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
-import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.postgres.CatalogRows;
 import io.tidemark.plan.postgres.ClassEntry;
-import io.tidemark.plan.rights.Grants;
+import io.tidemark.plan.rights.Acl;
+import io.tidemark.plan.rights.BuiltInRole;
+import io.tidemark.plan.rights.Privilege;
 import io.tidemark.plan.rights.User;
 import io.tidemark.sql.logical.Exprs;
 import io.tidemark.types.CatalogType;
 import io.tidemark.types.SqlState;
 import io.tidemark.types.SqlType;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds {@code has_table_privilege} and its kin, as look-ups in the statement's catalog. */
@@ -50,9 +46,14 @@ final class PrivilegeFunctions {
           "pg_has_role");
 
   private static final Acl ON_ALL_RELATIONS =
-      Acl.of(User.READ_ALL, List.of(Privilege.SELECT)).changing(true, BuiltInRole.PG_WRITE_ALL_DATA.sqlName(), List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE));
+      Acl.of(User.READ_ALL, List.of(Privilege.SELECT))
+          .changing(
+              true,
+              BuiltInRole.PG_WRITE_ALL_DATA.sqlName(),
+              List.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE));
   private static final Acl ON_ALL_SCHEMAS =
-      Acl.of(User.READ_ALL, List.of(Privilege.USAGE)).changing(true, BuiltInRole.PG_WRITE_ALL_DATA.sqlName(), List.of(Privilege.USAGE));
+      Acl.of(User.READ_ALL, List.of(Privilege.USAGE))
+          .changing(true, BuiltInRole.PG_WRITE_ALL_DATA.sqlName(), List.of(Privilege.USAGE));
 
   /** One object's owner and privileges. */
   private record Held(String owner, Acl acl) {}
@@ -93,14 +94,31 @@ final class PrivilegeFunctions {
         switch (name) {
           case "pg_has_role" -> {
             Map<String, Integer> oids = Maps.toMap(catalog.roles().names(), catalog.roles()::oidOf);
-            subject = orFail(lookUp(nameOf(object), oids), nameOf(object), SqlState.UNDEFINED_OBJECT, "role");
+            subject =
+                orFail(
+                    lookUp(nameOf(object), oids),
+                    nameOf(object),
+                    SqlState.UNDEFINED_OBJECT,
+                    "role");
             Expr groups = lookUp(user, rolesOf(rights -> catalog.roles().groupsOf(rights.role())));
-            yield overlap(choose(asksFor(privileges, "member"), groups, level), List.of(choose(asksFor(privileges, "member|usage"), subject, text(""))));
+            yield overlap(
+                choose(asksFor(privileges, "member"), groups, level),
+                List.of(choose(asksFor(privileges, "member|usage"), subject, text(""))));
           }
           case "has_schema_privilege" -> {
-            subject = binding.catalogTerms().cast(isText(object) ? call("quote_ident", object) : object, CatalogType.REGNAMESPACE.type());
+            subject =
+                binding
+                    .catalogTerms()
+                    .cast(
+                        isText(object) ? call("quote_ident", object) : object,
+                        CatalogType.REGNAMESPACE.type());
             Map<Integer, Held> all = new HashMap<>();
-            catalog.access().schemas().values().forEach(each -> all.put(each.oid(), new Held(each.owner(), each.acl().plus(ON_ALL_SCHEMAS))));
+            catalog
+                .access()
+                .schemas()
+                .values()
+                .forEach(each ->
+                    all.put(each.oid(), new Held(each.owner(), each.acl().plus(ON_ALL_SCHEMAS))));
             yield overlap(level, holders(subject, all, Privilege.ON_SCHEMAS, privileges));
           }
           case "has_table_privilege", "has_any_column_privilege", "has_column_privilege" -> {
@@ -108,7 +126,13 @@ final class PrivilegeFunctions {
             yield overlap(level, holders(subject, relations(), Privilege.ON_RELATIONS, privileges));
           }
           case "has_database_privilege" ->
-              overlap(level, holders(Terms.integer(1), Map.of(1, new Held(User.BUILT_IN, catalog.access().onDatabase())), Privilege.ON_DATABASE, privileges));
+              overlap(
+                  level,
+                  holders(
+                      Terms.integer(1),
+                      Map.of(1, new Held(User.BUILT_IN, catalog.access().onDatabase())),
+                      Privilege.ON_DATABASE,
+                      privileges));
           default -> asksFor(privileges, "usage|execute");
         };
     Expr known =
@@ -135,27 +159,51 @@ final class PrivilegeFunctions {
     Map<Integer, Held> all = new HashMap<>();
     for (ClassEntry entry : ClassEntry.allOf(catalog)) {
       Acl acl = granted.aclOf(entry.table()).plus(ON_ALL_RELATIONS);
-      all.put(entry.oid(), new Held(entry.owner().name(),
-          CatalogSchema.find(entry.table().id()).isPresent() ? acl.changing(true, Acl.EVERYBODY, List.of(Privilege.SELECT)) : acl));
+      all.put(
+          entry.oid(),
+          new Held(
+              entry.owner().name(),
+              CatalogSchema.find(entry.table().id()).isPresent()
+                  ? acl.changing(true, Acl.EVERYBODY, List.of(Privilege.SELECT))
+                  : acl));
     }
     return all;
   }
 
   /** Returns lists of the roles that hold the privileges which are asked for. */
-  private List<Expr> holders(Expr object, Map<Integer, Held> all, List<Privilege> possible, Expr asked) {
+  private List<Expr> holders(
+      Expr object, Map<Integer, Held> all, List<Privilege> possible, Expr asked) {
     List<Expr> lists = new ArrayList<>();
     for (Privilege privilege : possible) {
-      Map<Integer, String> holders = Maps.transformValues(all, each ->
-          oids(each.acl().holders().stream().filter(holder -> holder.privileges().contains(privilege)).map(Acl.Holder::role)));
-      lists.add(choose(asksFor(asked, privilege == Privilege.TEMPORARY ? "temp(orary)?" : privilege.name()), lookUp(object, holders), text("")));
+      Map<Integer, String> holders =
+          Maps.transformValues(
+              all,
+              each ->
+                  oids(
+                      each.acl().holders().stream()
+                          .filter(holder -> holder.privileges().contains(privilege))
+                          .map(Acl.Holder::role)));
+      lists.add(
+          choose(
+              asksFor(asked, privilege == Privilege.TEMPORARY ? "temp(orary)?" : privilege.name()),
+              lookUp(object, holders),
+              text("")));
     }
-    lists.add(choose(asksFor(asked, "[a-z]+ with grant option"), lookUp(object, Maps.transformValues(all, each -> oids(Stream.of(each.owner())))), text("")));
+    lists.add(
+        choose(
+            asksFor(asked, "[a-z]+ with grant option"),
+            lookUp(object, Maps.transformValues(all, each -> oids(Stream.of(each.owner())))),
+            text("")));
     return lists;
   }
 
   private Expr overlap(Expr roles, List<Expr> holders) {
-    List<Expr> parts = Stream.concat(Stream.of(text(" "), text(ADMINISTRATORS)), holders.stream()).toList();
-    return typing.call("&&", call("string_to_array", roles, text(" ")), call("string_to_array", typing.call("concat_ws", parts), text(" ")));
+    List<Expr> parts =
+        Stream.concat(Stream.of(text(" "), text(ADMINISTRATORS)), holders.stream()).toList();
+    return typing.call(
+        "&&",
+        call("string_to_array", roles, text(" ")),
+        call("string_to_array", typing.call("concat_ws", parts), text(" ")));
   }
 
   /** Returns the ids of some of each role's groups, between spaces. */
@@ -163,13 +211,17 @@ final class PrivilegeFunctions {
     Map<String, String> all = new HashMap<>(Map.of("public", oids(Stream.of(Acl.EVERYBODY))));
     for (String name : catalog.roles().names()) {
       Rights rights = Rights.of(catalog, name);
-      all.put(name, rights.isAdministrator() ? ADMINISTRATORS : oids(groups.apply(rights).stream()));
+      all.put(
+          name, rights.isAdministrator() ? ADMINISTRATORS : oids(groups.apply(rights).stream()));
     }
     return all;
   }
 
   private String oids(Stream<String> roles) {
-    return roles.map(name -> String.valueOf(catalog.roles().oidOf(name))).sorted().collect(Collectors.joining(" "));
+    return roles
+        .map(name -> String.valueOf(catalog.roles().oidOf(name)))
+        .sorted()
+        .collect(Collectors.joining(" "));
   }
 
   private static boolean isText(Expr value) {

@@ -1,7 +1,6 @@
 package io.tidemark.sql.bind;
 
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.postgres.ClassEntry;
 import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
@@ -55,7 +54,9 @@ public record Scope(
   /** Finds a table by its name or alias, which may follow its schema. */
   public Namespace.Table table(List<String> parts) {
     List<String> outer = parts.subList(0, parts.size() - 1);
-    return outwards().flatMap(scope -> scope.names.table(parts.getLast(), outer.isEmpty() ? null : outer.getLast()).stream())
+    return outwards()
+        .flatMap(scope ->
+            scope.names.table(parts.getLast(), outer.isEmpty() ? null : outer.getLast()).stream())
         .findFirst()
         .filter(_ -> outer.size() < 2 || outer.equals(List.of("tidemark", outer.getLast())))
         .orElseThrow(() ->

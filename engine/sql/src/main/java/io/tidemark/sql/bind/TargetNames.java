@@ -1,14 +1,15 @@
 package io.tidemark.sql.bind;
 
+import io.tidemark.plan.access.Authorizer;
 import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Actor;
-import io.tidemark.plan.access.Authorizer;
+import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.QualifiedName;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.types.SqlState;
 import java.util.List;
 import java.util.function.Predicate;
-import io.tidemark.types.SqlState;
-import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
-import io.tidemark.plan.catalog.Catalog;
+
 /** Finds the full names of what a statement reads, creates or changes. */
 public record TargetNames(Catalog catalog, List<String> path, boolean isStored, Actor actor) {
   /** Returns the name of a relation that may exist. A bare one is looked up along the path. */
@@ -26,7 +27,8 @@ public record TargetNames(Catalog catalog, List<String> path, boolean isStored, 
   public List<QualifiedName> meanings(QualifiedNameContext written) {
     List<QualifiedName> all = Names.meanings(written, path);
     if (!isStored && !written.label().isEmpty()) {
-      new Authorizer(catalog, actor, Rights.of(catalog, actor.role())).requireUsage(all.getFirst().schema());
+      new Authorizer(catalog, actor, Rights.of(catalog, actor.role()))
+          .requireUsage(all.getFirst().schema());
     }
     return all;
   }
@@ -35,7 +37,9 @@ public record TargetNames(Catalog catalog, List<String> path, boolean isStored, 
   public QualifiedName toChange(QualifiedNameContext written) {
     QualifiedName name = existing(written);
     var _ = catalog.access().schema(name.schema());
-    return written.label().isEmpty() && catalog.holderOf(name).isEmpty() ? name : outsideSystemSchemas(name);
+    return written.label().isEmpty() && catalog.holderOf(name).isEmpty()
+        ? name
+        : outsideSystemSchemas(name);
   }
 
   /** Returns the name of a new relation. A stored text may name a schema that is gone. */
@@ -54,7 +58,8 @@ public record TargetNames(Catalog catalog, List<String> path, boolean isStored, 
   /** A name in quotes can have a dot, and would then be shown as that of a system relation. */
   public static QualifiedName outsideSystemSchemas(QualifiedName name) {
     if (QualifiedName.fromShown(name.toString()).isInSystemSchema()) {
-      throw Errors.of(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is in a system schema", name);
+      throw Errors.of(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: \"%s\" is in a system schema", name);
     }
     return name;
   }

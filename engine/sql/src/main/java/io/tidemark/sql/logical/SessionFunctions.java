@@ -20,7 +20,8 @@ public final class SessionFunctions {
           Map.entry("version", TEXT),
           Map.entry("current_database", TEXT),
           Map.entry("current_schema", TEXT),
-          Map.entry("current_user", TEXT), Map.entry("session_user", TEXT),
+          Map.entry("current_user", TEXT),
+          Map.entry("session_user", TEXT),
           Map.entry("current_setting", new Signature(List.of(SqlType.TEXT), SqlType.TEXT)),
           Map.entry(
               "set_config",

@@ -81,13 +81,18 @@ final class UnsupportedSyntax {
               table if not exists ? as = CREATE TABLE AS, ( like = CREATE TABLE LIKE\
               """),
           "alter",
- phrases("with grant option, grant option for, on sequences, on functions, on routines, on types, rename to = renaming a role"),
-"update",
+          phrases(
+              "with grant option, grant option for, on sequences, on functions, on routines, on types, rename to = renaming a role"),
+          "update",
           phrases("from = UPDATE with FROM"),
           "delete",
           phrases("using = DELETE with USING"),
           "grant",
-          phrases("with grant option, with admin option, granted by, all sequences, all functions, on function, on sequence"), "revoke", phrases("grant option for, admin option for, on function, on sequence, granted by, all sequences, all functions"),
+          phrases(
+              "with grant option, with admin option, granted by, all sequences, all functions, on function, on sequence"),
+          "revoke",
+          phrases(
+              "grant option for, admin option for, on function, on sequence, granted by, all sequences, all functions"),
           "copy",
           phrases("where = COPY with WHERE"),
           "select",

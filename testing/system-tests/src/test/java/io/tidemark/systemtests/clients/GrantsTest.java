@@ -423,7 +423,7 @@ class GrantsTest {
         "GRANT CONNECT ON DATABASE tidemark TO seller; GRANT USAGE ON SCHEMA public TO seller;"
             + " GRANT SELECT ON ALL TABLES IN SCHEMA public TO seller");
     assertThat(run(seller, "TABLE sales")).hasSize(2);
-    
+
     assertThat(stateOf(() -> administer("GRANT SELECT ON sales TO nobody"))).isEqualTo("42704");
   }
 

@@ -1,13 +1,14 @@
 package io.tidemark.systemtests.sql;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.regex.Matcher;
-import java.util.List;
-import java.util.ArrayList;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** Writes a script for {@link TeamsTest}, in which all names end with its seed. */
 final class RandomTeams {
   private static final Pattern HOLE = Pattern.compile("<(\\w+)>");
@@ -75,7 +76,9 @@ final class RandomTeams {
       DELETE FROM <table> WHERE k = <n>
       DELETE FROM <table>
       TRUNCATE <table>
-      """.lines().toList();
+      """
+          .lines()
+          .toList();
 
   /** The usual list counts as none, since PostgreSQL writes it out even for an ignored GRANT. */
   private static final List<String> BY_ADMINISTRATOR =
@@ -87,7 +90,9 @@ final class RandomTeams {
       SELECT nspname, relname, pg_get_userbyid(relowner), nullif(relacl::text, format('{%s=arwdDxt/%1$s}', relowner::regrole)) FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname IN ('red#', 'blue#', 'ann#')
       SELECT nspname, pg_get_userbyid(nspowner), nullif(nspacl::text, format('{%s=UC/%1$s}', nspowner::regrole)) FROM pg_namespace WHERE nspname IN ('red#', 'blue#', 'ann#')
       SELECT has_table_privilege('<role>', '<relation>', '<one>')
-      """.lines().toList();
+      """
+          .lines()
+          .toList();
 
   private final int seed;
   private final Random random;
@@ -106,8 +111,13 @@ final class RandomTeams {
     SET ROLE red#; CREATE TABLE t (k int CONSTRAINT key PRIMARY KEY, n int); CREATE VIEW v AS TABLE t
     SET ROLE blue#; CREATE TABLE t (k int PRIMARY KEY, n int); CREATE VIEW v AS TABLE t
     RESET ROLE; SET search_path = red#
-    """.lines().forEach(sql -> lines.add("tidemark: " + sql));
-    lines.addAll(Stream.of("ann#", "bob#", "cy#", "guest#").map(user -> user + ": SET search_path = red#, blue#").toList());
+    """
+        .lines()
+        .forEach(sql -> lines.add("tidemark: " + sql));
+    lines.addAll(
+        Stream.of("ann#", "bob#", "cy#", "guest#")
+            .map(user -> user + ": SET search_path = red#, blue#")
+            .toList());
     for (int i = 0; i < length; i++) {
       int die = random.nextInt(10);
       lines.add(
@@ -118,24 +128,31 @@ final class RandomTeams {
     lines.add("tidemark: RESET ROLE");
     lines.add("tidemark: " + BY_ADMINISTRATOR.get(4));
     for (String role : List.of("ann#", "bob#", "cy#", "guest#", "red#", "blue#", "all#")) {
-      lines.add("tidemark: DROP ROLE %s\ntidemark: DROP OWNED BY %1$s CASCADE\ntidemark: DROP ROLE %1$s".formatted(role));
+      lines.add(
+          "tidemark: DROP ROLE %s\ntidemark: DROP OWNED BY %1$s CASCADE\ntidemark: DROP ROLE %1$s"
+              .formatted(role));
     }
-    return lines.stream().flatMap(line -> filled(settled(line)).replace("#", "_" + seed).lines()).toList();
+    return lines.stream()
+        .flatMap(line -> filled(settled(line)).replace("#", "_" + seed).lines())
+        .toList();
   }
 
   /**
-   * After a change of members, PostgreSQL keeps a session's role, which Tidemark takes away. It also
-   * keeps its path, until some schema changes.
+   * After a change of members, PostgreSQL keeps a session's role, which Tidemark takes away. It
+   * also keeps its path, until some schema changes.
    */
   private static String settled(String line) {
     return line.contains("<team> FROM") || line.contains("<team> TO") || line.contains("INHERIT")
-        ? Stream.of("tidemark", "ann#", "bob#", "cy#", "guest#").map(user -> "\n" + user + ": RESET ROLE")
-            .collect(Collectors.joining("", line, "\ntidemark: GRANT USAGE ON SCHEMA public TO PUBLIC"))
+        ? Stream.of("tidemark", "ann#", "bob#", "cy#", "guest#")
+            .map(user -> "\n" + user + ": RESET ROLE")
+            .collect(
+                Collectors.joining("", line, "\ntidemark: GRANT USAGE ON SCHEMA public TO PUBLIC"))
         : line;
   }
 
   private String filled(String text) {
-    return HOLE.matcher(text.replace("<key>", String.valueOf(random.nextInt(1 << 30)))).replaceAll(hole -> Matcher.quoteReplacement(filled(pick(CHOICES.get(hole.group(1))))));
+    return HOLE.matcher(text.replace("<key>", String.valueOf(random.nextInt(1 << 30))))
+        .replaceAll(hole -> Matcher.quoteReplacement(filled(pick(CHOICES.get(hole.group(1))))));
   }
 
   private String pick(List<String> options) {

@@ -1,27 +1,28 @@
 package io.tidemark.systemtests.sql;
 
-import java.sql.SQLException;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.HashMap;
-import io.tidemark.testkit.PostgresServer;
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Timeout;
-import java.nio.charset.StandardCharsets;
-import java.sql.DriverManager;
-import java.util.Map;
-import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.collect.Iterables;
 import com.google.common.io.Resources;
-import java.sql.Connection;
-import org.junit.jupiter.api.Test;
 import io.tidemark.testkit.Commands;
+import io.tidemark.testkit.PostgresServer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Two teams and an outsider get the same rows and errors as on PostgreSQL. Their sessions go
@@ -34,7 +35,6 @@ class TeamsTest {
 
   private final Map<String, Connection> ours = new HashMap<>();
   private final Map<String, Connection> theirs = new HashMap<>();
-  
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
@@ -63,7 +63,8 @@ class TeamsTest {
   @Test
   void theScriptGivesTheSameAnswers() throws Exception {
     List<String> differences = new ArrayList<>();
-    for (String line : Resources.readLines(Resources.getResource("teams.txt"), StandardCharsets.UTF_8)) {
+    for (String line :
+        Resources.readLines(Resources.getResource("teams.txt"), StandardCharsets.UTF_8)) {
       if (line.equals("restart")) {
         disconnect();
         servers.cluster().down();
@@ -78,7 +79,7 @@ class TeamsTest {
   @Test
   void randomGrantsAndStatementsGiveTheSameAnswers() throws Exception {
     List<String> differences = new ArrayList<>();
-int first = Integer.getInteger("seed", 1);
+    int first = Integer.getInteger("seed", 1);
     for (int seed = first; seed < first + Integer.getInteger("seeds", 2); seed++) {
       for (String line : new RandomTeams(seed).script(500)) {
         difference(line).ifPresent(differences::add);
@@ -104,13 +105,23 @@ int first = Integer.getInteger("seed", 1);
     return outcome.startsWith("ERROR ") ? outcome.substring(0, "ERROR 42501".length()) : outcome;
   }
 
-  private static String outcome(Map<String, Connection> sessions, int port, String user, String sql) throws IOException {
+  private static String outcome(Map<String, Connection> sessions, int port, String user, String sql)
+      throws IOException {
     if (sql.startsWith("\\")) {
-      return Commands.run(PostgresServer.program("psql"), "-XAt", "-c", sql, "postgresql://%s@127.0.0.1:%d/tidemark".formatted(user, port)).checkedOutput();
+      return Commands.run(
+              PostgresServer.program("psql"),
+              "-XAt",
+              "-c",
+              sql,
+              "postgresql://%s@127.0.0.1:%d/tidemark".formatted(user, port))
+          .checkedOutput();
     }
     try {
       if (!sessions.containsKey(user)) {
-        sessions.put(user, DriverManager.getConnection("jdbc:postgresql://127.0.0.1:%d/tidemark?user=%s".formatted(port, user)));
+        sessions.put(
+            user,
+            DriverManager.getConnection(
+                "jdbc:postgresql://127.0.0.1:%d/tidemark?user=%s".formatted(port, user)));
       }
     } catch (SQLException e) {
       return "ERROR " + e.getSQLState() + " " + e.getMessage();

@@ -265,7 +265,9 @@ final class FromBinder {
     }
     Relation relation = binding.readable(written);
     Bound rows = rowsOf(relation, name, alias);
-    return alias != null ? rows : new Bound(rows.node(), rows.names().inSchema(binding.inputs().nameOf(relation).schema()));
+    return alias != null
+        ? rows
+        : new Bound(rows.node(), rows.names().inSchema(binding.inputs().nameOf(relation).schema()));
   }
 
   private Bound rowsOf(Relation relation, String name, @Nullable AliasContext alias) {
@@ -273,7 +275,7 @@ final class FromBinder {
       BoundQuery query = binding.inputs().inside(view, () -> queryOf(view));
       List<OutputColumn> visible =
           binding.inputs().visible(view, OutputColumn.of(view, query.columns()));
-      
+
       return new Bound(
           binding.mustGuard(view) ? new LogicalNode.Barrier(query.node()) : query.node(),
           namespace(name, alias, visible, List.of()));

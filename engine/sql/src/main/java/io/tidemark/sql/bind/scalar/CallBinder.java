@@ -81,12 +81,14 @@ final class CallBinder {
     String name = nameOf(call.functionName());
     QualifiedNameContext written = call.functionName().qualifiedName();
     if (written != null
-        && !written.label().isEmpty() && !Names.relation(written).isInSystemSchema()
+        && !written.label().isEmpty()
+        && !Names.relation(written).isInSystemSchema()
         && call.window() == null
         && call.withinGroup() == null) {
       refuseAggregateSyntax(name, call);
       List<Expr> arguments = expressions.bind(call.expressions());
-      return new FunctionCalls(expressions.binding(), name, arguments, call.depth()).bindIn(expressions.binding().names().meanings(written).getFirst().schema());
+      return new FunctionCalls(expressions.binding(), name, arguments, call.depth())
+          .bindIn(expressions.binding().names().meanings(written).getFirst().schema());
     }
     checkSchema(written);
     if (call.window() != null) {

@@ -6,7 +6,6 @@ import com.google.common.collect.Streams;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.expression.function.Resolution;
 import io.tidemark.plan.Expr;
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation.SqlFunction;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
@@ -53,7 +52,10 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
   }
 
   /** Binds a call that names a user's schema. */
- Expr bindIn(String schema) { Map<List<SqlType>, Supplier<Expr>> candidates = usersFunctions(List.of(schema)); if (candidates.isEmpty()) { var _ = binding.catalog().access().schema(schema);
+  Expr bindIn(String schema) {
+    Map<List<SqlType>, Supplier<Expr>> candidates = usersFunctions(List.of(schema));
+    if (candidates.isEmpty()) {
+      var _ = binding.catalog().access().schema(schema);
       throw Aggregates.undefined(name, arguments);
     }
     return callOfBest(candidates);
@@ -63,7 +65,11 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
   private Map<List<SqlType>, Supplier<Expr>> usersFunctions(List<String> schemas) {
     Map<List<SqlType>, Supplier<Expr>> fitting = new LinkedHashMap<>();
     schemas.stream()
-        .flatMap(schema -> binding.catalog().functionsNamed(name).filter(function -> binding.inputs().nameOf(function).schema().equals(schema)))
+        .flatMap(schema ->
+            binding
+                .catalog()
+                .functionsNamed(name)
+                .filter(function -> binding.inputs().nameOf(function).schema().equals(schema)))
         .filter(function ->
             binding.inputs().mayCall(function, new Inputs.CallShape(name, Exprs.types(arguments))))
         .filter(function -> resolution().fits(function.types()))
@@ -88,7 +94,8 @@ public record FunctionCalls(Binding binding, String name, List<Expr> arguments, 
     List<Expr> converted =
         Streams.zip(arguments.stream(), function.types().stream(), binding.typing()::implicit)
             .toList();
-    FunctionBody body = FunctionBody.of(function); binding.noteUsed(function);
+    FunctionBody body = FunctionBody.of(function);
+    binding.noteUsed(function);
     binding.countNodes(function.definition().sql().length());
     Expr result =
         binding

@@ -35,7 +35,10 @@ record RowComparisons(ExpressionBinder expressions) {
       case ExpressionsContext list -> expressions.bind(list);
       case CallContext call when isRow(call) -> expressions.bind(call.expressions());
       case WholeRowContext whole ->
-          Expr.map(OutputColumn.values(expressions.scope().table(Names.parts(whole.qualifiedName())).columns()), expressions.binding()::noteColumn);
+          Expr.map(
+              OutputColumn.values(
+                  expressions.scope().table(Names.parts(whole.qualifiedName())).columns()),
+              expressions.binding()::noteColumn);
       default -> throw SqlException.unsupported("comparing a row constructor with another value");
     };
   }

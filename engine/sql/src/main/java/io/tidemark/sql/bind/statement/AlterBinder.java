@@ -1,11 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.source.FieldNames;
@@ -34,7 +34,9 @@ final class AlterBinder {
     if (alter.exists != null && binding.catalog().find(name).isEmpty()) {
       return nothing;
     }
-    var _ = binding.names().toChange(alter.qualifiedName()); Relation relation = binding.relation(alter.qualifiedName()); binding.authorizer().requireOwner(relation);
+    var _ = binding.names().toChange(alter.qualifiedName());
+    Relation relation = binding.relation(alter.qualifiedName());
+    binding.authorizer().requireOwner(relation);
     kind.require(relation);
     if (relation instanceof Relation.Virtual) {
       throw Errors.of(SqlState.INSUFFICIENT_PRIVILEGE, "\"%s\" is a system table", name);
@@ -89,9 +91,11 @@ final class AlterBinder {
     List<ColumnDefault> defaults = new ArrayList<>(relation.defaults());
     for (int column = relation.columns().size(); column < columns.size(); column++) {
       Expr.Literal none = new Expr.Literal(null, columns.get(column).type());
-      Expr value = none; String written = "";
+      Expr value = none;
+      String written = "";
       for (ColumnDefault given : elements.defaults()) {
-        value = given.column() == column ? given.value() : value; written = given.column() == column ? given.written() : written;
+        value = given.column() == column ? given.value() : value;
+        written = given.column() == column ? given.written() : written;
       }
       if (relation instanceof Relation.Table
           && elements.notNull().contains(column)
@@ -109,7 +113,8 @@ final class AlterBinder {
                   : none,
               Upserts.feed(relation),
               List.of(),
-              relation instanceof Relation.Source, written));
+              relation instanceof Relation.Source,
+              written));
     }
     if (relation instanceof Relation.Table table) {
       return table

@@ -84,7 +84,8 @@ final class ConflictBinder {
       String name = clause.name().getText();
       // The usual name always works, also for a table that has taken another's place.
       if (table.primaryKey().isEmpty()
-          || !(name.equals(table.keyName()) || name.equals(Relation.keyNameOf(table.qualifiedName().name())))) {
+          || !(name.equals(table.keyName())
+              || name.equals(Relation.keyNameOf(table.qualifiedName().name())))) {
         throw Errors.of(
             SqlState.UNDEFINED_OBJECT,
             "constraint \"%s\" for table \"%s\" does not exist",

@@ -1,123 +1,182 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.plan.catalog.Definition;
-import org.antlr.v4.runtime.ParserRuleContext;
-import io.tidemark.plan.catalog.ViewPurpose;
-import io.tidemark.plan.catalog.ColumnDefault;
-import io.tidemark.plan.catalog.ObjectKind;
-import io.tidemark.types.text.Identifiers;
-import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
-import java.util.Optional;
-import io.tidemark.sql.bind.Names;
-import io.tidemark.sql.syntax.ScriptParser;
-import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
-import io.tidemark.types.SqlException;
-import io.tidemark.sql.grammar.SqlParser.TableTermContext;
-import org.antlr.v4.runtime.tree.Trees;
-import io.tidemark.sql.grammar.SqlParser.NameListContext;
+import io.tidemark.plan.Expr;
 import io.tidemark.plan.SortKey;
-import java.math.BigDecimal;
-import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
-import io.tidemark.sql.grammar.SqlParser;
-import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.plan.catalog.ArchiveOptions;
+import io.tidemark.plan.catalog.Catalog;
+import io.tidemark.plan.catalog.ColumnDefault;
+import io.tidemark.plan.catalog.Definition;
+import io.tidemark.plan.catalog.ObjectKind;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.SecretOptions;
-import java.util.List;
-import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
-import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
-import java.util.stream.Stream;
-import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
-import java.util.Set;
-import io.tidemark.sql.bind.Descriptions;
-import io.tidemark.plan.catalog.Catalog;
-import java.util.Map;
-import java.util.stream.IntStream;
-import io.tidemark.plan.Expr;
-import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.ViewOptions;
-import java.util.stream.Collectors;
-import io.tidemark.types.InvariantViolation;
+import io.tidemark.plan.catalog.ViewPurpose;
+import io.tidemark.plan.catalog.Watermark;
+import io.tidemark.sql.bind.Descriptions;
+import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.grammar.SqlParser;
+import io.tidemark.sql.grammar.SqlParser.CommonTableContext;
+import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
+import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.FunctionNameContext;
-import org.antlr.v4.runtime.tree.ParseTree;
+import io.tidemark.sql.grammar.SqlParser.NameListContext;
+import io.tidemark.sql.grammar.SqlParser.NamedTableContext;
+import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
+import io.tidemark.sql.grammar.SqlParser.TableFunctionContext;
+import io.tidemark.sql.grammar.SqlParser.TableTermContext;
+import io.tidemark.sql.syntax.ScriptParser;
+import io.tidemark.types.InvariantViolation;
+import io.tidemark.types.SqlException;
 import io.tidemark.types.TypeNames;
+import io.tidemark.types.text.Identifiers;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.antlr.v4.runtime.tree.Trees;
+
 /**
  * Writes the statement that would create a relation as it is now, in a session whose path is the
  * default. A stored text may have names and options that have changed since.
  */
 record CreateStatements(Catalog catalog) {
   String of(Relation relation) {
-    String head = "CREATE %s %s".formatted(ObjectKind.of(relation).keywords(), full(relation.qualifiedName()));
+    String head =
+        "CREATE %s %s"
+            .formatted(ObjectKind.of(relation).keywords(), full(relation.qualifiedName()));
     return switch (relation) {
-      case Relation.Table table -> head + elements(table, table.notNull(), key(table, table.primaryKey()).map(key -> "CONSTRAINT " + Identifiers.quoted(table.keyName()) + " " + key));
+      case Relation.Table table ->
+          head
+              + elements(
+                  table,
+                  table.notNull(),
+                  key(table, table.primaryKey())
+                      .map(key -> "CONSTRAINT " + Identifiers.quoted(table.keyName()) + " " + key));
       case Relation.Source source ->
-          head + elements(source, List.of(), Stream.concat(key(source, source.primaryKey()), watermark(source))) + with(ArchiveOptions.written(Watermark.withoutStoredForm(source.options())));
+          head
+              + elements(
+                  source,
+                  List.of(),
+                  Stream.concat(key(source, source.primaryKey()), watermark(source)))
+              + with(ArchiveOptions.written(Watermark.withoutStoredForm(source.options())));
       case Relation.View view ->
           switch (view.purpose()) {
             case ViewPurpose.Materialized _ ->
-                head + query(view, with(ViewOptions.written(view.options()))) + (ViewOptions.emitOnClose(view.options()) ? " EMIT ON WINDOW CLOSE" : "");
+                head
+                    + query(view, with(ViewOptions.written(view.options())))
+                    + (ViewOptions.emitOnClose(view.options()) ? " EMIT ON WINDOW CLOSE" : "");
             case ViewPurpose.Sending _ -> head + " FROM " + input(view) + with(view.options());
             case ViewPurpose.Index(List<SortKey> key) ->
-                "CREATE INDEX %s ON %s (%s)".formatted(Identifiers.quoted(view.qualifiedName().name()), input(view),
-                    key.stream().map(part -> column(view, part.column()) + Descriptions.direction(part)).collect(Collectors.joining(", ")));
+                "CREATE INDEX %s ON %s (%s)"
+                    .formatted(
+                        Identifiers.quoted(view.qualifiedName().name()),
+                        input(view),
+                        key.stream()
+                            .map(part -> column(view, part.column()) + Descriptions.direction(part))
+                            .collect(Collectors.joining(", ")));
           };
       case Relation.PlainView view -> head + query(view, "");
       case Relation.SqlFunction function ->
-          "CREATE FUNCTION " + full(function.qualifiedName().sibling(function.bareName()))
-              + current(((CreateFunctionContext) Replacements.parse(function.definition())).functionDefinition(), function.definition());
-      case Relation.Virtual _ -> throw new InvariantViolation("no statement creates " + relation.name());
+          "CREATE FUNCTION "
+              + full(function.qualifiedName().sibling(function.bareName()))
+              + current(
+                  ((CreateFunctionContext) Replacements.parse(function.definition()))
+                      .functionDefinition(),
+                  function.definition());
+      case Relation.Virtual _ ->
+          throw new InvariantViolation("no statement creates " + relation.name());
     };
   }
 
   /** Writes some options, but no secret ones. */
   static String with(Map<String, String> options) {
     Map<String, String> shown = SecretOptions.others(options);
-    return shown.isEmpty() ? "" : shown.entrySet().stream().map(each -> each.getKey() + " = " + literal(each.getValue())).collect(Collectors.joining(", ", " WITH (", ")"));
+    return shown.isEmpty()
+        ? ""
+        : shown.entrySet().stream()
+            .map(each -> each.getKey() + " = " + literal(each.getValue()))
+            .collect(Collectors.joining(", ", " WITH (", ")"));
   }
 
-  private static String elements(Relation relation, List<Integer> notNull, Stream<String> constraints) {
+  private static String elements(
+      Relation relation, List<Integer> notNull, Stream<String> constraints) {
     Stream<String> columns =
         IntStream.range(0, relation.columns().size())
-            .mapToObj(i -> column(relation, i) + " " + TypeNames.declared(relation.types().get(i)) + (notNull.contains(i) ? " NOT NULL" : "") + defaultOf(relation, i));
+            .mapToObj(i ->
+                column(relation, i)
+                    + " "
+                    + TypeNames.declared(relation.types().get(i))
+                    + (notNull.contains(i) ? " NOT NULL" : "")
+                    + defaultOf(relation, i));
     return Stream.concat(columns, constraints).collect(Collectors.joining(", ", " (", ")"));
   }
 
   private static String defaultOf(Relation relation, int column) {
-    ColumnDefault found = relation.defaults().stream().filter(each -> each.column() == column).findAny().orElse(null);
+    ColumnDefault found =
+        relation.defaults().stream().filter(each -> each.column() == column).findAny().orElse(null);
     if (found == null || found.value() instanceof Expr.Literal) {
-      return found != null && found.value() instanceof Expr.Literal(String text, _) && text != null ? " DEFAULT " + literal(text) : "";
+      return found != null && found.value() instanceof Expr.Literal(String text, _) && text != null
+          ? " DEFAULT " + literal(text)
+          : "";
     }
-    if (found.written().isEmpty() && !(found.value() instanceof Expr.Call call && call.function().equals("now"))) {
-      throw SqlException.unsupported("showing a computed DEFAULT that an earlier release has stored");
+    if (found.written().isEmpty()
+        && !(found.value() instanceof Expr.Call call && call.function().equals("now"))) {
+      throw SqlException.unsupported(
+          "showing a computed DEFAULT that an earlier release has stored");
     }
     return " DEFAULT " + (found.written().isEmpty() ? "now()" : found.written());
   }
 
   private static Stream<String> key(Relation relation, List<Integer> key) {
-    return key.isEmpty() ? Stream.empty() : Stream.of(key.stream().map(i -> column(relation, i)).collect(Collectors.joining(", ", "PRIMARY KEY (", ")")));
+    return key.isEmpty()
+        ? Stream.empty()
+        : Stream.of(
+            key.stream()
+                .map(i -> column(relation, i))
+                .collect(Collectors.joining(", ", "PRIMARY KEY (", ")")));
   }
 
   private static Stream<String> watermark(Relation.Source source) {
     return Stream.ofNullable(Watermark.of(source))
-        .map(mark -> "WATERMARK FOR %s AS %1$s".formatted(column(source, mark.column()))
-            + (mark.delayMicros() == 0 ? "" : " - INTERVAL '%s seconds'".formatted(BigDecimal.valueOf(mark.delayMicros(), 6).stripTrailingZeros().toPlainString())));
+        .map(mark ->
+            "WATERMARK FOR %s AS %1$s".formatted(column(source, mark.column()))
+                + (mark.delayMicros() == 0
+                    ? ""
+                    : " - INTERVAL '%s seconds'"
+                        .formatted(
+                            BigDecimal.valueOf(mark.delayMicros(), 6)
+                                .stripTrailingZeros()
+                                .toPlainString())));
   }
 
   private String query(Relation.Derived view, String options) {
     DefinitionContext create = Replacements.parse(view.definition());
     NameListContext names = create.getRuleContext(NameListContext.class, 0);
-    return (names == null ? "" : " " + ScriptParser.sourceOf(names, view.definition().sql())) + options + " AS " + current(ViewBinder.queryOf(create), view.definition());
+    return (names == null ? "" : " " + ScriptParser.sourceOf(names, view.definition().sql()))
+        + options
+        + " AS "
+        + current(ViewBinder.queryOf(create), view.definition());
   }
 
   /** Returns a part of a stored text, with today's names of the relations and functions in it. */
   private String current(ParserRuleContext part, Definition definition) {
     Set<String> common =
-        Trees.findAllRuleNodes(part, SqlParser.RULE_commonTable).stream().map(table -> ((CommonTableContext) table).name().getText()).collect(Collectors.toSet());
+        Trees.findAllRuleNodes(part, SqlParser.RULE_commonTable).stream()
+            .map(table -> ((CommonTableContext) table).name().getText())
+            .collect(Collectors.toSet());
     StringBuilder text = new StringBuilder();
     int done = part.getStart().getStartIndex();
     for (ParseTree node : Trees.findAllRuleNodes(part, SqlParser.RULE_qualifiedName)) {
       QualifiedNameContext written = (QualifiedNameContext) node;
-      Optional<String> now = common.contains(written.getText()) ? Optional.empty() : meaningOf(written, definition);
+      Optional<String> now =
+          common.contains(written.getText()) ? Optional.empty() : meaningOf(written, definition);
       if (now.isPresent()) {
         text.append(definition.sql(), done, written.getStart().getStartIndex()).append(now.get());
         done = written.getStop().getStopIndex() + 1;
@@ -130,19 +189,35 @@ record CreateStatements(Catalog catalog) {
   private Optional<String> meaningOf(QualifiedNameContext written, Definition definition) {
     ParserRuleContext place = written.getParent();
     boolean calls = place instanceof FunctionNameContext;
-    if (!(calls || place instanceof NamedTableContext || place instanceof TableTermContext || isWindowedTable(written))) {
+    if (!(calls
+        || place instanceof NamedTableContext
+        || place instanceof TableTermContext
+        || isWindowedTable(written))) {
       return Optional.empty();
     }
     String own = Names.parts(written).getLast();
     return Names.meanings(written, definition.path()).stream()
-        .flatMap(name -> definition.inputs().stream().filter(input -> input.name().schema().equals(name.schema())
-            && (calls ? input.name().name().startsWith(own + "(") : input.name().equals(name))))
+        .flatMap(name ->
+            definition.inputs().stream()
+                .filter(input ->
+                    input.name().schema().equals(name.schema())
+                        && (calls
+                            ? input.name().name().startsWith(own + "(")
+                            : input.name().equals(name))))
         .findFirst()
         .flatMap(input -> catalog.find(input.relation()))
-        .filter(now -> now.id().value() >= Catalog.FIRST_USER_ID || !now.qualifiedName().schema().equals(QualifiedName.PG_CATALOG))
+        .filter(now ->
+            now.id().value() >= Catalog.FIRST_USER_ID
+                || !now.qualifiedName().schema().equals(QualifiedName.PG_CATALOG))
         .map(now -> calls ? now.qualifiedName().sibling(own) : now.qualifiedName())
         .filter(now -> !now.equals(Names.relation(written)))
-        .map(now -> full(now) + (place instanceof NamedTableContext table && table.alias() == null && !now.name().equals(own) ? " AS " + Identifiers.quoted(own) : ""));
+        .map(now ->
+            full(now)
+                + (place instanceof NamedTableContext table
+                        && table.alias() == null
+                        && !now.name().equals(own)
+                    ? " AS " + Identifiers.quoted(own)
+                    : ""));
   }
 
   /** Returns whether a name is the whole first argument of {@code tumble} or {@code hop}. */
@@ -153,7 +228,8 @@ record CreateStatements(Catalog catalog) {
     }
     return argument.getParent().getParent() instanceof TableFunctionContext call
         && call.functionName().getText().matches("tumble|hop")
-        && call.expressions() != null && call.expressions().expression(0).equals(argument);
+        && call.expressions() != null
+        && call.expressions().expression(0).equals(argument);
   }
 
   private String input(Relation.View view) {

@@ -1,15 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
 import io.tidemark.plan.catalog.ArchiveOptions;
-import io.tidemark.sql.bind.TargetNames;
-import io.tidemark.sql.grammar.SqlParser.ChangeAccessContext;
-import java.util.Optional;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.CatalogSchema;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.postgres.ClassEntry;
@@ -18,7 +14,7 @@ import io.tidemark.plan.source.EventOffset;
 import io.tidemark.plan.source.ReadingOption;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
-import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.TargetNames;
 import io.tidemark.sql.grammar.SqlParser.AcceptAllStateContext;
 import io.tidemark.sql.grammar.SqlParser.AcceptStateContext;
 import io.tidemark.sql.grammar.SqlParser.AddColumnsContext;
@@ -26,7 +22,7 @@ import io.tidemark.sql.grammar.SqlParser.AlterBackupContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSinkContext;
 import io.tidemark.sql.grammar.SqlParser.AlterSourceContext;
 import io.tidemark.sql.grammar.SqlParser.AlterViewContext;
-import io.tidemark.sql.grammar.SqlParser.ChangeRightsContext;
+import io.tidemark.sql.grammar.SqlParser.ChangeAccessContext;
 import io.tidemark.sql.grammar.SqlParser.CreateBackupContext;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
@@ -35,12 +31,10 @@ import io.tidemark.sql.grammar.SqlParser.CreateSinkContext;
 import io.tidemark.sql.grammar.SqlParser.CreateSourceContext;
 import io.tidemark.sql.grammar.SqlParser.CreateTableContext;
 import io.tidemark.sql.grammar.SqlParser.CreateViewContext;
-import io.tidemark.sql.grammar.SqlParser.DefineUserContext;
 import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.DropBackupContext;
 import io.tidemark.sql.grammar.SqlParser.DropContext;
 import io.tidemark.sql.grammar.SqlParser.DropFunctionsContext;
-import io.tidemark.sql.grammar.SqlParser.DropUserContext;
 import io.tidemark.sql.grammar.SqlParser.FinalizeUpgradeContext;
 import io.tidemark.sql.grammar.SqlParser.QualifiedNameContext;
 import io.tidemark.sql.grammar.SqlParser.ReconnectSourceContext;
@@ -57,6 +51,7 @@ import io.tidemark.types.SqlState;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -90,7 +85,8 @@ final class DefinitionBinder {
 
   /** Tools name the catalog's tables without their schema, and would read the user's instead. */
   private static void refuseCatalogName(QualifiedName name, Catalog catalog) {
-    if (CatalogSchema.find(QualifiedName.inPublic(name.name())).isPresent() && catalog.find(name).isEmpty()) {
+    if (CatalogSchema.find(QualifiedName.inPublic(name.name())).isPresent()
+        && catalog.find(name).isEmpty()) {
       throw Errors.of(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied: \"%s\" would hide a table of pg_catalog",
@@ -142,7 +138,11 @@ final class DefinitionBinder {
       case RenameContext rename -> {
         QualifiedName name = existingName(rename.qualifiedName(), binding);
         QualifiedName target = name.sibling(rename.name().getText());
-        yield new Statement.Rename(kindOf(rename.kind), name, rename.exists != null, (name.isInSystemSchema() ? target : TargetNames.outsideSystemSchemas(target)).name());
+        yield new Statement.Rename(
+            kindOf(rename.kind),
+            name,
+            rename.exists != null,
+            (name.isInSystemSchema() ? target : TargetNames.outsideSystemSchemas(target)).name());
       }
       case AddColumnsContext alter -> AlterBinder.bind(alter, kindOf(alter.kind), binding);
       case WidenColumnsContext alter -> WideningBinder.bind(alter, binding);
@@ -164,11 +164,14 @@ final class DefinitionBinder {
   }
 
   /** The new version belongs to the owner of the old one, whoever writes it. */
-  private static Statement replacing(DefinitionContext create, Binding binding, Relation.Derived version) {
+  private static Statement replacing(
+      DefinitionContext create, Binding binding, Relation.Derived version) {
     Optional<Relation> old = binding.catalog().find(version.qualifiedName());
     old.ifPresent(binding.authorizer()::requireOwner);
     return Replacements.of(
-        (Relation.Derived) version.under(old.orElse(version).header()), create.getRuleContext(WithOptionsContext.class, 0), binding.catalog());
+        (Relation.Derived) version.under(old.orElse(version).header()),
+        create.getRuleContext(WithOptionsContext.class, 0),
+        binding.catalog());
   }
 
   private static Relation.Source source(CreateSourceContext create, Binding binding) {
@@ -190,7 +193,8 @@ final class DefinitionBinder {
         .widened(elements.columns(), elements.defaults());
   }
 
-  private static Statement pauseOrResume(AlterSourceContext alter, Binding binding) { QualifiedName name = binding.names().toChange(alter.qualifiedName());
+  private static Statement pauseOrResume(AlterSourceContext alter, Binding binding) {
+    QualifiedName name = binding.names().toChange(alter.qualifiedName());
     if (alter.withOptions() == null) {
       return new Statement.PauseSource(name, alter.pause != null);
     }
@@ -208,7 +212,8 @@ final class DefinitionBinder {
         "the only option of RESUME is history = 'available', reject = 'PARTITION:OFFSET' or mirror = 'same_offsets'");
   }
 
-  private static Statement resumeArchive(ResumeArchiveContext resume, Binding binding) { Catalog catalog = binding.catalog();
+  private static Statement resumeArchive(ResumeArchiveContext resume, Binding binding) {
+    Catalog catalog = binding.catalog();
     Relation.Source source = existingSource(resume.qualifiedName(), binding);
     ArchiveOptions archive = ArchiveOptions.of(source);
     if (archive == null) {
@@ -218,17 +223,21 @@ final class DefinitionBinder {
     return new Statement.ReconnectSource(source.withOptions(archive.resumed(catalog)), source);
   }
 
-  private static Relation.Source existingSource(QualifiedNameContext written, Binding binding) { Catalog catalog = binding.catalog(); QualifiedName name = binding.names().toChange(written);
+  private static Relation.Source existingSource(QualifiedNameContext written, Binding binding) {
+    Catalog catalog = binding.catalog();
+    QualifiedName name = binding.names().toChange(written);
     Relation found =
         catalog
             .find(name)
             .orElseThrow(
                 () -> Errors.of(SqlState.UNDEFINED_TABLE, "source \"%s\" does not exist", name));
-    binding.authorizer().requireOwner(found); ObjectKind.SOURCE.require(found);
+    binding.authorizer().requireOwner(found);
+    ObjectKind.SOURCE.require(found);
     return (Relation.Source) found;
   }
 
-  private static Statement reconnect(ReconnectSourceContext alter, Binding binding) { Catalog catalog = binding.catalog();
+  private static Statement reconnect(ReconnectSourceContext alter, Binding binding) {
+    Catalog catalog = binding.catalog();
     Relation.Source source = existingSource(alter.qualifiedName(), binding);
     Map<String, String> options = new LinkedHashMap<>(source.options());
     Map<String, String> given = Options.of(alter.option());
@@ -289,9 +298,13 @@ final class DefinitionBinder {
   }
 
   /** The usual name may belong to the key of a table that has been renamed. */
-  private static String freeKeyName(QualifiedName qualified, Catalog catalog) { String table = qualified.name();
+  private static String freeKeyName(QualifiedName qualified, Catalog catalog) {
+    String table = qualified.name();
     Set<String> taken =
-        ClassEntry.allOf(catalog).stream().filter(entry -> entry.schema().equals(qualified.schema())).map(ClassEntry::name).collect(Collectors.toSet());
+        ClassEntry.allOf(catalog).stream()
+            .filter(entry -> entry.schema().equals(qualified.schema()))
+            .map(ClassEntry::name)
+            .collect(Collectors.toSet());
     String name = Relation.keyNameOf(table);
     for (int number = 1; taken.contains(name); number++) {
       name = Relation.keyNameOf(table) + number;
@@ -324,7 +337,9 @@ final class DefinitionBinder {
   }
 
   /** Returns the name of a relation to drop or rename. Earlier releases let some have any name. */
-  static QualifiedName existingName(QualifiedNameContext written, Binding binding) { Catalog catalog = binding.catalog(); QualifiedName name = binding.names().existing(written);
+  static QualifiedName existingName(QualifiedNameContext written, Binding binding) {
+    Catalog catalog = binding.catalog();
+    QualifiedName name = binding.names().existing(written);
     if (catalog
         .find(name)
         .filter(found -> found.id().value() >= Catalog.FIRST_USER_ID)
@@ -332,11 +347,15 @@ final class DefinitionBinder {
       return name;
     }
     if (ClassEntry.allOf(catalog).stream()
-        .anyMatch(entry -> entry.isPrimaryKey() && new QualifiedName(entry.schema(), entry.name()).equals(name))) {
+        .anyMatch(entry ->
+            entry.isPrimaryKey() && new QualifiedName(entry.schema(), entry.name()).equals(name))) {
       throw Errors.of(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop or rename index \"%s\", because it is a primary key",
           name);
     }
-    return written.label().isEmpty() && name.isInSystemSchema() ? name : TargetNames.outsideSystemSchemas(name); }
+    return written.label().isEmpty() && name.isInSystemSchema()
+        ? name
+        : TargetNames.outsideSystemSchemas(name);
+  }
 }

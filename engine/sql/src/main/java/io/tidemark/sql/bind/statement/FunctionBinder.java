@@ -1,16 +1,15 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.bind.Names;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Relation.SqlFunction;
-import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Names;
 import io.tidemark.sql.bind.TypeBinder;
 import io.tidemark.sql.bind.scalar.FunctionBody;
 import io.tidemark.sql.bind.scalar.FunctionCalls;
@@ -95,11 +94,27 @@ final class FunctionBinder {
     Catalog catalog = binding.catalog();
     if (written.parameters() != null) {
       List<Column> parameters = parametersOf(written.parameters());
-      return SqlFunction.signature(binding.names().along(written.qualifiedName(), each -> catalog.holderOf(SqlFunction.signature(each, parameters)).isPresent()), parameters);
+      return SqlFunction.signature(
+          binding
+              .names()
+              .along(
+                  written.qualifiedName(),
+                  each -> catalog.holderOf(SqlFunction.signature(each, parameters)).isPresent()),
+          parameters);
     }
-    List<QualifiedName> all = catalog.functionsNamed(Names.parts(written.qualifiedName()).getLast()).map(Relation::qualifiedName).toList();
-    QualifiedName name = binding.names().along(written.qualifiedName(), each -> all.stream().anyMatch(known -> known.schema().equals(each.schema())));
-    List<QualifiedName> found = all.stream().filter(each -> each.schema().equals(name.schema())).toList();
+    List<QualifiedName> all =
+        catalog
+            .functionsNamed(Names.parts(written.qualifiedName()).getLast())
+            .map(Relation::qualifiedName)
+            .toList();
+    QualifiedName name =
+        binding
+            .names()
+            .along(
+                written.qualifiedName(),
+                each -> all.stream().anyMatch(known -> known.schema().equals(each.schema())));
+    List<QualifiedName> found =
+        all.stream().filter(each -> each.schema().equals(name.schema())).toList();
     if (found.size() > 1) {
       throw Errors.of(SqlState.AMBIGUOUS_FUNCTION, "function name \"%s\" is not unique", name);
     }

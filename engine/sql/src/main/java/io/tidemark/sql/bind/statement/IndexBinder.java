@@ -1,17 +1,16 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.bind.TargetNames;
 import io.tidemark.plan.Rel;
 import io.tidemark.plan.SortKey;
 import io.tidemark.plan.catalog.Definition;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Upserts;
 import io.tidemark.plan.catalog.ViewPurpose;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Names;
+import io.tidemark.sql.bind.TargetNames;
 import io.tidemark.sql.grammar.SqlParser.CreateIndexContext;
 import io.tidemark.sql.grammar.SqlParser.IndexKeyContext;
 import io.tidemark.sql.syntax.Lexer;
@@ -34,7 +33,9 @@ final class IndexBinder {
       throw SqlException.unsupported("a partial index");
     }
     DefinitionBinder.refuseOptions(create.withOptions(), "index");
-    if (!binding.names().isStored()) { var _ = binding.names().toChange(create.qualifiedName()); }
+    if (!binding.names().isStored()) {
+      var _ = binding.names().toChange(create.qualifiedName());
+    }
     Relation base = binding.readable(create.qualifiedName());
     if ((base instanceof Relation.Source && !Upserts.feed(base))
         || base instanceof Relation.PlainView) {
@@ -60,7 +61,11 @@ final class IndexBinder {
             : nameFor(base, create, binding);
     QualifiedName written = binding.inputs().nameOf(base);
     Definition definition =
-        new Definition(sql, List.of(new Definition.Input(base.id(), written, base.columns())), "", binding.inputs().path());
+        new Definition(
+            sql,
+            List.of(new Definition.Input(base.id(), written, base.columns())),
+            "",
+            binding.inputs().path());
     return new Relation.View(
         DefinitionBinder.UNASSIGNED,
         base.header().withName(name),
@@ -79,7 +84,8 @@ final class IndexBinder {
             .collect(Collectors.joining("_", base.qualifiedName().name() + "_", ""));
     for (int attempt = 0; ; attempt++) {
       String suffix = "_idx" + (attempt == 0 ? "" : attempt);
-      QualifiedName name = base.qualifiedName().sibling(Lexer.truncate(stem, suffix.length()) + suffix);
+      QualifiedName name =
+          base.qualifiedName().sibling(Lexer.truncate(stem, suffix.length()) + suffix);
       if (binding.catalog().relations().noneMatch(other -> other.qualifiedName().equals(name))) {
         return name;
       }

@@ -1,13 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.access.Rights;
-import io.tidemark.plan.rights.Privilege;
-import io.tidemark.sql.bind.Outlook;
 import static java.util.function.Predicate.not;
 
 import io.tidemark.expression.function.FilterGuards;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.Rel;
+import io.tidemark.plan.access.Rights;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Defect;
 import io.tidemark.plan.catalog.Definition;
@@ -16,9 +14,11 @@ import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
+import io.tidemark.plan.rights.Privilege;
 import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Inputs;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.scalar.FunctionBody;
 import io.tidemark.sql.grammar.SqlParser.CreateFunctionContext;
@@ -254,7 +254,8 @@ final class Replacements {
   /** Returns what a call means. The times in one text can mean others in another zone. */
   private static Expr resultOf(Relation.SqlFunction function, Catalog catalog) {
     Binding binding =
-        new Binding(catalog, new Parameters(List.of()), parse(function.definition()), Outlook.of(Zone.UTC));
+        new Binding(
+            catalog, new Parameters(List.of()), parse(function.definition()), Outlook.of(Zone.UTC));
     FunctionBody body = FunctionBody.of(function);
     List<Expr> anything = List.copyOf(binding.ids().next(function.types()));
     return binding
@@ -312,10 +313,21 @@ final class Replacements {
         return SinkBinder.bindAgain((Relation.View) dependent, catalog);
       }
       DefinitionContext statement = parse(definition);
-      Binding binding = new Binding(catalog, new Parameters(List.of()), statement, definition, dependent.header().owner()); binding.noteReplaced(dependent);
+      Binding binding =
+          new Binding(
+              catalog,
+              new Parameters(List.of()),
+              statement,
+              definition,
+              dependent.header().owner());
+      binding.noteReplaced(dependent);
       boolean isInDoubt = dependent.defects().contains(Defect.OTHER_MEANING);
       Rights owner = Rights.of(catalog, dependent.header().owner().name());
-      binding.inputs().reveal((function, call) -> (isInDoubt || isNew.test(call)) && owner.hasOnSchema(Privilege.USAGE, function.qualifiedName().schema()));
+      binding
+          .inputs()
+          .reveal((function, call) ->
+              (isInDoubt || isNew.test(call))
+                  && owner.hasOnSchema(Privilege.USAGE, function.qualifiedName().schema()));
       // It may have been renamed, and an index that chose its own name might now choose another.
       return withoutAlterable(ViewBinder.bind(statement, definition.sql(), binding))
           .under(dependent.header());

@@ -1,14 +1,10 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.SessionStatement;
-import io.tidemark.sql.grammar.SqlParser.SessionUserContext;
-import io.tidemark.sql.grammar.SqlParser.SetUserContext;
-import io.tidemark.types.text.Identifiers;
-import io.tidemark.sql.grammar.SqlParser.SetByWordContext;
 import com.google.common.base.Ascii;
 import io.tidemark.expression.Evaluator;
 import io.tidemark.expression.function.Functions;
 import io.tidemark.plan.Expr;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.sql.bind.Errors;
 import io.tidemark.sql.bind.Typing;
@@ -22,15 +18,19 @@ import io.tidemark.sql.grammar.SqlParser.ResetContext;
 import io.tidemark.sql.grammar.SqlParser.RollbackContext;
 import io.tidemark.sql.grammar.SqlParser.SavepointContext;
 import io.tidemark.sql.grammar.SqlParser.SessionContext;
+import io.tidemark.sql.grammar.SqlParser.SessionUserContext;
+import io.tidemark.sql.grammar.SqlParser.SetByWordContext;
 import io.tidemark.sql.grammar.SqlParser.SetContext;
 import io.tidemark.sql.grammar.SqlParser.SetDefaultModesContext;
 import io.tidemark.sql.grammar.SqlParser.SetModesContext;
+import io.tidemark.sql.grammar.SqlParser.SetUserContext;
 import io.tidemark.sql.grammar.SqlParser.SetZoneIntervalContext;
 import io.tidemark.sql.grammar.SqlParser.ShowContext;
 import io.tidemark.sql.grammar.SqlParser.TransactionModesContext;
 import io.tidemark.sql.grammar.SqlParser.VariableContext;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlType;
+import io.tidemark.types.text.Identifiers;
 import io.tidemark.types.text.TextFormat;
 import java.util.List;
 import java.util.Objects;
@@ -42,16 +42,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that control a session and its transactions. */
 final class SessionBinder {
-  static final String SEARCH_PATH = "search_path"; private static final String SESSION_USER = "session_authorization";
+  static final String SEARCH_PATH = "search_path";
+  private static final String SESSION_USER = "session_authorization";
 
-private SessionBinder() {}
+  private SessionBinder() {}
 
   static Statement bind(SessionContext session) {
     return switch (session) {
       case BeginContext begin -> new SessionStatement.Begin(modes(begin.transactionModes()));
       case CommitContext _ -> new SessionStatement.Commit();
       case RollbackContext _ -> new SessionStatement.Rollback();
-      case SetModesContext set -> new SessionStatement.SetModes(modes(set.transactionModes()), false);
+      case SetModesContext set ->
+          new SessionStatement.SetModes(modes(set.transactionModes()), false);
       case SetDefaultModesContext set ->
           new SessionStatement.SetModes(modes(set.transactionModes()), true);
       case SetContext set ->
@@ -60,21 +62,30 @@ private SessionBinder() {}
         String value = set.getStop().getText();
         yield set.word.getText().equals("role")
             ? new SessionStatement.SetVariable("role", value, set.local != null)
-            : new SessionStatement.SetVariable(SEARCH_PATH, Identifiers.quoted(value), set.local != null);
+            : new SessionStatement.SetVariable(
+                SEARCH_PATH, Identifiers.quoted(value), set.local != null);
       }
       case SetUserContext set ->
-          new SessionStatement.SetVariable(SESSION_USER, set.name() == null && set.STRING() == null ? null : set.getStop().getText(), set.local != null);
-      case SessionUserContext user -> user.verb.getText().equals("show") ? new SessionStatement.Show(SESSION_USER) : new SessionStatement.SetVariable(SESSION_USER, null, false);
+          new SessionStatement.SetVariable(
+              SESSION_USER,
+              set.name() == null && set.STRING() == null ? null : set.getStop().getText(),
+              set.local != null);
+      case SessionUserContext user ->
+          user.verb.getText().equals("show")
+              ? new SessionStatement.Show(SESSION_USER)
+              : new SessionStatement.SetVariable(SESSION_USER, null, false);
       case SetZoneIntervalContext set ->
           new SessionStatement.SetVariable("timezone", offsetOf(set), set.local != null);
       case ResetContext reset ->
           new SessionStatement.SetVariable(
               reset.all != null ? "all" : nameOf(reset.variable()), null, false);
-      case ShowContext show when show.level != null -> new SessionStatement.Show("transaction_isolation");
+      case ShowContext show when show.level != null ->
+          new SessionStatement.Show("transaction_isolation");
       case ShowContext show ->
           new SessionStatement.Show(show.all != null ? "all" : nameOf(show.variable()));
       case DeallocateContext deallocate ->
-          new SessionStatement.Deallocate(deallocate.name() == null ? null : deallocate.name().getText());
+          new SessionStatement.Deallocate(
+              deallocate.name() == null ? null : deallocate.name().getText());
       case SavepointContext point ->
           new SessionStatement.Savepoint(point.name().getText(), point.release != null);
       case DiscardContext _ -> new SessionStatement.DiscardAll();
@@ -107,7 +118,9 @@ private SessionBinder() {}
 
   private static @Nullable String valueOf(SetContext set) {
     OptionValueContext first = set.optionValue(0);
-    return set.timeZone() != null && first.label() != null && first.getText().equals("local") ? null : valueOf(nameOf(set.variable()), set.optionValue());
+    return set.timeZone() != null && first.label() != null && first.getText().equals("local")
+        ? null
+        : valueOf(nameOf(set.variable()), set.optionValue());
   }
 
   /** Returns null for DEFAULT. Each item of a path is one name, even if it is a string. */
@@ -115,7 +128,10 @@ private SessionBinder() {}
     if (items.getFirst().label() != null && items.getFirst().getText().equals("default")) {
       return null;
     }
-    return items.stream().map(OptionValueContext::getText).map(item -> variable.equals(SEARCH_PATH) ? Identifiers.quoted(item) : item).collect(Collectors.joining(", "));
+    return items.stream()
+        .map(OptionValueContext::getText)
+        .map(item -> variable.equals(SEARCH_PATH) ? Identifiers.quoted(item) : item)
+        .collect(Collectors.joining(", "));
   }
 
   /**

@@ -52,7 +52,8 @@ final class SinkBinder {
         viewOf(binding.headerFor(name), sink, input, written), create.ifNotExists() != null, false);
   }
 
-  static Statement bind(AlterSinkContext alter, Binding binding) { Catalog catalog = binding.catalog();
+  static Statement bind(AlterSinkContext alter, Binding binding) {
+    Catalog catalog = binding.catalog();
     QualifiedName name = binding.names().toChange(alter.qualifiedName());
     var verb = Statement.AlterSink.Action.valueOf(alter.verb.getText().toUpperCase(Locale.ROOT));
     Map<String, String> changes = Options.of(alter.option());
@@ -64,7 +65,8 @@ final class SinkBinder {
             .find(name)
             .orElseThrow(
                 () -> Errors.of(SqlState.UNDEFINED_TABLE, "sink \"%s\" does not exist", name));
-    binding.authorizer().requireOwner(found); ObjectKind.SINK.require(found);
+    binding.authorizer().requireOwner(found);
+    ObjectKind.SINK.require(found);
     for (String option : changes.keySet()) {
       if (!ALTERABLE_OPTION.matcher(option).matches()) {
         throw SqlException.unsupported("changing the option " + option + " of a sink");

@@ -1,7 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.grammar.SqlParser.ShowCreateContext;
-import io.tidemark.sql.bind.Outlook;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.Statement;
@@ -9,6 +7,7 @@ import io.tidemark.sql.bind.Binding;
 import io.tidemark.sql.bind.BoundQuery;
 import io.tidemark.sql.bind.BoundStatement;
 import io.tidemark.sql.bind.Errors;
+import io.tidemark.sql.bind.Outlook;
 import io.tidemark.sql.bind.OutputColumn;
 import io.tidemark.sql.bind.Parameters;
 import io.tidemark.sql.bind.Scope;
@@ -18,11 +17,11 @@ import io.tidemark.sql.grammar.SqlParser.DefinitionContext;
 import io.tidemark.sql.grammar.SqlParser.ExplainContext;
 import io.tidemark.sql.grammar.SqlParser.QueryContext;
 import io.tidemark.sql.grammar.SqlParser.SessionContext;
+import io.tidemark.sql.grammar.SqlParser.ShowCreateContext;
 import io.tidemark.sql.grammar.SqlParser.StatementContext;
 import io.tidemark.sql.grammar.SqlParser.SubscribeContext;
 import io.tidemark.sql.grammar.SqlParser.WriteContext;
 import io.tidemark.sql.optimize.Optimizer;
-import io.tidemark.types.text.Zone;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
 
@@ -41,13 +40,15 @@ public final class StatementBinder {
     ParserRuleContext subject =
         rule instanceof ExplainContext ? rule.getChild(ParserRuleContext.class, 0) : rule;
     Binding binding = new Binding(catalog, parameters, subject, outlook);
-    binding.setScript(script); Statement bound = bind(rule, script, binding);
+    binding.setScript(script);
+    Statement bound = bind(rule, script, binding);
     // A view that is made of a marked text is refused when it is read.
     if (!(rule instanceof DefinitionContext)) {
       binding.inputs().refuseMarkedTexts();
     }
     Effects.requireKept(binding.typing().effects(), bound);
-    return new BoundStatement(bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()));
+    return new BoundStatement(
+        bound, parameters.types(), binding.named(), List.copyOf(binding.warnings()));
   }
 
   private static Statement bind(ParserRuleContext rule, String script, Binding binding) {
@@ -59,7 +60,7 @@ public final class StatementBinder {
       case CopyContext copy -> CopyBinder.bind(copy, script, binding);
       case SubscribeContext subscribe -> SubscribeBinder.bind(subscribe, script, binding, null);
       case ShowCreateContext show -> new ShowCreateBinder(binding).bind(show);
-case SessionContext session -> SessionBinder.bind(session);
+      case SessionContext session -> SessionBinder.bind(session);
       default -> throw Errors.unknownRule(rule);
     };
   }

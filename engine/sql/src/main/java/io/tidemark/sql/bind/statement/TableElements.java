@@ -1,6 +1,5 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.plan.Expr;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.Relation;
@@ -22,6 +21,7 @@ import io.tidemark.sql.logical.Exprs;
 import io.tidemark.sql.logical.SessionFunctions;
 import io.tidemark.sql.optimize.ConstantFolding;
 import io.tidemark.sql.subquery.Subqueries;
+import io.tidemark.sql.syntax.ScriptParser;
 import io.tidemark.sql.syntax.StatementLimits;
 import io.tidemark.types.Column;
 import io.tidemark.types.SqlException;
@@ -116,7 +116,9 @@ final class TableElements {
     }
     for (ExpressionContext written : values) {
       Expr value = binding.inputs().withOpenZone(() -> defaultOf(written));
-      defaults.add(new ColumnDefault(columns.size() - 1, value, null).writtenAs(ScriptParser.sourceOf(written, binding.script())));
+      defaults.add(
+          new ColumnDefault(columns.size() - 1, value, null)
+              .writtenAs(ScriptParser.sourceOf(written, binding.script())));
     }
   }
 

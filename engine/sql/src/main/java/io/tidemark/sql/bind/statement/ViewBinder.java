@@ -5,7 +5,6 @@ import io.tidemark.plan.Rels;
 import io.tidemark.plan.ViewTerms;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
-import io.tidemark.plan.catalog.RelationHeader;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.catalog.ViewOptions;
 import io.tidemark.plan.catalog.ViewPriority;
@@ -73,7 +72,8 @@ final class ViewBinder {
 
   private static Relation.View materialized(CreateViewContext create, String sql, Binding binding) {
     Map<String, String> options = ViewOptions.checked(Options.of(create.withOptions()));
-    QualifiedName name = Names.meanings(create.qualifiedName(), binding.inputs().path()).getFirst(); binding.catalog().find(name).ifPresent(binding::noteReplaced);
+    QualifiedName name = Names.meanings(create.qualifiedName(), binding.inputs().path()).getFirst();
+    binding.catalog().find(name).ifPresent(binding::noteReplaced);
     Statement.Query query = query(name.toString(), create.nameList(), create.query(), binding);
     ViewTerms.check(Rels.expressions(query.plan()));
     return new Relation.View(
@@ -97,7 +97,8 @@ final class ViewBinder {
   private static Relation.PlainView plain(
       CreatePlainViewContext create, String sql, Binding binding) {
     allowOnlyDiscard(create.withOptions(), "view");
-    Statement.Query query = query(create.qualifiedName().getText(), create.nameList(), create.query(), binding);
+    Statement.Query query =
+        query(create.qualifiedName().getText(), create.nameList(), create.query(), binding);
     return new Relation.PlainView(
         DefinitionBinder.UNASSIGNED,
         binding.headerFor(binding.names().toCreate(create.qualifiedName())),

@@ -1,11 +1,11 @@
 package io.tidemark.sql.bind.statement;
 
-import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Catalog;
 import io.tidemark.plan.catalog.ColumnDefault;
 import io.tidemark.plan.catalog.ObjectKind;
 import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.catalog.Relation;
+import io.tidemark.plan.catalog.SessionStatement;
 import io.tidemark.plan.catalog.Statement;
 import io.tidemark.plan.ddl.Transactions;
 import io.tidemark.sql.bind.Binding;
@@ -33,7 +33,9 @@ final class WideningBinder {
     if (alter.exists != null && catalog.find(name).isEmpty()) {
       return nothing;
     }
-    var _ = binding.names().toChange(alter.qualifiedName()); Relation relation = binding.relation(alter.qualifiedName()); binding.authorizer().requireOwner(relation);
+    var _ = binding.names().toChange(alter.qualifiedName());
+    Relation relation = binding.relation(alter.qualifiedName());
+    binding.authorizer().requireOwner(relation);
     ObjectKind.SOURCE.require(relation);
     Relation.Source source = (Relation.Source) relation;
     List<Column> columns = new ArrayList<>(source.columns());

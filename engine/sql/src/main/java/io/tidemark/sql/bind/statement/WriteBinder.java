@@ -64,12 +64,17 @@ final class WriteBinder {
           new Statement.Truncate(
               truncate.qualifiedName().stream()
                   .map(name -> {
- var _ = binding.catalog().access().schema(binding.names().existing(name).schema()); return table(name, binding).id(); })
+                    var _ =
+                        binding.catalog().access().schema(binding.names().existing(name).schema());
+                    return table(name, binding).id();
+                  })
                   .distinct()
                   .toList());
       case DeleteContext delete -> {
         Relation.Table table = table(delete.qualifiedName(), binding);
-        Expr condition = condition(scopeOf(table, delete.name()), delete.expression()); noteIfRead(table); yield new Statement.Delete(table.id(), condition);
+        Expr condition = condition(scopeOf(table, delete.name()), delete.expression());
+        noteIfRead(table);
+        yield new Statement.Delete(table.id(), condition);
       }
       default -> throw Errors.unknownRule(write);
     };
@@ -112,7 +117,8 @@ final class WriteBinder {
   private Statement insert(
       InsertContext insert, Relation.Table table, LogicalNode rows, List<Expr> row) {
     List<Expr> proposed = new ArrayList<>(row);
-    if (insert.onConflict() != null && (insert.onConflict().nameList() != null || insert.onConflict().name() != null)) {
+    if (insert.onConflict() != null
+        && (insert.onConflict().nameList() != null || insert.onConflict().name() != null)) {
       binding.noteUsed(table);
     }
     OnConflict action =
@@ -195,7 +201,8 @@ final class WriteBinder {
   static Scope scopeOf(Relation.Table table, @Nullable NameContext alias) {
     List<OutputColumn> columns = OutputColumn.of(table, Exprs.positions(table.types()));
     return Scope.ROOT.nest(
-        Namespace.of(alias == null ? table.qualifiedName().name() : alias.getText(), columns, List.of()));
+        Namespace.of(
+            alias == null ? table.qualifiedName().name() : alias.getText(), columns, List.of()));
   }
 
   Expr condition(Scope scope, @Nullable ExpressionContext where) {
