@@ -44,4 +44,4 @@ A stored text keeps its path, and its inputs by id, so `SET SCHEMA`, renames and
 | A session keeps `SET ROLE`, and a cached path, after its membership is revoked | Not followed: here a lost right counts at once. |
 | `SET SCHEMA` fails if the key's name is taken there | Not followed. |
 
-I guessed that `DROP USER` could simply refuse as PostgreSQL's does. The tests of release 0.5.0 drop users who still have `CONNECT`, `USAGE` and `SELECT`, as its manual allowed. So `DROP USER` revokes what that release could grant, and `DROP ROLE` refuses for anything.
+I guessed that `DROP USER` could simply refuse as PostgreSQL's does. The tests of release 0.5.0 drop users who still have `CONNECT`, `USAGE` and `SELECT`, as its manual allowed. So `DROP USER` revokes what that release could grant, and `DROP ROLE` refuses for anything. Another old test showed worse: a demoted administrator could still drop the tables that it had made, since it now owned them. With the word `USER`, those in `public` go to `tidemark`.

@@ -23,7 +23,8 @@ public sealed interface AccessChange extends Statement.Ddl {
    *     release 0.1.0, which had no grants.
    * @param id that of a new user, which the gateway draws when it runs the statement
    * @param searchPath empty to reset it
-   * @param keepsGrants whether a DROP is refused even for what releases up to 0.5.0 could grant
+   * @param keepsTies whether it says ROLE. With USER, it also ends the grants and the ownership that
+ * releases up to 0.5.0 ended.
    */
   @RecordBuilder
   record ChangeUser(
@@ -37,7 +38,7 @@ public sealed interface AccessChange extends Statement.Ddl {
       @Nullable Boolean login,
       @Nullable Boolean inherit,
       @Nullable String searchPath,
-      boolean keepsGrants)
+      boolean keepsTies)
       implements AccessChange, AccessChangeChangeUserBuilder.With {
     public ChangeUser(
         Verb verb,
@@ -222,7 +223,7 @@ public sealed interface AccessChange extends Statement.Ddl {
       implements AccessChange {
     @Override
     public List<String> roles() {
-      return Stream.ofNullable(owner).toList();
+      return owner == null ? List.of() : List.of(owner);
     }
 
     @Override

@@ -49,9 +49,11 @@ final class UserChanges {
       return catalog;
     }
     catalog.roles().require(name);
-    return change.verb() == AccessChange.ChangeUser.Verb.DROP
-        ? drop(catalog, name, change.keepsGrants())
-        : updating(catalog, name, user -> altered(user, change));
+    boolean drops = change.verb() == AccessChange.ChangeUser.Verb.DROP;
+    // Programs for releases up to 0.5.0 count on it that a former administrator keeps nothing.
+    boolean demotes = requireNonNull(old).administrator() && (drops || Objects.equals(change.administrator(), false));
+    Catalog before = demotes && !change.keepsTies() ? OwnerChanges.takingPublicFrom(catalog, name) : catalog;
+    return drops ? drop(before, name, change.keepsTies()) : updating(before, name, user -> altered(user, change));
   }
 
   private static User altered(User old, AccessChange.ChangeUser change) {
@@ -74,8 +76,8 @@ final class UserChanges {
         .build();
   }
 
-  private static Catalog drop(Catalog catalog, String name, boolean keepsGrants) {
-    Catalog after = keepsGrants ? catalog : withoutOldGrants(catalog, name);
+  private static Catalog drop(Catalog catalog, String name, boolean keepsTies) {
+    Catalog after = keepsTies ? catalog : withoutOldGrants(catalog, name);
     Optional<String> tie = OwnerChanges.tiesOf(after, name).findFirst();
     if (tie.isPresent()) {
       throw new SqlException(

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Roles extends AbstractList<User> implements RandomAccess {
   private static final int BUILT_IN_OID = 10;
-  private static final int FIRST_POWER_OID = 6181;
+  
   private static final int FIRST_OID = 14001;
 
   private final List<User> users;
@@ -83,7 +83,7 @@ public final class Roles extends AbstractList<User> implements RandomAccess {
     }
     return name.equals(User.BUILT_IN)
         ? BUILT_IN_OID
-        : BuiltInRole.named(name).map(role -> FIRST_POWER_OID + role.ordinal()).orElse(0);
+        : BuiltInRole.named(name).map(BuiltInRole::oid).orElse(0);
   }
 
   /** Returns the names of all roles, the built-in ones first. */

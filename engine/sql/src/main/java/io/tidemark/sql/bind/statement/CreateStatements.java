@@ -144,7 +144,7 @@ record CreateStatements(Catalog catalog) {
   }
 
   private static Stream<String> watermark(Relation.Source source) {
-    return Stream.ofNullable(Watermark.of(source))
+    return Optional.ofNullable(Watermark.of(source)).stream()
         .map(mark ->
             "WATERMARK FOR %s AS %1$s".formatted(column(source, mark.column()))
                 + (mark.delayMicros() == 0

@@ -40,7 +40,8 @@ record UserBinder(AccessBinder names) {
             creates ? AccessChange.ChangeUser.Verb.CREATE : AccessChange.ChangeUser.Verb.ALTER,
             name);
     change = creates ? change.withLogin(user.word.getText().equals("user")) : change;
-    List<AccessChange> parts = new ArrayList<>();
+    change = change.withKeepsTies(user.word.getText().equals("role"));
+List<AccessChange> parts = new ArrayList<>();
     for (UserOptionContext option : user.userOption()) {
       if (option.roles() == null) {
         change = with(change, option);
@@ -105,7 +106,7 @@ record UserBinder(AccessBinder names) {
             .map(name ->
                 plain(AccessChange.ChangeUser.Verb.DROP, name)
                     .withIfExists(drop.exists != null)
-                    .withKeepsGrants(drop.word.getText().equals("role")))
+                    .withKeepsTies(drop.word.getText().equals("role")))
             .toList());
   }
 
