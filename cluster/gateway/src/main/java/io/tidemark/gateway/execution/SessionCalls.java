@@ -317,7 +317,7 @@ final class SessionCalls {
   }
 
   private String setting(Setting setting) {
-    return session.variables().current().get(setting);
+    return session.variables().current().shown(setting);
   }
 
   private static String text(Vector argument) {

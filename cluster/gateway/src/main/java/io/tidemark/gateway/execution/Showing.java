@@ -18,7 +18,7 @@ final class Showing implements Execution {
     boolean all = name.equals("all");
     for (Setting setting : all ? List.of(Setting.values()) : List.of(Setting.named(name))) {
       names.add(setting.sqlName());
-      values.add(settings.get(setting));
+      values.add(settings.shown(setting));
     }
     Vector[] columns = all ? new Vector[] {names, values} : new Vector[] {values};
     next = new Step.Rows(new Batch(columns, values.size));

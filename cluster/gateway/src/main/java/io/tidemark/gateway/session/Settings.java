@@ -41,6 +41,15 @@ public final class Settings {
     return changed.getOrDefault(setting, setting.defaultValue());
   }
 
+  /**
+   * Returns what SHOW says. The schema tidemark is not its namesake's own, and tools that read
+   * {@code $user} in that user's path would list the system tables.
+   */
+  public String shown(Setting setting) {
+    return setting == Setting.SEARCH_PATH && !changed.containsKey(setting) && requireNonNullElse(role, sessionUser()).equals(User.BUILT_IN)
+        ? QualifiedName.PUBLIC : get(setting);
+  }
+
   /** Returns the settings with one changed, or refuses the value. */
   public Settings with(Setting setting, String value) {
     return withAccepted(setting, setting.accept(value));
