@@ -1,5 +1,7 @@
 package io.tidemark.gateway.session;
 
+import io.tidemark.plan.catalog.QualifiedName;
+import static java.util.Objects.requireNonNullElse;
 import io.tidemark.plan.access.SearchPath;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.text.Zone;

@@ -1,5 +1,7 @@
 package io.tidemark.plan.ddl;
 
+import java.util.Objects;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidemark.plan.catalog.AccessChange;
