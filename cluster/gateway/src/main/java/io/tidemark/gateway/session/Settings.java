@@ -1,8 +1,9 @@
 package io.tidemark.gateway.session;
 
-import io.tidemark.plan.catalog.QualifiedName;
 import static java.util.Objects.requireNonNullElse;
+
 import io.tidemark.plan.access.SearchPath;
+import io.tidemark.plan.catalog.QualifiedName;
 import io.tidemark.plan.rights.User;
 import io.tidemark.types.text.Zone;
 import java.time.Duration;
@@ -48,8 +49,11 @@ public final class Settings {
    * {@code $user} in that user's path would list the system tables.
    */
   public String shown(Setting setting) {
-    return setting == Setting.SEARCH_PATH && !changed.containsKey(setting) && requireNonNullElse(role, sessionUser()).equals(User.BUILT_IN)
-        ? QualifiedName.PUBLIC : get(setting);
+    return setting == Setting.SEARCH_PATH
+            && !changed.containsKey(setting)
+            && requireNonNullElse(role, sessionUser()).equals(User.BUILT_IN)
+        ? QualifiedName.PUBLIC
+        : get(setting);
   }
 
   /** Returns the settings with one changed, or refuses the value. */

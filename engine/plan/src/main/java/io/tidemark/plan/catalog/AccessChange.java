@@ -23,8 +23,8 @@ public sealed interface AccessChange extends Statement.Ddl {
    *     release 0.1.0, which had no grants.
    * @param id that of a new user, which the gateway draws when it runs the statement
    * @param searchPath empty to reset it
-   * @param keepsTies whether it says ROLE. With USER, it also ends the grants and the ownership that
- * releases up to 0.5.0 ended.
+   * @param keepsTies whether it says ROLE. With USER, it also ends the grants and the ownership
+   *     that releases up to 0.5.0 ended.
    */
   @RecordBuilder
   record ChangeUser(

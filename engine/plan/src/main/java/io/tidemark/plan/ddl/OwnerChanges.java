@@ -111,11 +111,18 @@ final class OwnerChanges {
 
   /** Gives a role's relations in the schema public to the built-in user. No build holds that up. */
   static Catalog takingPublicFrom(Catalog catalog, String role) {
-    return passing(catalog, ownedBy(catalog, List.of(role)).stream().filter(each -> each.qualifiedName().isInPublic()).toList(), Principal.BUILT_IN);
+    return passing(
+        catalog,
+        ownedBy(catalog, List.of(role)).stream()
+            .filter(each -> each.qualifiedName().isInPublic())
+            .toList(),
+        Principal.BUILT_IN);
   }
 
   private static Catalog giving(Catalog catalog, List<Relation> relations, Principal heir) {
-    Targets.requireSettled(catalog, relations); return passing(catalog, relations, heir); }
+    Targets.requireSettled(catalog, relations);
+    return passing(catalog, relations, heir);
+  }
 
   private static Catalog passing(Catalog catalog, List<Relation> relations, Principal heir) {
     Map<RelationId, Acl> lists = new HashMap<>();

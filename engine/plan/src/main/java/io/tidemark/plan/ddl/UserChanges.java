@@ -1,6 +1,5 @@
 package io.tidemark.plan.ddl;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -18,6 +17,7 @@ import io.tidemark.plan.rights.User;
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -53,9 +53,14 @@ final class UserChanges {
     catalog.roles().require(name);
     boolean drops = change.verb() == AccessChange.ChangeUser.Verb.DROP;
     // Programs for releases up to 0.5.0 count on it that a former administrator keeps nothing.
-    boolean demotes = requireNonNull(old).administrator() && (drops || Objects.equals(change.administrator(), false));
-    Catalog before = demotes && !change.keepsTies() ? OwnerChanges.takingPublicFrom(catalog, name) : catalog;
-    return drops ? drop(before, name, change.keepsTies()) : updating(before, name, user -> altered(user, change));
+    boolean demotes =
+        requireNonNull(old).administrator()
+            && (drops || Objects.equals(change.administrator(), false));
+    Catalog before =
+        demotes && !change.keepsTies() ? OwnerChanges.takingPublicFrom(catalog, name) : catalog;
+    return drops
+        ? drop(before, name, change.keepsTies())
+        : updating(before, name, user -> altered(user, change));
   }
 
   private static User altered(User old, AccessChange.ChangeUser change) {

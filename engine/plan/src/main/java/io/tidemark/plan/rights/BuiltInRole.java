@@ -20,11 +20,15 @@ public enum BuiltInRole {
 
   private final int oid;
 
- BuiltInRole(int oid) { this.oid = oid; }
+  BuiltInRole(int oid) {
+    this.oid = oid;
+  }
 
- int oid() { return oid; }
+  int oid() {
+    return oid;
+  }
 
-public String sqlName() {
+  public String sqlName() {
     return sqlName;
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Roles extends AbstractList<User> implements RandomAccess {
   private static final int BUILT_IN_OID = 10;
-  
+
   private static final int FIRST_OID = 14001;
 
   private final List<User> users;

@@ -41,7 +41,7 @@ record UserBinder(AccessBinder names) {
             name);
     change = creates ? change.withLogin(user.word.getText().equals("user")) : change;
     change = change.withKeepsTies(user.word.getText().equals("role"));
-List<AccessChange> parts = new ArrayList<>();
+    List<AccessChange> parts = new ArrayList<>();
     for (UserOptionContext option : user.userOption()) {
       if (option.roles() == null) {
         change = with(change, option);
