@@ -104,6 +104,37 @@ class LoggedWindowsTest {
     assertThat(logged.hasTrees() && !isTight && !windows.hasOddValues).as(query).isFalse();
   }
 
+  /** With many keys and few rows, a round of cleaning lasts for several epochs. */
+  @ParameterizedTest
+  @ValueSource(strings = {COUNT, LAG, AS_OF, RUNNING})
+  void aRoundOutlastsRollbacksAndNewLeaders(String query) {
+    windows.keys = 700;
+    WindowShard logged = new WindowShard(query, true);
+    WindowShard trees = new WindowShard(query, false);
+    List<Event> lost = List.of();
+    for (int lap = 0; lap < Integer.getInteger("seeds", 60) / 2; lap++) {
+      long now = 100L * lap;
+      List<List<Event>> epochs = new ArrayList<>();
+      for (int epoch = 0; epoch < 5; epoch++) {
+        List<Event> a = new ArrayList<>(events(random.nextBoolean() ? 5 : 700, now + 20 * epoch, 9));
+        a.addAll(epoch == 0 ? lost : List.of());
+        epochs.add(a);
+        // The last three epochs may be lost, so no watermark passes them.
+        long watermark = epoch == 0 ? now - 60 : now + 20L * Math.min(epoch, 2);
+        logged.process(a, a.subList(0, 1), now, watermark);
+        trees.process(a, a.subList(0, 1), now, NONE);
+      }
+      int count = random.nextInt(4);
+      logged.rollBack(count);
+      trees.rollBack(count);
+      lost = epochs.subList(5 - count, 5).stream().flatMap(List::stream).toList();
+      if (random.nextBoolean()) {
+        logged.shard.moveTo(new Budget(ROOMY));
+      }
+      assertThat(logged.output.equals(trees.output)).as("lap %d", lap).isTrue();
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aViewEqualsAPlainComputation(int seed) {
