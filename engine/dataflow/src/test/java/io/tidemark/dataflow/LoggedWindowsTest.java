@@ -135,6 +135,30 @@ class LoggedWindowsTest {
     }
   }
 
+  @Test
+  void aRoundThatLostEpochsHaveOvertakenCountsNoRowTwice() {
+    windows.keys = 700;
+    List<Event> none = List.of();
+    List<Event> early = events(3000, 0, 5);
+    List<Event> middle = events(3000, 20, 5);
+    List<Event> one = events(1, 30, 1);
+    List<Event> lost = events(9000, 60, 5);
+    WindowShard logged = new WindowShard(RUNNING, true);
+    logged.process(early, none, 100, NONE);
+    logged.process(middle, none, 100, NONE);
+    logged.process(one, none, 100, 10);
+    logged.process(lost, none, 100, 50);
+    logged.process(none, none, 100, 50);
+    logged.rollBack(2);
+    logged.process(none, none, 100, NONE);
+    logged.shard.moveTo(new Budget(ROOMY));
+    logged.process(lost, none, 100, NONE);
+
+    WindowShard trees = new WindowShard(RUNNING, false);
+    Stream.of(early, middle, one, lost).forEach(rows -> trees.process(rows, none, 100, NONE));
+    assertThat(logged.output.equals(trees.output)).isTrue();
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aViewEqualsAPlainComputation(int seed) {
