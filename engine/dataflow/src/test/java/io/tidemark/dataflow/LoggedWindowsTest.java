@@ -116,7 +116,8 @@ class LoggedWindowsTest {
       long now = 100L * lap;
       List<List<Event>> epochs = new ArrayList<>();
       for (int epoch = 0; epoch < 5; epoch++) {
-        List<Event> a = new ArrayList<>(events(random.nextBoolean() ? 5 : 700, now + 20 * epoch, 9));
+        List<Event> a =
+            new ArrayList<>(events(random.nextBoolean() ? 5 : 700, now + 20 * epoch, 9));
         a.addAll(epoch == 0 ? lost : List.of());
         epochs.add(a);
         // The last three epochs may be lost, so no watermark passes them.
