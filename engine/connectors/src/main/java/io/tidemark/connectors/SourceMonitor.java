@@ -138,11 +138,12 @@ public interface SourceMonitor extends AutoCloseable {
   /**
    * What an archive adds to a log.
    *
+   * @param firsts from where the archive has each partition without a hole, as far as it has come
    * @param starts from where the two together have each partition up to its end
    * @param unsure the partitions in which that is only the earliest that it can be
    * @param failure why that will not become known by itself, or null
    */
-  record Archived(long[] starts, BitSet unsure, @Nullable String failure) {}
+  record Archived(long[] firsts, long[] starts, BitSet unsure, @Nullable String failure) {}
 
   /**
    * How a log gets rid of records.

@@ -89,7 +89,7 @@ public final class ArchiveSupervisor {
                         progress.origins(),
                         progress.offsets(),
                         progress.connector(),
-                        logStarts,
+                        logStarts, archive.reached(progress.offsets().length),
                         !isReplayed(source))));
       }
     }

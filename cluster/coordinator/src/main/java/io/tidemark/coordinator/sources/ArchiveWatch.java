@@ -41,11 +41,12 @@ final class ArchiveWatch {
     this.options = options;
     if (earlier != null
         && earlier.options.url().equals(options.url())
+        // RESUME ARCHIVE accepts whatever has been lost.
+        && earlier.options.claim().equals(options.claim())
         && Mirrors.of(earlier.options.options()).equals(Mirrors.of(options.options()))) {
       extents.putAll(earlier.extents);
       debts.putAll(earlier.debts);
-      // RESUME ARCHIVE may begin an archive anew that is lost.
-      isClaimed = earlier.isClaimed && earlier.options.claim().equals(options.claim());
+      isClaimed = earlier.isClaimed;
     }
   }
 
@@ -55,6 +56,15 @@ final class ArchiveWatch {
 
   boolean isClaimed() {
     return isClaimed;
+  }
+
+  /** Returns how far each partition's files reach, or 0 if it has none. */
+  long[] reached(int partitions) {
+    long[] offsets = new long[partitions];
+    extents.values().stream()
+        .filter(extent -> extent.bytes() > 0 && extent.partition() < partitions)
+        .forEach(extent -> offsets[extent.partition()] = extent.next());
+    return offsets;
   }
 
   void accept(NodeId worker, ArchiveStanding standing) {
@@ -79,10 +89,12 @@ final class ArchiveWatch {
   /** Nothing counts as gone until the store has been looked at after the log's start was. */
   SourceMonitor.Archived beside(long[] logStarts) {
     long[] starts = logStarts.clone();
-    BitSet unsure = new BitSet();
+    long[] firsts = new long[starts.length];
+BitSet unsure = new BitSet();
     for (int p = 0; p < starts.length; p++) {
       ArchiveStanding.Extent extent = extents.get(p);
-      if (extent == null) {
+      firsts[p] = extent == null ? 0 : extent.first();
+if (extent == null) {
         starts[p] = 0;
         unsure.set(p);
       } else if (extent.next() >= logStarts[p] || extent.seenLogStart() <= extent.next()) {
@@ -91,7 +103,7 @@ final class ArchiveWatch {
       }
     }
     return new SourceMonitor.Archived(
-        starts,
+        firsts, starts,
         unsure,
         trouble()
             .filter(each -> each.kind() != ArchiveStanding.Trouble.Kind.OUTAGE)

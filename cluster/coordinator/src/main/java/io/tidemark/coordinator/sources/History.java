@@ -74,6 +74,11 @@ public final class History {
         && Offsets.behind(needed, logStarts()).stream().anyMatch(archived.unsure()::get);
   }
 
+  /** Returns whether an archive may have all that compaction has removed after these offsets. */
+  public boolean isArchivedFrom(long[] needed) {
+    return log != null && log.archived() != null && Offsets.behind(needed, log.archived().firsts()).isEmpty();
+  }
+
   /** Returns why the archive will not say so, or null. */
   public @Nullable String archiveFailure() {
     return log == null || log.archived() == null ? null : log.archived().failure();

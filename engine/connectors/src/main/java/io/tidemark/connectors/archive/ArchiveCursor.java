@@ -1,5 +1,7 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.plan.progress.ArchiveStanding;
+
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.connectors.SourceType;
@@ -21,7 +23,8 @@ public final class ArchiveCursor {
 
   private final ArchiveStore store;
   private final List<FileChain> chains;
-  private @Nullable Place place;
+  private final PartitionArchive files;
+private @Nullable Place place;
 
   /** All records from the offset that was asked for up to {@code next}. */
   public record Piece(List<DefaultRecordBatch> batches, long heapBytes, long next) {}
@@ -37,6 +40,7 @@ public final class ArchiveCursor {
       ArchiveOptions options, SourceType.Surroundings node, String identity, int partition) {
     store = ArchiveStore.of(options, node);
     chains = FileChain.allOf(store, identity, partition);
+files = new PartitionArchive(store, identity, partition);
   }
 
   /**
@@ -46,23 +50,34 @@ public final class ArchiveCursor {
    */
   public Piece read(long offset, long enoughOffset, long enoughBytes) {
     BatchBuilder batches = new BatchBuilder();
-    long next = offset;
-    for (int files = 0;
-        files == 0
-            || (files < MOST_FILES
-                && next < enoughOffset
-                && batches.heapBytes() + LEAST_BYTES <= enoughBytes);
-        files++) {
-      Place at = placeOf(next);
-      place = at;
-      if (next < at.file.summary.wholeFrom()) {
-        throw ObjectStoreFailure.loss(
-            "compaction had removed records before %s/%s was written"
-                .formatted(store.options().url(), at.file.summary.name()));
+    long next = readInOneFile(offset, enoughBytes, batches);
+    try {
+      for (int count = 1; count < MOST_FILES && next < enoughOffset && batches.heapBytes() + LEAST_BYTES <= enoughBytes; count++) {
+        next = readInOneFile(next, enoughBytes, batches);
       }
-      next = at.file.read(next, at.chain.endOffset(), enoughBytes - batches.heapBytes(), batches);
+    } catch (ObjectStoreFailure _) {
+      // The next read meets it again, once these records are delivered.
     }
     return new Piece(batches.finish(), batches.heapBytes(), next);
+  }
+
+  /** Returns whether an offset lies in the last stretch that the archive has without a hole. */
+  public boolean covers(long offset) {
+    if (!files.isSearched() || offset >= files.extent(Ownership.Right.NONE, 0).next()) {
+      files.look(false);
+    }
+    ArchiveStanding.Extent extent = files.extent(Ownership.Right.NONE, 0);
+    return offset >= extent.first() && offset < extent.next();
+  }
+
+  private long readInOneFile(long offset, long enoughBytes, BatchBuilder batches) {
+    Place at = placeOf(offset);
+    place = at;
+    if (offset < at.file.summary.wholeFrom()) {
+      throw ObjectStoreFailure.loss(
+          "compaction had removed records before %s/%s was written".formatted(store.options().url(), at.file.summary.name()));
+    }
+    return at.file.read(offset, at.chain.endOffset(), enoughBytes - batches.heapBytes(), batches);
   }
 
   private Place placeOf(long offset) {

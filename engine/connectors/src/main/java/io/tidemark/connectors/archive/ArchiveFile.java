@@ -71,7 +71,7 @@ final class ArchiveFile {
 
   /**
    * Adds the records from one offset up to another, in whole groups until about so many bytes, and
-   * returns the offset that it has come to.
+   * returns the offset that it has come to. If it fails, it has added none.
    */
   long read(long from, long to, long enoughBytes, BatchBuilder into) {
     List<FileSummary.Group> groups = summary.groups();
@@ -95,8 +95,8 @@ final class ArchiveFile {
             || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop)
                 != groups.get(g).checksum()) {
           throw store.damaged(
-              summary.name(), "the checksum of its row group %d is wrong".formatted(g));
-        }
+              summary.name(), "the checksum of its row group %d is wrong".formatted(g)); } }
+      for (int g = first; g < end; g++) {
         unpack(g, bytes, start, from, to, into);
       }
     }

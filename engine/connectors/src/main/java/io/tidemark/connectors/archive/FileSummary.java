@@ -1,5 +1,6 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.topic.TopicReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param name its name in the store, so that a file which was moved or copied is refused
  * @param first where its records begin. The offsets from that in its name up to here are lost.
  * @param next where they end, which is the name of the next file
+ * @param mark tells whether the topic still goes on from there. See {@link TopicReader#mark}.
  * @param wholeFrom from where its partition's files have every record up to {@code next}
  * @param hole the last one in the partition, or null
  * @param newestMillis the latest record time, or when it was written if that is earlier
@@ -17,8 +19,7 @@ import org.jspecify.annotations.Nullable;
 record FileSummary(
     String name,
     long first,
-    long next,
-    long wholeFrom,
+    long next, int mark, long wholeFrom,
     @Nullable Hole hole,
     long newestMillis,
     long bytesBefore,

@@ -37,7 +37,9 @@ final class Ownership {
    * @param starts see {@end Owner}. It is null if nobody has begun the archive.
    */
   record Right(int owner, @Nullable String refusal, @Nullable List<Long> starts) {
-    long startOf(int partition) {
+    static final Right NONE = new Right(0, null, null);
+
+long startOf(int partition) {
       return starts != null && partition < starts.size() ? starts.get(partition) : 0;
     }
   }
@@ -60,7 +62,7 @@ final class Ownership {
         if (order.isClaimed()) {
           throw store.missing(nameOf(1));
         }
-        return new Right(0, null, null);
+        return Right.NONE;
       } else {
         Right right = decide(order);
         if (right != null) {

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.topic.TopicReader;
+
 import io.tidemark.plan.progress.ArchiveOrder;
 import io.tidemark.plan.progress.ArchiveStanding;
 import java.util.List;
@@ -95,6 +97,17 @@ final class PartitionArchive {
         hole == null || hole.owner() != right.owner() ? null : describe(hole));
   }
 
+  /** Fails if the files end before an offset that they are known to have reached. */
+  void requireUpTo(long offset, Ownership.Right right) {
+    if (extent(right, 0).next() < offset) {
+      look(false);
+    }
+    if (extent(right, 0).next() < offset) {
+      Known known = chains.getLast();
+      throw known.chain.store().missing(known.chain.nameOf(nextOf(known.last)));
+    }
+  }
+
   /** Adds a file with committed records, and returns whether any are left. */
   boolean append(ArchiveOrder order, Ownership.Right right, RecordCopier copier, int mostBytes) {
     ArchiveStanding.Extent before = extent(right, 0);
@@ -103,9 +116,10 @@ final class PartitionArchive {
       return false;
     }
     long first = Math.clamp(order.logStart(partition), before.next(), committed);
-    RecordCopier.Copy copy = copier.copy(order, partition, first, mostBytes);
     Known known = chains.getLast();
     ChainEnd last = known.last;
+    int mark = last != null && last.next() == first ? last.mark() : TopicReader.NO_MARK;
+    RecordCopier.Copy copy = copier.copy(order, new RecordCopier.Place(partition, first, mark), mostBytes);
     long lostBefore = copy.isThinned() ? copy.next() : first;
     FileSummary.Hole hole = last == null ? null : last.hole();
     // What compaction had removed before the archive began is no hole in it.
@@ -116,8 +130,7 @@ final class PartitionArchive {
     FileSummary summary =
         new FileSummary(
             known.chain.nameOf(nextOf(last)),
-            first,
-            copy.next(),
+            first, copy.next(), copy.mark(),
             last == null || lostBefore > before.next() ? lostBefore : last.wholeFrom(),
             hole,
             copy.draft().newestMillis(),

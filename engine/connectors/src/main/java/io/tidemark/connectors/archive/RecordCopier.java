@@ -1,5 +1,7 @@
 package io.tidemark.connectors.archive;
 
+import java.time.Duration;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -25,6 +27,9 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
   private static final int EVENTS_PER_POLL = 4096;
   private static final long PAUSE_MILLIS = 50;
 
+/** A log that has lost its end gives neither records nor an error. */
+private static final long PATIENCE_NANOS = Duration.ofSeconds(20).toNanos();
+
   private final ArchivedTopic topic;
   private final Clock clock;
   private final Semaphore arrivals = new Semaphore(0);
@@ -37,7 +42,10 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
    *
    * @param isThinned whether compaction had removed some
    */
-  record Copy(FileDraft draft, long next, boolean isThinned) {}
+  record Copy(FileDraft draft, long next, int mark, boolean isThinned) {}
+
+/** An offset, with its {@link TopicReader#mark}. */
+record Place(int partition, long offset, int mark) {}
 
   RecordCopier(ArchivedTopic topic, Clock clock) {
     this.topic = topic;
@@ -45,65 +53,61 @@ final class RecordCopier implements SourceReader.Sink, AutoCloseable {
     schemas = topic.schemas();
   }
 
-  /**
-   * Copies from an offset up to the committed one, or less. It throws if it cannot get anywhere.
-   */
-  Copy copy(ArchiveOrder order, int partition, long from, int mostBytes) {
-    FileDraft filled = new FileDraft(partition, clock.wallMillis());
-    if (from == order.offsets()[partition]) {
-      return new Copy(filled, from, false);
+  /** Copies from a place up to the committed offset, or less. It throws if it cannot get anywhere. */
+  Copy copy(ArchiveOrder order, Place from, int mostBytes) {
+    FileDraft filled = new FileDraft(from.partition, clock.wallMillis());
+    if (from.offset == order.offsets()[from.partition]) {
+      return new Copy(filled, from.offset, from.mark, false);
     }
     draft = filled;
     try {
-      long next = read(order, partition, from, mostBytes, true);
-      Copy copy =
-          next >= 0
-              ? new Copy(filled, next, false)
-              : new Copy(filled, read(order, partition, from, mostBytes, false), true);
+      Place whole = read(order, from, mostBytes, true);
+      Place end = whole != null ? whole : requireNonNull(read(order, from, mostBytes, false));
       if (schemas != null) {
         schemas.copyNoted();
       }
-      return copy;
+      return new Copy(filled, end.offset, end.mark, whole == null);
     } finally {
       draft = null;
     }
   }
 
-  /** Returns the offset that it has come to, or -1 if it needs all records and the next is gone. */
-  private long read(ArchiveOrder order, int partition, long from, int mostBytes, boolean needsAll) {
+  /** Returns where it has come to, or null if it needs all records and the next is gone. */
+  private @Nullable Place read(ArchiveOrder order, Place from, int mostBytes, boolean needsAll) {
     TopicReader open = reader == null ? open() : reader;
+    int partition = from.partition;
     long end = order.offsets()[partition];
     open.needsAllBefore(needsAll ? order.offsets() : new long[0]);
-    open.expectBefore(
-        new SourceMonitor.Places(
-            order.offsets(), TopicState.of(order.connector()).inTopicOf(order.source()).marks()));
-    open.seek(order.identity(), partition, from);
+    open.expectBefore(new SourceMonitor.Places(order.offsets(), TopicState.of(order.connector()).inTopicOf(order.source()).marks()));
+    open.seek(order.identity(), partition, from.offset);
+    open.expect(partition, from.mark);
     open.limit(partition, end);
     String trouble = null;
-    while (trouble == null
-        && open.position(partition) < end
-        && !requireNonNull(draft).isFull(mostBytes)) {
-      if (open.poll(EVENTS_PER_POLL, this) == 0 && open.position(partition) < end) {
+    long movedNanos = clock.nanos();
+    while (trouble == null && open.position(partition) < end && !requireNonNull(draft).isFull(mostBytes)) {
+      if (open.poll(EVENTS_PER_POLL, this) > 0) {
+        movedNanos = clock.nanos();
+      } else if (clock.nanos() - movedNanos > PATIENCE_NANOS) {
+        trouble = "partition %d gives no record after offset %d".formatted(partition, open.position(partition));
+      } else if (open.position(partition) < end) {
         trouble = open.failure().or(open::obstacle).orElse(null);
-        var _ =
-            Uninterruptibles.tryAcquireUninterruptibly(
-                arrivals, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+        var _ = Uninterruptibles.tryAcquireUninterruptibly(arrivals, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
         arrivals.drainPermits();
       }
     }
-    long next = open.position(partition);
+    Place next = new Place(partition, open.position(partition), open.mark(partition));
     open.unassign(partition);
     SourceFailure.Kind kind = open.failureKind();
     if (open.failure().isPresent()) {
       close();
     }
-    if (next > from || trouble == null) {
+    if (next.offset > from.offset || trouble == null) {
       return next;
     } else if (kind == SourceFailure.Kind.HISTORY_GONE) {
-      return -1;
+      return null;
     }
     throw kind == SourceFailure.Kind.TRUNCATED
-        ? ObjectStoreFailure.loss(trouble)
+        ? ObjectStoreFailure.loss(trouble + "; set another url, since this archive may have records that the topic has lost")
         : new ObjectStoreFailure(trouble, true);
   }
 

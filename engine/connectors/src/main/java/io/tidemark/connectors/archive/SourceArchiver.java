@@ -157,7 +157,8 @@ final class SourceArchiver implements AutoCloseable {
     if (!writes || !job.files.isSearched() || job.files.extent(known, 0).next() < logStart) {
       job.files.look(!writes && hasUpkeep);
     }
-    // Even if the write fails, a backfill may use what is there.
+    job.files.requireUpTo(current.archived()[job.partition], known);
+// Even if the write fails, a backfill may use what is there.
     publish(job, job.files.extent(known, 0));
     boolean isLeftBehind = writes && job.files.append(current, known, copier, fileBytes);
     publish(job, job.files.extent(known, logStart));

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import java.util.Optional;
+
 import io.tidemark.connectors.SourceType;
 import io.tidemark.connectors.archive.ArchiveCursor;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
@@ -15,7 +17,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Fills the buffers of the partitions that stand before their logs' starts, from the source's
+ * Fills the buffers of the partitions whose logs have lost their next records, from the source's
  * archive. Each goes back to its broker as soon as that has its next record. It belongs to the
  * link's thread, and other threads do the reading.
  */
@@ -34,7 +36,7 @@ final class ArchiveFeed {
       PartitionBuffer partition,
       long offset,
       long grantedBytes,
-      CompletableFuture<ArchiveCursor.Piece> piece) {}
+      CompletableFuture<Optional<ArchiveCursor.Piece>> piece) {}
 
   private final Archive archive;
   private final Partitions partitions;
@@ -55,6 +57,11 @@ final class ArchiveFeed {
     retryNanos = clock.nanos();
   }
 
+  /** Safe from any thread. */
+  void noteUse() {
+    archive.onUse.run();
+  }
+
   /**
    * Takes what has been read, starts further reads, and returns whether lanes have anything new.
    */
@@ -64,14 +71,14 @@ final class ArchiveFeed {
       done.forEach(this::take);
       cursors
           .keySet()
-          .removeIf(partition -> !partitions.has(partition) || !partition.isInArchive());
+          .removeIf(partition -> !partitions.has(partition));
       List<PartitionBuffer> past =
           partitions.all().stream()
               .filter(PartitionBuffer::isInArchive)
               .sorted(Comparator.comparingLong(partition -> partition.servedAt))
               .toList();
       if (!past.isEmpty() && partitions.mayFetch() && clock.nanos() - retryNanos >= 0) {
-        archive.onUse.run();
+        noteUse();
         startReads(past);
       }
       return !done.isEmpty();
@@ -101,12 +108,13 @@ final class ArchiveFeed {
                   new ArchiveCursor(
                       archive.options, archive.node, partition.identity, partition.index));
       long offset = partition.fetchOffset();
-      long enough = Math.min(partition.logStart, partition.limit);
-      CompletableFuture<ArchiveCursor.Piece> piece =
+      long enough = Math.min(partition.archiveEnd, partition.limit);
+boolean isThinned = partition.isThinned;
+      CompletableFuture<Optional<ArchiveCursor.Piece>> piece =
           CompletableFuture.supplyAsync(
               () -> {
                 try {
-                  return cursor.read(offset, enough, bytes);
+                  return isThinned && !cursor.covers(offset) ? Optional.empty() : Optional.of(cursor.read(offset, enough, bytes));
                 } finally {
                   // Here, since a reader that is closed takes no more steps.
                   budget.fetched.giveBack(bytes);
@@ -125,7 +133,12 @@ final class ArchiveFeed {
       return;
     }
     try {
-      ArchiveCursor.Piece piece = ObjectStoreFailure.resultOf(read.piece);
+      ArchiveCursor.Piece piece = ObjectStoreFailure.resultOf(read.piece).orElse(null);
+      if (piece == null) {
+        partition.archiveEnd = 0;
+        partition.unarchivedAt = read.offset;
+        return;
+      }
       budget.fetched.take(piece.heapBytes());
       partition.appendArchived(piece.batches(), piece.heapBytes(), piece.next());
       partition.trouble = null;

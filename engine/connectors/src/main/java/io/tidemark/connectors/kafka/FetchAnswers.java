@@ -107,7 +107,8 @@ final class FetchAnswers {
   private final Map<Integer, Integer> outdatedFetches = new HashMap<>();
   private volatile long[] wholeBefore = {};
   private volatile Places expected = new Places(new long[0], new int[0]);
-  private long served;
+  private volatile boolean fillsGaps;
+private long served;
 
   FetchAnswers(
       TopicLink link,
@@ -121,6 +122,11 @@ final class FetchAnswers {
     this.gapRule = gapRule;
     ranges = new RangeCheck(link, partitions, this::isCurrent, hasArchive);
     leaderEpochs = new LeaderEpochCheck(link, partitions, this::isCurrent);
+  }
+
+  /** Has the archive asked from now on for what compaction has removed. Safe from any thread. */
+  void fillGapsFromArchive() {
+    fillsGaps = true;
   }
 
   void needsAllBefore(long[] offsets) {
@@ -285,6 +291,13 @@ final class FetchAnswers {
       brought = clearance == null ? brought : clearance.cut(asked.offset(), brought);
       FetchedBatches fetched = gapRule.withoutSkippedGaps(asked.offset(), brought);
       if (fetched == null) {
+        return Next.GO_ON;
+      }
+      if (fillsGaps && partition.unarchivedAt != asked.offset() && fetched.hasGapFrom(asked.offset())) {
+        synchronized (partitions) {
+          partition.turnToArchive(fetched.all().getLast().nextOffset(), data.lastStableOffset(), true);
+        }
+        link.wakeUp();
         return Next.GO_ON;
       }
       requireWhole(asked, fetched);

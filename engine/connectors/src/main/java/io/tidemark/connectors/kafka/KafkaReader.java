@@ -45,7 +45,7 @@ final class KafkaReader implements TopicReader {
   private final FetchBudget budget;
   private final Decoders decoders;
   private final ErrorPolicy errors;
-  private final Runnable onReplay;
+  
   private volatile long[] committedOffsets = {};
 
   /** By lane, so that a slicer's arrays stay in one core's cache. */
@@ -70,7 +70,7 @@ final class KafkaReader implements TopicReader {
     topic = link.topic();
     partitions = new Partitions(budget, clock, link::wakeUp);
     fetcher = new Fetcher(link, partitions, budget, gaps, archive, clock);
-    onReplay = archive == null ? () -> {} : archive.onUse();
+    
     this.link = link;
     budget.countReaders(1);
     link.start(fetcher::step);
@@ -146,12 +146,11 @@ final class KafkaReader implements TopicReader {
 
   @Override
   public int poll(int maxEvents, Sink sink) {
-    if (!partitions.review()) {
+    if (sink.isReplay()) { fetcher.noteReplay(); }
+if (!partitions.review()) {
       return 0;
     }
-    if (sink.isReplay()) {
-      onReplay.run();
-    }
+    
     Slicer slicer =
         slicers.computeIfAbsent(Thread.currentThread(), _ -> new Slicer(budget, decoders, errors));
     try {

@@ -71,10 +71,14 @@ public final class PartitionBuffer {
   /** The end of the last fetch whose gaps only the topic's settings have excused, or 0. */
   long trustedBefore;
 
-  /**
-   * Where its log was found to begin, if it has stood before that and the source has an archive.
-   */
-  long logStart;
+  /** Up to where it has turned to its source's archive. */
+  long archiveEnd;
+
+  /** Whether that is only for what compaction has removed, so that the log may do after all. */
+  boolean isThinned;
+
+  /** The fetch offset at which the archive was found to have nothing for a thinned log, or -1. */
+  long unarchivedAt = -1;
 
   final Continuity continuity = new Continuity();
   final Drought drought = new Drought();
@@ -272,13 +276,14 @@ public final class PartitionBuffer {
 
   /** Returns whether its next records have to come from the archive. */
   boolean isInArchive() {
-    return fetchOffset < logStart;
+    return fetchOffset < archiveEnd;
   }
 
-  /** Turns to the archive, given the log's bounds. */
-  void turnToArchive(long start, long end) {
-    logStart = start;
-    stableEnd = Math.max(stableEnd, Math.max(start, end));
+  /** Turns to the archive up to an offset, before which the log has no records or only some. */
+  void turnToArchive(long offset, long logEnd, boolean hasSome) {
+    archiveEnd = offset;
+    isThinned = hasSome;
+    stableEnd = Math.max(stableEnd, Math.max(offset, logEnd));
     trouble = null;
     drought.end();
   }

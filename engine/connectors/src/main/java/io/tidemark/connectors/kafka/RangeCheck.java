@@ -85,7 +85,7 @@ final class RangeCheck {
     long offset = refused.offset();
     if (hasArchive && !isEnd && offset < bound.offset()) {
       synchronized (partitions) {
-        refused.partition().turnToArchive(bound.offset(), ends.getOrDefault(index, 0L));
+        refused.partition().turnToArchive(bound.offset(), ends.getOrDefault(index, 0L), false);
       }
     } else if (isEnd ? offset > bound.offset() : offset < bound.offset()) {
       partitions.fail(

@@ -107,7 +107,7 @@ class ArchiveFileTest {
     }
     FileSummary summary =
         new FileSummary(
-            chain.nameOf(name), name, events.getLast().offset + 1, name, null, 0, 0, draft.end());
+            chain.nameOf(name), name, events.getLast().offset + 1, -1, name, null, 0, 0, draft.end());
     assertThat(objects.create(summary.name(), draft.toFile(summary))).isTrue();
   }
 

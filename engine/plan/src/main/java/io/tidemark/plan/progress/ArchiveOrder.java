@@ -9,6 +9,7 @@ import io.tidemark.plan.catalog.Relation;
  * @param isClaimed whether a worker has found the archive begun, so that an empty store has lost it
  * @param offsets the committed ones, which the archive follows
  * @param logStarts where the topic's partitions begin, or none while it does not answer
+ * @param archived how far the files have been reported to reach, or 0
  * @param mayCollect false while a backfill may need what has expired
  */
 public record ArchiveOrder(
@@ -20,7 +21,7 @@ public record ArchiveOrder(
     long[] origins,
     long[] offsets,
     ConnectorState connector,
-    long[] logStarts,
+    long[] logStarts, long[] archived,
     boolean mayCollect) {
   /** Returns 0 if that is not known. */
   public long logStart(int partition) {

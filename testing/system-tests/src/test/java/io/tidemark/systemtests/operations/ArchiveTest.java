@@ -1,5 +1,15 @@
 package io.tidemark.systemtests.operations;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.config.ConfigResource;
+import java.util.function.IntConsumer;
+import org.apache.kafka.clients.admin.Admin;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import java.time.Duration;
+import static io.tidemark.testkit.Waiting.eventually;
+
 import static io.tidemark.systemtests.operations.ArchiveRig.askDuckDb;
 import static io.tidemark.systemtests.operations.ArchiveRig.assertFails;
 import static io.tidemark.systemtests.operations.ArchiveRig.awaitArchived;
@@ -154,6 +164,11 @@ class ArchiveTest {
         assertFails(sql, replace, "55000", file + " is damaged");
       }
       Files.delete(file);
+      // Any change has the worker look for the last file anew.
+      run(sql, "ALTER SOURCE frail SET (archive_keep = '%d days')".formatted(50_000 + files.indexOf(file)));
+      if (file.equals(files.getLast())) {
+        await(sql, "SELECT error FROM tidemark.archives WHERE source = 'frail'", "file://" + file + " is missing");
+      }
       assertFails(sql, replace, "55000", file + " is missing");
       Files.write(file, intact);
     }
@@ -222,6 +237,43 @@ class ArchiveTest {
         sql,
         "CREATE MATERIALIZED VIEW late WITH (history = 'available') AS SELECT sum(id) FROM kept");
     assertThat(run(sql, "TABLE late")).isEqualTo("100");
+  }
+
+  @Test
+  void whatCompactionHasRemovedComesFromTheArchive() throws Exception {
+    rig.createTopic("thinned", 1);
+    run(sql, rig.source("thinned", "id bigint", archiveOf("thinned")));
+    run(sql, "CREATE MATERIALIZED VIEW thick AS SELECT count(*) FROM thinned");
+    try (var producer = rig.producer(Map.of()); Admin admin = rig.kafka.admin()) {
+      IntConsumer send = id -> {
+        var _ = producer.send(new ProducerRecord<>("thinned", new byte[] {(byte) (id % 10)}, ("{\"id\": " + id + "}").getBytes(UTF_8)));
+      };
+      IntStream.range(0, 1000).forEach(send);
+      awaitArchived(sql, "thinned", 1000);
+      admin.incrementalAlterConfigs(Map.of(
+              new ConfigResource(ConfigResource.Type.TOPIC, "thinned"),
+              Map.of("cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0").entrySet().stream()
+                  .map(each -> new AlterConfigOp(new ConfigEntry(each.getKey(), each.getValue()), AlterConfigOp.OpType.SET))
+                  .toList()))
+          .all().get();
+      run(sql, rig.source("thinned", "id bigint", "format = 'json'").replaceFirst("thinned", "bare"));
+      // Only a further record closes the segment, which has to wait for the new settings.
+      AtomicInteger events = new AtomicInteger(1000);
+      eventually().pollInterval(Duration.ofSeconds(1)).until(() -> {
+        int id = events.getAndIncrement();
+        var _ = producer.send(new ProducerRecord<>("thinned", ("key " + id).getBytes(UTF_8), ("{\"id\": " + id + "}").getBytes(UTF_8))).get();
+        run(sql, "CREATE MATERIALIZED VIEW probe WITH (history = 'available') AS SELECT count(*) < 1000 FROM bare");
+        String isThinned = run(sql, "TABLE probe");
+        run(sql, "DROP MATERIALIZED VIEW probe");
+        return isThinned.equals("t");
+      });
+      long count = events.get();
+      await(sql, "TABLE thick", "" + count);
+
+      run(sql, "CREATE OR REPLACE MATERIALIZED VIEW thick AS SELECT sum(id) FROM thinned");
+
+      assertThat(run(sql, "TABLE thick")).isEqualTo("" + count * (count - 1) / 2);
+    }
   }
 
   @Test
