@@ -1,5 +1,7 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.parquet.ColumnCursor;
+
 import io.tidemark.connectors.parquet.ParquetFooter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -105,51 +107,34 @@ final class ArchiveFile {
 
   private void unpack(int index, byte[] bytes, int start, long from, long to, BatchBuilder into) {
     FileSummary.Group group = summary.groups().get(index);
-    IntFunction<ColumnReader> open = column -> footer.open(index, column, bytes, start);
-    ColumnReader offsets = open.apply(RecordTable.OFFSET);
-    ColumnReader times = open.apply(RecordTable.TIMESTAMP);
-    ColumnReader values = open.apply(RecordTable.VALUE);
-    ColumnReader keys = group.hasKeys() ? open.apply(RecordTable.KEY) : null;
-    ColumnReader headerKeys = group.hasHeaders() ? open.apply(RecordTable.HEADER_KEY) : null;
-    ColumnReader headerValues = group.hasHeaders() ? open.apply(RecordTable.HEADER_VALUE) : null;
-    List<@Nullable ByteBuffer> headers = new ArrayList<>();
+    IntFunction<ColumnCursor> open = column -> footer.open(index, column, bytes, start);
+    ColumnCursor offsets = open.apply(RecordTable.OFFSET);
+    ColumnCursor times = open.apply(RecordTable.TIMESTAMP);
+    ColumnCursor keys = open.apply(RecordTable.KEY);
+    ColumnCursor values = open.apply(RecordTable.VALUE);
+    ColumnCursor headerKeys = open.apply(RecordTable.HEADER_KEY);
+    ColumnCursor headerValues = open.apply(RecordTable.HEADER_VALUE);
     for (int row = 0; row < group.rows(); row++) {
-      long offset = offsets.getLong();
-      offsets.consume();
-      long timeMillis =
-          times.getCurrentDefinitionLevel() == 0 ? RecordBatch.NO_TIMESTAMP : times.getLong();
-      times.consume();
-      ByteBuffer key = keys == null ? null : take(keys, 1);
-      ByteBuffer value = take(values, 1);
-      if (headerKeys != null && headerValues != null) {
-        takeHeaders(headerKeys, headerValues, headers);
+      var _ = offsets.next();
+      long timeMillis = times.next() == 0 ? RecordBatch.NO_TIMESTAMP : times.number;
+      int keyLength = group.hasKeys() && keys.next() > 0 ? (int) keys.number : -1;
+      int valueLength = values.next() > 0 ? (int) values.number : -1;
+      if (group.hasHeaders()) {
+        takeHeaders(headerKeys, headerValues, into);
       }
-      if (offset >= from && offset < to) {
-        into.add(offset, timeMillis, key, value, headers);
+      if (offsets.number >= from && offsets.number < to) {
+        into.add(offsets.number, timeMillis, keys, keyLength, values, valueLength);
       }
+      into.clearHeaders();
     }
   }
 
-  /** Replaces the list with one record's names and values, in turns. */
-  private static void takeHeaders(
-      ColumnReader names, ColumnReader values, List<@Nullable ByteBuffer> headers) {
-    headers.clear();
+  private static void takeHeaders(ColumnCursor names, ColumnCursor values, BatchBuilder into) {
     do {
-      ByteBuffer name = take(names, 1);
-      ByteBuffer value = take(values, 2);
-      if (name != null) {
-        headers.add(name);
-        headers.add(value);
+      int valueLength = values.next() == 2 ? (int) values.number : -1;
+      if (names.next() > 0) {
+        into.addHeader(names, values, valueLength);
       }
-    } while (names.getCurrentRepetitionLevel() > 0);
-  }
-
-  private static @Nullable ByteBuffer take(ColumnReader column, int levelOfValues) {
-    ByteBuffer value =
-        column.getCurrentDefinitionLevel() < levelOfValues
-            ? null
-            : column.getBinary().toByteBuffer();
-    column.consume();
-    return value;
+    } while (names.rowGoesOn());
   }
 }

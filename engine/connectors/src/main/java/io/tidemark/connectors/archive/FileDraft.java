@@ -1,5 +1,8 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.parquet.ColumnFiller;
+import java.util.function.BiConsumer;
+
 import io.tidemark.connectors.parquet.ParquetOutput;
 import io.tidemark.connectors.records.RawRecord;
 import java.nio.ByteBuffer;
@@ -25,9 +28,10 @@ final class FileDraft {
 
   private final ParquetOutput out = new ParquetOutput(RecordTable.SCHEMA);
   private final List<FileSummary.Group> groups = new ArrayList<>();
-  private final int partition;
+  private final BiConsumer<ByteBuffer, @Nullable ByteBuffer> headerVisitor = this::addHeader;
+private final int partition;
   private final long nowMillis;
-  private ColumnWriter[] columns = out.columns();
+  private final ColumnFiller[] columns = out.columns();
   private long newestMillis = Long.MIN_VALUE;
 
   // Of the open group.
@@ -47,9 +51,9 @@ final class FileDraft {
 
   void add(RawRecord record) {
     if (record.timeMillis == RecordBatch.NO_TIMESTAMP) {
-      columns[RecordTable.TIMESTAMP].writeNull(0, 0);
+      columns[RecordTable.TIMESTAMP].addNull(0, 0);
     } else {
-      columns[RecordTable.TIMESTAMP].write(record.timeMillis, 0, 1);
+      columns[RecordTable.TIMESTAMP].add(0, record.timeMillis);
     }
     newestMillis = Math.max(newestMillis, record.timeMillis < 0 ? nowMillis : record.timeMillis);
     write(RecordTable.KEY, record.bytes, record.keyStart, record.keyLength);
@@ -58,14 +62,14 @@ final class FileDraft {
     recordBytes += record.headerBytes();
     headerLevel = 0;
     // Brokers refuse damaged headers.
-    var _ = record.forEachHeader(this::addHeader);
+    var _ = record.forEachHeader(headerVisitor);
     endRow(record.offset, false);
   }
 
   /** Adds a record that every source rejects, and that no node has the memory for. */
   void addTooLarge(long offset) {
     for (int column : new int[] {RecordTable.TIMESTAMP, RecordTable.KEY, RecordTable.VALUE}) {
-      columns[column].writeNull(0, 0);
+      columns[column].addNull(0, 0);
     }
     headerLevel = 0;
     endRow(offset, true);
@@ -102,19 +106,19 @@ final class FileDraft {
 
   private void write(int column, byte[] bytes, int start, int length) {
     if (length < 0) {
-      columns[column].writeNull(0, 0);
+      columns[column].addNull(0, 0);
     } else {
-      columns[column].write(Binary.fromReusedByteArray(bytes, start, length), 0, 1);
+      columns[column].add(0, bytes, start, length);
       recordBytes += length;
     }
   }
 
   private void addHeader(ByteBuffer name, @Nullable ByteBuffer value) {
-    columns[RecordTable.HEADER_KEY].write(Binary.fromReusedByteBuffer(name), headerLevel, 1);
+    columns[RecordTable.HEADER_KEY].add(headerLevel, name.array(), name.arrayOffset() + name.position(), name.remaining());
     if (value == null) {
-      columns[RecordTable.HEADER_VALUE].writeNull(headerLevel, 1);
+      columns[RecordTable.HEADER_VALUE].addNull(headerLevel, 1);
     } else {
-      columns[RecordTable.HEADER_VALUE].write(Binary.fromReusedByteBuffer(value), headerLevel, 2);
+      columns[RecordTable.HEADER_VALUE].add(headerLevel, value.array(), value.arrayOffset() + value.position(), value.remaining());
     }
     headerLevel = 1;
     hasHeaders = true;
@@ -122,13 +126,13 @@ final class FileDraft {
 
   private void endRow(long offset, boolean isTooLarge) {
     if (headerLevel == 0) {
-      columns[RecordTable.HEADER_KEY].writeNull(0, 0);
-      columns[RecordTable.HEADER_VALUE].writeNull(0, 0);
+      columns[RecordTable.HEADER_KEY].addNull(0, 0);
+      columns[RecordTable.HEADER_VALUE].addNull(0, 0);
     }
-    columns[RecordTable.PARTITION].write(partition, 0, 0);
-    columns[RecordTable.OFFSET].write(offset, 0, 0);
-    columns[RecordTable.TOO_LARGE].write(isTooLarge, 0, 0);
-    out.endRow();
+    columns[RecordTable.PARTITION].add(0, partition);
+    columns[RecordTable.OFFSET].add(0, offset);
+    if (isTooLarge) { columns[RecordTable.TOO_LARGE].add(0, 1); } else { columns[RecordTable.TOO_LARGE].addNull(0, 0); }
+    
     nextOffset = offset + 1;
     rows++;
     recordBytes += BYTES_PER_RECORD;
@@ -138,7 +142,7 @@ final class FileDraft {
   }
 
   private void endGroup() {
-    out.endGroup();
+    out.endGroup(rows);
     ByteBuffer written = out.written();
     int start = groups.isEmpty() ? 0 : groups.getLast().endByte();
     groups.add(
@@ -150,7 +154,6 @@ final class FileDraft {
             recordBytes,
             hasKeys,
             hasHeaders));
-    columns = out.columns();
     rows = 0;
     recordBytes = 0;
     hasKeys = false;

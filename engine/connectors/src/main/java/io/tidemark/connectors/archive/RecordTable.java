@@ -27,7 +27,7 @@ final class RecordTable {
                 }
               }
             }
-            required boolean too_large;
+            optional boolean too_large;
           }
           """);
 

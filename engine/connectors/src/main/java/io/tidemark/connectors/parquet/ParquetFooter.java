@@ -54,12 +54,9 @@ public final class ParquetFooter {
    * @param bytes a part of the file that has the column's pages
    * @param start where that part lies in the file
    */
-  public ColumnReader open(int group, int column, byte[] bytes, long start) {
+  public ColumnCursor open(int group, int column, byte[] bytes, long start) {
     ColumnChunkMetaData chunk = metadata.getBlocks().get(group).getColumns().get(column);
-    return new ColumnReaderImpl(
-        metadata.getFileMetaData().getSchema().getColumns().get(column),
-        new ChunkPages(chunk, bytes, Math.toIntExact(chunk.getStartingPos() - start)),
-        new PrimitiveConverter() {},
-        null);
+    return new ColumnCursor(
+        chunk, metadata.getFileMetaData().getSchema().getColumns().get(column), bytes, Math.toIntExact(chunk.getStartingPos() - start));
   }
 }

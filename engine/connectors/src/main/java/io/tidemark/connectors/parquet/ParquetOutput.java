@@ -1,5 +1,7 @@
 package io.tidemark.connectors.parquet;
 
+import java.util.stream.Stream;
+
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,75 +37,50 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
  * columns directly. One thread uses it at a time.
  */
 public final class ParquetOutput {
-  /** Stays in a core's second-level cache while it is compressed or read. */
-  private static final int PAGE_BYTES = 256 << 10;
-
+  /** See journal/archive-files.md for other levels, and for LZ4. */
   private static final int ZSTD_LEVEL = 1;
 
   private final MessageType schema;
-  private final ParquetProperties properties;
   private final Bytes bytes = new Bytes();
+  private final Compressor compressor = new Compressor();
   private final ParquetFileWriter file;
+  private final ColumnFiller[] columns;
   private ColumnChunkPageWriteStore pages;
-  private ColumnWriteStore columns;
-  private long rows;
 
   public ParquetOutput(MessageType schema) {
     this.schema = schema;
-    ParquetProperties.Builder builder =
-        ParquetProperties.builder()
-            .withPageSize(PAGE_BYTES)
-            .withValuesWriterFactory(new Encodings())
-            .withSizeStatisticsEnabled(false);
-    for (ColumnDescriptor column : schema.getColumns()) {
-      // The least and the greatest of long strings would fill the footer.
-      builder.withStatisticsEnabled(
-          String.join(".", column.getPath()),
-          column.getPrimitiveType().getPrimitiveTypeName() != PrimitiveTypeName.BINARY);
-    }
-    properties = builder.build();
     try {
-      file =
-          new ParquetFileWriter(
-              bytes,
-              schema,
-              ParquetFileWriter.Mode.CREATE,
-              Long.MAX_VALUE,
-              /* maxPaddingSize= */ 0,
-              properties.getColumnIndexTruncateLength(),
-              properties.getStatisticsTruncateLength(),
-              /* pageWriteChecksumEnabled= */ true);
+      file = new ParquetFileWriter(
+          bytes, schema, ParquetFileWriter.Mode.CREATE, Long.MAX_VALUE, /* maxPaddingSize= */ 0,
+          ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH, ParquetProperties.DEFAULT_STATISTICS_TRUNCATE_LENGTH,
+          /* pageWriteChecksumEnabled= */ true);
       file.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     pages = newPages();
-    columns = properties.newColumnWriteStore(schema, pages);
+    columns = schema.getColumns().stream().map(column -> new ColumnFiller(column, pages.getPageWriter(column))).toArray(ColumnFiller[]::new);
   }
 
-  /** Returns the writers of the schema's columns, in its order. They last until the group ends. */
-  public ColumnWriter[] columns() {
-    return schema.getColumns().stream().map(columns::getColumnWriter).toArray(ColumnWriter[]::new);
+  /** Returns the schema's columns, in its order. */
+  public ColumnFiller[] columns() {
+    return columns.clone();
   }
 
-  public void endRow() {
-    columns.endRecord();
-    rows++;
-  }
-
-  /** Ends a group, which must have rows. */
-  public void endGroup() {
+  /** Ends a group, in which each column has got so many rows, and at least one. */
+  public void endGroup(int rows) {
+    Stream.of(columns).forEach(ColumnFiller::writePage);
     try {
       file.startBlock(rows);
-      columns.flush();
       pages.flushToFileWriter(file);
       file.endBlock();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    rows = 0;
     pages = newPages();
-    columns = properties.newColumnWriteStore(schema, pages);
+    for (int i = 0; i < columns.length; i++) {
+      columns[i].goOnIn(pages.getPageWriter(schema.getColumns().get(i)));
+    }
   }
 
   /** Lends out the file up to the end of the last group. */
@@ -123,40 +100,29 @@ public final class ParquetOutput {
 
   private ColumnChunkPageWriteStore newPages() {
     return ColumnChunkPageWriteStore.builder()
-        .withCompressorProvider(_ -> new Compressor())
+        .withCompressorProvider(_ -> compressor)
         .withSchema(schema)
-        .withAllocator(properties.getAllocator())
-        .withColumnIndexTruncateLength(properties.getColumnIndexTruncateLength())
+        .withAllocator(HeapByteBufferAllocator.getInstance())
+        .withColumnIndexTruncateLength(ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH)
         .withPageWriteChecksumEnabled(true)
         .build();
   }
 
-  /** Chooses the encodings that cost no search. The compressor finds what repeats. */
-  private static final class Encodings implements ValuesWriterFactory {
-    private static final int FIRST_BYTES = 1 << 10;
-
-    @Override
-    public void initialize(ParquetProperties properties) {}
-
-    @Override
-    public ValuesWriter newValuesWriter(ColumnDescriptor column) {
-      ByteBufferAllocator heap = HeapByteBufferAllocator.getInstance();
-      return switch (column.getPrimitiveType().getPrimitiveTypeName()) {
-        case INT32 -> new DeltaBinaryPackingValuesWriterForInteger(FIRST_BYTES, PAGE_BYTES, heap);
-        case INT64 -> new DeltaBinaryPackingValuesWriterForLong(FIRST_BYTES, PAGE_BYTES, heap);
-        case BINARY -> new DeltaLengthByteArrayValuesWriter(FIRST_BYTES, PAGE_BYTES, heap);
-        case BOOLEAN -> new BooleanPlainValuesWriter();
-        default -> new PlainValuesWriter(FIRST_BYTES, PAGE_BYTES, heap);
-      };
-    }
-  }
-
+  /** Each page is copied away before the next comes. */
   private static final class Compressor implements CompressionCodecFactory.BytesInputCompressor {
+    private final Buffer plain = new Buffer(0);
+    private byte[] packed = new byte[0];
+
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
-      Buffer plain = new Buffer(Math.toIntExact(page.size()));
+      plain.reset();
       page.writeAllTo(plain);
-      return BytesInput.from(Zstd.compress(plain.lend().array(), ZSTD_LEVEL));
+      int bound = Math.toIntExact(Zstd.compressBound(plain.size()));
+      if (bound > packed.length) {
+        packed = new byte[bound + bound / 8];
+      }
+      long size = Zstd.compressByteArray(packed, 0, packed.length, plain.lend().array(), 0, plain.size(), ZSTD_LEVEL);
+      return BytesInput.from(packed, 0, Math.toIntExact(size));
     }
 
     @Override
