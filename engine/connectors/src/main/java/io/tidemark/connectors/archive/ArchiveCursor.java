@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * Reads one partition of an archive forwards. One thread uses it at a time, and its calls block.
  */
 public final class ArchiveCursor {
-  /** The least memory that a read should be allowed. */
-  public static final int LEAST_BYTES = FileDraft.GROUP_BYTES * 9 / 8;
 
   /** So many small files end a read, so that their records are not kept waiting. */
   private static final int MOST_FILES = 16;
@@ -26,8 +24,6 @@ public final class ArchiveCursor {
   private final PartitionArchive files;
 private @Nullable Place place;
 
-  /** All records from the offset that was asked for up to {@code next}. */
-  public record Piece(List<DefaultRecordBatch> batches, long heapBytes, long next) {}
 
   private record Place(FileChain chain, ArchiveFile file) {
     boolean has(long offset) {
@@ -49,16 +45,15 @@ files = new PartitionArchive(store, identity, partition);
    * @throws ObjectStoreFailure a loss, which names the file, if the archive lacks the first record
    */
   public Piece read(long offset, long enoughOffset, long enoughBytes) {
-    BatchBuilder batches = new BatchBuilder();
-    long next = readInOneFile(offset, enoughBytes, batches);
+    Piece piece = readInOneFile(offset, enoughBytes);
     try {
-      for (int count = 1; count < MOST_FILES && next < enoughOffset && batches.heapBytes() + LEAST_BYTES <= enoughBytes; count++) {
-        next = readInOneFile(next, enoughBytes, batches);
+      for (int count = 1; count < MOST_FILES && piece.next() < enoughOffset && piece.heapBytes() < enoughBytes / 2; count++) {
+        piece = piece.then(readInOneFile(piece.next(), enoughBytes - piece.heapBytes()));
       }
     } catch (ObjectStoreFailure _) {
       // The next read meets it again, once these records are delivered.
     }
-    return new Piece(batches.finish(), batches.heapBytes(), next);
+    return piece;
   }
 
   /** Returns whether an offset lies in the last stretch that the archive has without a hole. */
@@ -70,14 +65,14 @@ files = new PartitionArchive(store, identity, partition);
     return offset >= extent.first() && offset < extent.next();
   }
 
-  private long readInOneFile(long offset, long enoughBytes, BatchBuilder batches) {
+  private Piece readInOneFile(long offset, long enoughBytes) {
     Place at = placeOf(offset);
     place = at;
     if (offset < at.file.summary.wholeFrom()) {
       throw ObjectStoreFailure.loss(
           "compaction had removed records before %s/%s was written".formatted(store.options().url(), at.file.summary.name()));
     }
-    return at.file.read(offset, at.chain.endOffset(), enoughBytes - batches.heapBytes(), batches);
+    return at.file.read(offset, at.chain.endOffset(), enoughBytes);
   }
 
   private Place placeOf(long offset) {

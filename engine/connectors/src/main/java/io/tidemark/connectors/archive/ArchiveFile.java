@@ -1,5 +1,7 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.kafka.batch.StoredRecords;
+
 import io.tidemark.connectors.parquet.ColumnCursor;
 
 import io.tidemark.connectors.parquet.ParquetFooter;
@@ -20,7 +22,10 @@ final class ArchiveFile {
   private static final int FIRST_READ_BYTES = 64 << 10;
   private static final int LARGEST_END_BYTES = 4 << 20;
 
-  final FileSummary summary;
+  /** About what a footer takes in memory for each group. */
+private static final int FOOTER_HEAP_BYTES = 4 << 10;
+
+final FileSummary summary;
   private final ArchiveStore store;
   private final ParquetFooter footer;
   private final int size;
@@ -72,69 +77,48 @@ final class ArchiveFile {
   }
 
   /**
-   * Adds the records from one offset up to another, in whole groups until about so many bytes, and
-   * returns the offset that it has come to. If it fails, it has added none.
+   * Fetches the groups with the records from one offset up to another, until it has about so many
+   * bytes. The first may begin earlier.
    */
-  long read(long from, long to, long enoughBytes, BatchBuilder into) {
+  Piece read(long from, long to, long enoughBytes) {
     List<FileSummary.Group> groups = summary.groups();
     int first = (int) groups.stream().takeWhile(group -> group.next() <= from).count();
     int end = first;
-    for (long bytes = 0;
-        end < groups.size()
-            && (end == first || bytes + groups.get(end).recordBytes() <= enoughBytes);
-        end++) {
-      bytes += groups.get(end).recordBytes();
+    while (end < groups.size() && (end == first || groups.get(end).endByte() - summary.startOf(first) <= enoughBytes)) {
+      end++;
     }
-    if (end > first) {
-      int start = whole == null ? summary.startOf(first) : 0;
-      byte[] bytes =
-          whole == null
-              ? store.objects().read(summary.name(), start, summary.startOf(end) - start)
-              : whole;
-      for (int g = first; g < end; g++) {
-        int stop = groups.get(g).endByte() - start;
-        if (stop > bytes.length
-            || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop)
-                != groups.get(g).checksum()) {
-          throw store.damaged(
-              summary.name(), "the checksum of its row group %d is wrong".formatted(g)); } }
-      for (int g = first; g < end; g++) {
-        unpack(g, bytes, start, from, to, into);
+    long next = Math.min(to, end == groups.size() ? summary.next() : groups.get(end - 1).next());
+    if (end == first) {
+      return new Piece(List.of(), next);
+    }
+    int start = whole == null ? summary.startOf(first) : 0;
+    byte[] bytes = whole == null ? store.objects().read(summary.name(), start, summary.startOf(end) - start) : whole;
+    List<Piece.Batch> batches = new ArrayList<>();
+    for (int g = first; g < end && groups.get(g).first() < to; g++) {
+      int stop = groups.get(g).endByte() - start;
+      if (stop > bytes.length || ArchiveStore.checksum(bytes, summary.startOf(g) - start, stop) != groups.get(g).checksum()) {
+        throw store.damaged(summary.name(), "the checksum of its row group %d is wrong".formatted(g));
       }
+      // They share the array, so it is free once the last has been read.
+      boolean isLast = g == end - 1 || groups.get(g + 1).first() >= to;
+      batches.add(batchOf(g, bytes, start, to, isLast ? bytes.length + FOOTER_HEAP_BYTES * (long) groups.size() : 0));
     }
-    return Math.min(to, end == groups.size() ? summary.next() : groups.get(end - 1).next());
+    return new Piece(batches, next);
   }
 
-  private void unpack(int index, byte[] bytes, int start, long from, long to, BatchBuilder into) {
+  private Piece.Batch batchOf(int index, byte[] bytes, int start, long to, long freedBytes) {
     FileSummary.Group group = summary.groups().get(index);
-    IntFunction<ColumnCursor> open = column -> footer.open(index, column, bytes, start);
-    ColumnCursor offsets = open.apply(RecordTable.OFFSET);
-    ColumnCursor times = open.apply(RecordTable.TIMESTAMP);
-    ColumnCursor keys = open.apply(RecordTable.KEY);
-    ColumnCursor values = open.apply(RecordTable.VALUE);
-    ColumnCursor headerKeys = open.apply(RecordTable.HEADER_KEY);
-    ColumnCursor headerValues = open.apply(RecordTable.HEADER_VALUE);
-    for (int row = 0; row < group.rows(); row++) {
-      var _ = offsets.next();
-      long timeMillis = times.next() == 0 ? RecordBatch.NO_TIMESTAMP : times.number;
-      int keyLength = group.hasKeys() && keys.next() > 0 ? (int) keys.number : -1;
-      int valueLength = values.next() > 0 ? (int) values.number : -1;
-      if (group.hasHeaders()) {
-        takeHeaders(headerKeys, headerValues, into);
+    IntFunction<ColumnCursor> columns = column -> footer.open(index, column, bytes, start);
+    int records = group.rows();
+    if (group.next() > to) {
+      ColumnCursor offsets = columns.apply(RecordTable.OFFSET);
+      for (records = 0; offsets.next() == 0 && offsets.number < to; ) {
+        records++;
       }
-      if (offsets.number >= from && offsets.number < to) {
-        into.add(offsets.number, timeMillis, keys, keyLength, values, valueLength);
-      }
-      into.clearHeaders();
     }
-  }
-
-  private static void takeHeaders(ColumnCursor names, ColumnCursor values, BatchBuilder into) {
-    do {
-      int valueLength = values.next() == 2 ? (int) values.number : -1;
-      if (names.next() > 0) {
-        into.addHeader(names, values, valueLength);
-      }
-    } while (names.rowGoesOn());
+    // Only a large record makes a group much larger, and lies in its page and once more.
+    long heapBytes = group.recordBytes() > FileDraft.GROUP_BYTES * 9 / 8 ? 2L * group.recordBytes() : 0;
+    return new Piece.Batch(
+        GroupRecords.headerOf(group, records), new StoredRecords(() -> new GroupRecords(group, columns), heapBytes), freedBytes);
   }
 }

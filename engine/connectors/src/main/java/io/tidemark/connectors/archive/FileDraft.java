@@ -17,7 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A file of one partition's records, while it is being filled. */
 final class FileDraft {
-  /** A replay unpacks a group at a time. */
+  /** A replay fetches whole groups. */
   static final int GROUP_BYTES = 2 << 20;
 
   /** About what a record takes in a batch, besides its key, value and headers. */
@@ -35,7 +35,9 @@ private final int partition;
   private long newestMillis = Long.MIN_VALUE;
 
   // Of the open group.
-  private long nextOffset;
+  private long firstOffset;
+private long baseMillis;
+private long nextOffset;
   private int rows;
   private int recordBytes;
   private boolean hasKeys;
@@ -50,6 +52,7 @@ private final int partition;
   }
 
   void add(RawRecord record) {
+beginRow(record.offset, record.timeMillis);
     if (record.timeMillis == RecordBatch.NO_TIMESTAMP) {
       columns[RecordTable.TIMESTAMP].addNull(0, 0);
     } else {
@@ -68,6 +71,7 @@ private final int partition;
 
   /** Adds a record that every source rejects, and that no node has the memory for. */
   void addTooLarge(long offset) {
+beginRow(offset, 0);
     for (int column : new int[] {RecordTable.TIMESTAMP, RecordTable.KEY, RecordTable.VALUE}) {
       columns[column].addNull(0, 0);
     }
@@ -124,6 +128,17 @@ private final int partition;
     hasHeaders = true;
   }
 
+  private void beginRow(long offset, long timeMillis) {
+    // A group is read as one batch, whose offsets differ by an int.
+    if (rows > 0 && offset - firstOffset >= Integer.MAX_VALUE) {
+      endGroup();
+    }
+    if (rows == 0) {
+      firstOffset = offset;
+      baseMillis = Math.max(0, timeMillis);
+    }
+  }
+
   private void endRow(long offset, boolean isTooLarge) {
     if (headerLevel == 0) {
       columns[RecordTable.HEADER_KEY].addNull(0, 0);
@@ -149,9 +164,7 @@ private final int partition;
         new FileSummary.Group(
             written.limit(),
             ArchiveStore.checksum(written.array(), start, written.limit()),
-            nextOffset,
-            rows,
-            recordBytes,
+            firstOffset, nextOffset, baseMillis, rows, recordBytes,
             hasKeys,
             hasHeaders));
     rows = 0;

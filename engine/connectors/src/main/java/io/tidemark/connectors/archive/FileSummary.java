@@ -36,13 +36,12 @@ record FileSummary(
    *
    * @param endByte where it ends in the file
    * @param checksum the CRC-32C of those bytes
+   * @param first the offset of its first record
    * @param next the offset after its last record
+   * @param baseMillis a time near those of its records, and not before 1970
    * @param recordBytes about how much memory its records take
    */
-  record Group(
-      int endByte,
-      int checksum,
-      long next,
+  record Group(int endByte, int checksum, long first, long next, long baseMillis,
       int rows,
       int recordBytes,
       boolean hasKeys,

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.archive.Piece;
+
 import java.util.Optional;
 
 import io.tidemark.connectors.SourceType;
@@ -23,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class ArchiveFeed {
   private static final int MOST_READS = 8;
+private static final int LEAST_READ_BYTES = 512 << 10;
   private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
   /**
@@ -36,7 +39,7 @@ final class ArchiveFeed {
       PartitionBuffer partition,
       long offset,
       long grantedBytes,
-      CompletableFuture<Optional<ArchiveCursor.Piece>> piece) {}
+      CompletableFuture<Optional<Piece>> piece) {}
 
   private final Archive archive;
   private final Partitions partitions;
@@ -88,7 +91,7 @@ final class ArchiveFeed {
   private void startReads(List<PartitionBuffer> past) {
     long room = budget.quota();
     // A partition has one piece that is being decoded, and one that is being read.
-    long bytes = Math.max(ArchiveCursor.LEAST_BYTES, room / 2 / Math.min(MOST_READS, past.size()));
+    long bytes = Math.max(LEAST_READ_BYTES, room / 4 / Math.min(MOST_READS, past.size()));
     partitions.wakeFetcherOnRoom();
     for (PartitionBuffer partition : past) {
       if (reads.containsKey(partition) || !partition.wantsMore(bytes, false)) {
@@ -110,7 +113,7 @@ final class ArchiveFeed {
       long offset = partition.fetchOffset();
       long enough = Math.min(partition.archiveEnd, partition.limit);
 boolean isThinned = partition.isThinned;
-      CompletableFuture<Optional<ArchiveCursor.Piece>> piece =
+      CompletableFuture<Optional<Piece>> piece =
           CompletableFuture.supplyAsync(
               () -> {
                 try {
@@ -133,14 +136,14 @@ boolean isThinned = partition.isThinned;
       return;
     }
     try {
-      ArchiveCursor.Piece piece = ObjectStoreFailure.resultOf(read.piece).orElse(null);
+      Piece piece = ObjectStoreFailure.resultOf(read.piece).orElse(null);
       if (piece == null) {
         partition.archiveEnd = 0;
         partition.unarchivedAt = read.offset;
         return;
       }
       budget.fetched.take(piece.heapBytes());
-      partition.appendArchived(piece.batches(), piece.heapBytes(), piece.next());
+      partition.appendArchived(piece);
       partition.trouble = null;
       partition.servedAt = ++served;
       partitions.offer(partition);

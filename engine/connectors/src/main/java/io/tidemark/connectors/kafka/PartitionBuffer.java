@@ -1,5 +1,8 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.kafka.batch.StoredRecords;
+import io.tidemark.connectors.archive.Piece;
+
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.FetchedBatches;
@@ -28,7 +31,7 @@ public final class PartitionBuffer {
   private static final long NO_ANSWER = -1;
 
   /** A batch, and the bytes that are free once it is read: batches of one fetch share an array. */
-  private record Held(DefaultRecordBatch batch, long freedBytes) {}
+  private record Held(DefaultRecordBatch batch, @Nullable StoredRecords stored, long freedBytes) {}
 
   /** A fetch that waits for the markers of its transactions. */
   private record Unsettled(FetchedBatches fetched, Moment asked, boolean first) {}
@@ -289,16 +292,10 @@ public final class PartitionBuffer {
   }
 
   /** Takes all records up to an offset, whose bytes the budget has granted. */
-  void appendArchived(List<DefaultRecordBatch> archived, long bytes, long next) {
-    heldBytes += bytes;
-    long left = bytes;
-    for (int i = 0; i < archived.size(); i++) {
-      // Each has an array of its own.
-      long freedBytes = i == archived.size() - 1 ? left : archived.get(i).sizeInBytes();
-      left -= freedBytes;
-      batches.add(new Held(archived.get(i), freedBytes));
-    }
-    fetchOffset = next;
+  void appendArchived(Piece piece) {
+    heldBytes += piece.heapBytes();
+    piece.batches().forEach(each -> batches.add(new Held(each.header(), each.records(), each.freedBytes())));
+    fetchOffset = piece.next();
     continuity.moveTo(TopicReader.NO_MARK);
     hasFetched = true;
     parked = false;
@@ -322,7 +319,7 @@ public final class PartitionBuffer {
     int count = fetched.committed().size();
     for (int i = 0; i < count; i++) {
       long freedBytes = i == count - 1 ? fetched.heapBytes() : 0;
-      batches.add(new Held(fetched.committed().get(i), freedBytes));
+      batches.add(new Held(fetched.committed().get(i), null, freedBytes));
     }
     deletesKnown = waited.first || isCaughtUp() ? waited.asked : deletesKnown;
   }
@@ -334,7 +331,7 @@ public final class PartitionBuffer {
       passGap();
       return null;
     }
-    return new Slicer.Order(this, first.batch, resting, position, limit);
+    return new Slicer.Order(this, first.batch, first.stored, resting, position, limit);
   }
 
   /** Moves past a slice that was cut by the order. */

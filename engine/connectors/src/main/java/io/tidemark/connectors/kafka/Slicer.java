@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka;
 
+import io.tidemark.connectors.kafka.batch.StoredRecords;
+
 import io.tidemark.connectors.SourceReader;
 import io.tidemark.connectors.kafka.batch.FetchBudget;
 import io.tidemark.connectors.kafka.batch.OpenBatch;
@@ -51,13 +53,13 @@ public final class Slicer {
   /**
    * What may be cut.
    *
+   * @param stored null if the batch has its records itself
    * @param position records before it are passed over
    * @param resting the batch as the last slice left it, if there was one
    */
   public record Order(
       PartitionBuffer partition,
-      DefaultRecordBatch batch,
-      @Nullable OpenBatch resting,
+      DefaultRecordBatch batch, @Nullable StoredRecords stored, @Nullable OpenBatch resting,
       long position,
       long limit) {}
 
@@ -129,7 +131,7 @@ public final class Slicer {
       if (open == null) {
         open =
             budget.open(
-                order.batch(), spareBuffers == null ? BufferSupplier.create() : spareBuffers);
+                order.batch(), order.stored(), spareBuffers == null ? BufferSupplier.create() : spareBuffers);
         if (open == null) {
           end = End.WAIT;
           nextOffset = order.position();

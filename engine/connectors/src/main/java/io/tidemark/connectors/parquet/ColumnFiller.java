@@ -91,7 +91,10 @@ public final class ColumnFiller {
   void writePage() {
     Statistics<?> statistics = Statistics.createStats(column.getPrimitiveType());
     statistics.incrementNumNulls(entries - values);
-    int rows = column.getMaxRepetitionLevel() == 0 ? entries : (int) IntStream.range(0, entries).filter(i -> repetitions[i] == 0).count();
+    int rows = entries;
+    for (int i = column.getMaxRepetitionLevel() == 0 ? entries : 0; i < entries; i++) {
+      rows -= repetitions[i] == 0 ? 0 : 1;
+    }
     try (ValuesWriter encoder = encode(statistics)) {
       pages.writePage(
           BytesInput.concat(

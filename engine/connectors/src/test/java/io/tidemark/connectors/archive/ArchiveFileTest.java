@@ -1,5 +1,7 @@
 package io.tidemark.connectors.archive;
 
+import java.io.IOException;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -13,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.common.record.internal.DefaultRecord;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -49,12 +52,13 @@ class ArchiveFileTest {
     for (int first : List.of(0, 20_000, 45_678)) {
       List<Event> read = new ArrayList<>();
       for (long at = events.get(first).offset; at <= offset; ) {
-        BatchBuilder batches = new BatchBuilder();
-        at = file.read(at, Long.MAX_VALUE, 1, batches);
-        read.addAll(eventsIn(batches));
+        Piece piece = file.read(at, Long.MAX_VALUE, 1);
+        at = piece.next();
+        read.addAll(eventsIn(piece));
       }
-      assertThat(read).isEqualTo(events.subList(first, events.size()));
-    }
+      read.removeIf(event -> event.offset < events.get(first).offset);
+      assertThat(read).isEqualTo(events.subList(first, events.size())); }
+    assertThat(eventsIn(file.read(0, events.get(45_678).offset, Long.MAX_VALUE))).isEqualTo(events.subList(0, 45_678));
   }
 
   @Test
@@ -68,7 +72,7 @@ class ArchiveFileTest {
       flipped[at] ^= (byte) (1 << (at % 8));
       for (byte[] wrong : List.of(flipped, Arrays.copyOf(intact, at))) {
         objects.objects.put(name, wrong);
-        assertThatThrownBy(() -> requireNonNull(chain.find(0)).read(0, 2, 1, new BatchBuilder()))
+        assertThatThrownBy(() -> requireNonNull(chain.find(0)).read(0, 2, 1))
             .as("byte " + at)
             .hasMessageContaining(name + " is damaged");
       }
@@ -112,14 +116,15 @@ class ArchiveFileTest {
   }
 
   /** Kafka's own reader unpacks them. */
-  private static List<Event> eventsIn(BatchBuilder batches) {
+  private static List<Event> eventsIn(Piece piece) throws IOException {
     List<Event> events = new ArrayList<>();
-    for (DefaultRecordBatch batch : batches.finish()) {
-      batch.ensureValid();
-      batch.forEach(record ->
-          events.add(
-              new Event(
-                  record.offset(), record.timestamp(), text(record.key()), text(record.value()))));
+    for (Piece.Batch batch : piece.batches()) {
+      DefaultRecordBatch header = batch.header();
+      ByteBuffer bytes = ByteBuffer.wrap(batch.records().opener().get().readAllBytes());
+      for (int i = 0; i < header.countOrNull(); i++) {
+        DefaultRecord record = DefaultRecord.readFrom(bytes, header.baseOffset(), header.baseTimestamp(), -1, null);
+        events.add(new Event(record.offset(), record.timestamp(), text(record.key()), text(record.value())));
+      }
     }
     return events;
   }

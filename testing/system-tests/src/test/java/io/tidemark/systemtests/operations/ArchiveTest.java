@@ -165,7 +165,7 @@ class ArchiveTest {
       }
       Files.delete(file);
       // Any change has the worker look for the last file anew.
-      run(sql, "ALTER SOURCE frail SET (archive_keep = '%d days')".formatted(50_000 + files.indexOf(file)));
+      run(sql, "ALTER SOURCE frail SET (archive_keep = '%d days')".formatted(30_000 + files.indexOf(file)));
       if (file.equals(files.getLast())) {
         await(sql, "SELECT error FROM tidemark.archives WHERE source = 'frail'", "file://" + file + " is missing");
       }

@@ -108,17 +108,16 @@ public final class FetchBudget {
   }
 
   /** Opens a batch, or returns null if there is no memory for that now. */
-  public @Nullable OpenBatch open(DefaultRecordBatch batch, BufferSupplier buffers)
+  public @Nullable OpenBatch open(DefaultRecordBatch batch, @Nullable StoredRecords stored, BufferSupplier buffers)
       throws UnreadableLog {
-    long needed = SnappyBlocks.heapBytes(batch);
-    if (needed > 2 * bytes) {
+    long needed = stored == null ? SnappyBlocks.heapBytes(batch) : stored.heapBytes(); if (stored == null && needed > 2 * bytes) {
       throw new UnreadableLog(
           "the snappy batch at offset %d takes %d MB to unpack, which needs nodes with more memory"
               .formatted(batch.baseOffset(), needed >> 20));
     }
     long granted = needed <= SMALL_BLOCK_BYTES ? 0 : needed;
     if (granted == 0 || blocks.tryTake(granted)) {
-      return new OpenBatch(batch, buffers, blocks, granted);
+      return new OpenBatch(batch, stored, buffers, blocks, granted);
     }
     // One that rests at its limit may wait for this very batch.
     List<OpenBatch> idle = new ArrayList<>();

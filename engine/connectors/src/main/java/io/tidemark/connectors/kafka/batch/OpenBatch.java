@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka.batch;
 
+import org.jspecify.annotations.Nullable;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
@@ -31,8 +33,7 @@ public final class OpenBatch implements AutoCloseable {
 
   /** Takes over some bytes of an account, and gives them back once it is closed. */
   OpenBatch(
-      DefaultRecordBatch batch,
-      BufferSupplier buffers,
+      DefaultRecordBatch batch, @Nullable StoredRecords stored, BufferSupplier buffers,
       FetchBudget.Account account,
       long grantedBytes) {
     this.account = account;
@@ -40,7 +41,7 @@ public final class OpenBatch implements AutoCloseable {
     this.buffers = buffers;
     remaining = batch.countOrNull();
     try {
-      in = batch.recordInputStream(buffers);
+      in = stored == null ? batch.recordInputStream(buffers) : stored.opener().get();
     } catch (RuntimeException e) {
       account.giveBack(grantedBytes);
       throw e;

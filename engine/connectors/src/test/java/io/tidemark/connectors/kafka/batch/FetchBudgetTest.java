@@ -52,7 +52,7 @@ class FetchBudgetTest {
   }
 
   private OpenBatch open(DefaultRecordBatch batch) throws UnreadableLog {
-    return budget.open(batch, BufferSupplier.create());
+    return budget.open(batch, null, BufferSupplier.create());
   }
 
   private static MemoryRecords records(Compression compression, int kilobytes) {
