@@ -1,5 +1,9 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.connectors.parquet.PageCompression;
+
+
+
 import io.tidemark.connectors.parquet.ColumnFiller;
 import java.util.function.BiConsumer;
 
@@ -31,6 +35,7 @@ final class FileDraft {
   private final BiConsumer<ByteBuffer, @Nullable ByteBuffer> headerVisitor = this::addHeader;
 private final int partition;
   private final long nowMillis;
+private final boolean followsTopic;
   private final ColumnFiller[] columns = out.columns();
   private long newestMillis = Long.MIN_VALUE;
 
@@ -46,12 +51,24 @@ private long nextOffset;
   /** The repetition level of the record's next header. */
   private int headerLevel;
 
-  FileDraft(int partition, long nowMillis) {
+  /**
+   * Begins a file.
+   *
+   * @param compression see {@link ArchiveOptions#compression}
+   */
+  FileDraft(int partition, long nowMillis, String compression) {
+    followsTopic = compression.isEmpty();
+    if (compression.equals("zstd")) {
+      out.compressWith(PageCompression.ZSTD);
+    }
     this.partition = partition;
     this.nowMillis = nowMillis;
   }
 
   void add(RawRecord record) {
+    if (followsTopic && record.isTightlyPacked && rows == 0 && groups.isEmpty()) {
+      out.compressWith(PageCompression.ZSTD);
+    }
 beginRow(record.offset, record.timeMillis);
     if (record.timeMillis == RecordBatch.NO_TIMESTAMP) {
       columns[RecordTable.TIMESTAMP].addNull(0, 0);

@@ -1,5 +1,7 @@
 package io.tidemark.connectors.archive;
 
+import io.tidemark.plan.catalog.ArchiveOptions;
+
 import java.time.Duration;
 
 import static java.util.Objects.requireNonNull;
@@ -55,7 +57,7 @@ record Place(int partition, long offset, int mark) {}
 
   /** Copies from a place up to the committed offset, or less. It throws if it cannot get anywhere. */
   Copy copy(ArchiveOrder order, Place from, int mostBytes) {
-    FileDraft filled = new FileDraft(from.partition, clock.wallMillis());
+    FileDraft filled = new FileDraft(from.partition, clock.wallMillis(), requireNonNull(ArchiveOptions.of(order.source())).compression());
     if (from.offset == order.offsets()[from.partition]) {
       return new Copy(filled, from.offset, from.mark, false);
     }

@@ -77,7 +77,7 @@ public final class ColumnCursor {
       PageHeader header = Util.readPageHeader(in);
       DataPageHeader data = header.getData_page_header();
       if (data == null
-          || chunk.getCodec() != CompressionCodecName.ZSTD
+          
           || (data.getEncoding() != Encoding.DELTA_BINARY_PACKED && data.getEncoding() != Encoding.DELTA_LENGTH_BYTE_ARRAY)) {
         throw new IOException("column %s has a page that cannot be read: %s".formatted(chunk.getPath(), header));
       }
@@ -85,7 +85,7 @@ public final class ColumnCursor {
       if (size > bytes.length) {
         bytes = new byte[size + size / 8];
       }
-      var _ = Zstd.decompressByteArray(bytes, 0, size, file, end - in.available(), header.getCompressed_page_size());
+      var _ = PageCompression.valueOf(chunk.getCodec().name()).decompress(file, end - in.available(), header.getCompressed_page_size(), bytes);
       in.skipNBytes(header.getCompressed_page_size());
       ByteBufferInputStream page = ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes, 0, size));
       repetitions = readLevels(page, column.getMaxRepetitionLevel(), data.getNum_values());

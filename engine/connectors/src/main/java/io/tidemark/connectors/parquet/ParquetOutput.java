@@ -37,9 +37,6 @@ import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
  * columns directly. One thread uses it at a time.
  */
 public final class ParquetOutput {
-  /** See journal/archive-files.md for other levels, and for LZ4. */
-  private static final int ZSTD_LEVEL = 1;
-
   private final MessageType schema;
   private final Bytes bytes = new Bytes();
   private final Compressor compressor = new Compressor();
@@ -60,6 +57,11 @@ public final class ParquetOutput {
     }
     pages = newPages();
     columns = schema.getColumns().stream().map(column -> new ColumnFiller(column, pages.getPageWriter(column))).toArray(ColumnFiller[]::new);
+  }
+
+  /** Chooses another codec than LZ4, before any column has an entry. */
+  public void compressWith(PageCompression codec) {
+    compressor.codec = codec;
   }
 
   /** Returns the schema's columns, in its order. */
@@ -112,22 +114,22 @@ public final class ParquetOutput {
   private static final class Compressor implements CompressionCodecFactory.BytesInputCompressor {
     private final Buffer plain = new Buffer(0);
     private byte[] packed = new byte[0];
+private PageCompression codec = PageCompression.LZ4_RAW;
 
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
       plain.reset();
       page.writeAllTo(plain);
-      int bound = Math.toIntExact(Zstd.compressBound(plain.size()));
+      int bound = PageCompression.bound(plain.size());
       if (bound > packed.length) {
         packed = new byte[bound + bound / 8];
       }
-      long size = Zstd.compressByteArray(packed, 0, packed.length, plain.lend().array(), 0, plain.size(), ZSTD_LEVEL);
-      return BytesInput.from(packed, 0, Math.toIntExact(size));
+      return BytesInput.from(packed, 0, codec.compress(plain.lend().array(), plain.size(), packed));
     }
 
     @Override
     public CompressionCodecName getCodecName() {
-      return CompressionCodecName.ZSTD;
+      return CompressionCodecName.valueOf(codec.name());
     }
 
     @Override

@@ -26,7 +26,10 @@ public class RawRecord {
   /** Negative if the record has no value. */
   public int valueLength;
 
-  /** Whether the source is known to have accepted the record before. */
+  /** Whether its producer has preferred few bytes to speed, by choosing zstd or gzip. */
+public boolean isTightlyPacked;
+
+/** Whether the source is known to have accepted the record before. */
   public boolean wasCounted;
 
   /** See {@link io.tidemark.plan.catalog.Upserts#WHOLE_SINCE_MILLIS}. */

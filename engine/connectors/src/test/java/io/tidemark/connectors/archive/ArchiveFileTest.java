@@ -1,5 +1,8 @@
 package io.tidemark.connectors.archive;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+
 import java.io.IOException;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -31,8 +34,9 @@ class ArchiveFileTest {
   private record Event(
       long offset, long timeMillis, @Nullable String key, @Nullable String value) {}
 
-  @Test
-  void recordsOfAnySizeAndTimeComeBackFromAnyOffset() throws Exception {
+  @ParameterizedTest
+@ValueSource(strings = {"lz4", "zstd"})
+void recordsOfAnySizeAndTimeComeBackFromAnyOffset(String compression) throws Exception {
     Random random = new Random(1);
     List<Event> events = new ArrayList<>();
     long offset = 0;
@@ -45,7 +49,7 @@ class ArchiveFileTest {
               i % 3 == 0 ? null : "k".repeat(i % 7),
               i % 101 == 0 ? null : ("" + i).repeat(i == 20_000 ? 1_000_000 : i % 40)));
     }
-    write(0, events);
+    write(compression, 0, events);
     ArchiveFile file = requireNonNull(chain.find(0));
     assertThat(file.summary.groups()).hasSizeGreaterThan(3);
 
@@ -63,7 +67,7 @@ class ArchiveFileTest {
 
   @Test
   void everyChangedByteAndEveryCutIsNoticed() {
-    write(0, List.of(new Event(0, 1, "key", "value"), new Event(1, 2, null, "more")));
+    write("lz4", 0, List.of(new Event(0, 1, "key", "value"), new Event(1, 2, null, "more")));
     String name = chain.nameOf(0);
     byte[] intact = objects.read(name);
 
@@ -96,8 +100,8 @@ class ArchiveFileTest {
     }
   }
 
-  private void write(long name, List<Event> events) {
-    FileDraft draft = new FileDraft(3, 0);
+  private void write(String compression, long name, List<Event> events) {
+    FileDraft draft = new FileDraft(3, 0, compression);
     for (Event event : events) {
       RawRecord record = new RawRecord();
       record.bytes =

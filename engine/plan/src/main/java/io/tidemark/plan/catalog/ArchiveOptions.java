@@ -1,5 +1,7 @@
 package io.tidemark.plan.catalog;
 
+import java.util.List;
+
 import io.tidemark.types.SqlException;
 import io.tidemark.types.SqlState;
 import java.time.Duration;
@@ -25,6 +27,8 @@ public record ArchiveOptions(Map<String, String> options) {
   private static final String CLAIM = "archive_claim";
 
   private static final String PAUSED = "paused";
+
+private static final String COMPRESSION = "archive_compression";
 
   /** Returns null if the source has no archive. */
   public static @Nullable ArchiveOptions of(Relation.Source source) {
@@ -63,6 +67,9 @@ public record ArchiveOptions(Map<String, String> options) {
     } else if (!"kafka".equals(source.options().get("connector"))) {
       throw SqlException.unsupported("an archive of a source that does not read Kafka");
     }
+    if (!source.options().getOrDefault(COMPRESSION, "lz4").matches("lz4|zstd")) {
+      throw OptionValues.invalid(source.options(), COMPRESSION, "lz4 or zstd");
+    }
     Map<String, String> store =
         new TreeMap<>(new ArchiveOptions(source.options()).place().options());
     // Other options can be changed before the secrets that a backup has left out.
@@ -85,7 +92,7 @@ public record ArchiveOptions(Map<String, String> options) {
               name.startsWith(PREFIX)
                   && !given.containsKey(name)
                   && !url.startsWith("s3:")
-                  && (url.isEmpty() || !name.equals(PREFIX + BackupDefinition.KEEP)));
+                  && (url.isEmpty() || !List.of(PREFIX + BackupDefinition.KEEP, COMPRESSION).contains(name)));
     }
     return kept;
   }
@@ -102,6 +109,16 @@ public record ArchiveOptions(Map<String, String> options) {
   /** Returns for how long records are kept, or null for ever. */
   public @Nullable Duration keep() {
     return options.containsKey(PREFIX + BackupDefinition.KEEP) ? place().keep() : null;
+  }
+
+  /**
+   * Returns {@code lz4}, {@code zstd}, or nothing to follow the topic's producers. That keeps the
+   * archive smaller than the topic, and as quick to read. Zstd takes little over half the bytes of
+   * LZ4, but slows a backfill by up to a third: choose it where storage counts for more. See
+   * journal/archive-files.md.
+   */
+  public String compression() {
+    return options.getOrDefault(COMPRESSION, "");
   }
 
   /** Says which secret must be given again after a restore, if any. */
@@ -136,11 +153,15 @@ public record ArchiveOptions(Map<String, String> options) {
     Map<String, String> all = new TreeMap<>(options);
     Map<String, String> known = place().restored("", access).options();
     if (url().startsWith("s3:")) {
-      all.keySet().removeIf(name -> name.startsWith(PREFIX) && !name.equals(CLAIM));
+      all.keySet().removeIf(name -> isOfStore(name));
       known.forEach(
           (name, value) -> all.put(name.equals(BackupDefinition.URL) ? URL : PREFIX + name, value));
     }
     return all;
+  }
+
+  private static boolean isOfStore(String name) {
+    return name.startsWith(PREFIX) && !name.equals(CLAIM) && !name.equals(COMPRESSION);
   }
 
   private BackupDefinition place() {
@@ -148,7 +169,7 @@ public record ArchiveOptions(Map<String, String> options) {
     options.forEach((name, value) -> {
       if (name.equals(URL)) {
         bare.put(BackupDefinition.URL, value);
-      } else if (name.startsWith(PREFIX) && !name.equals(CLAIM)) {
+      } else if (isOfStore(name)) {
         bare.put(name.substring(PREFIX.length()), value);
       }
     });

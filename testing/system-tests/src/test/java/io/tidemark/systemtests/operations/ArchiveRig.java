@@ -48,7 +48,7 @@ final class ArchiveRig implements AutoCloseable {
   KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
     Map<String, Object> all = new HashMap<>(settings);
     all.put("bootstrap.servers", kafka.address());
-    all.put("compression.type", "lz4");
+    all.putIfAbsent("compression.type", "lz4");
     all.put("max.in.flight.requests.per.connection", 1);
     return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
   }

@@ -72,7 +72,7 @@ class ArchiveTest {
         "WITH (late_events = 'skip') AS SELECT count(*) AS n, sum(id) AS ids, count(k) AS keys, max(k::text) AS k,"
             + " count(h->>'a') AS a, max(h::text) AS h, min(at) AS first, max(at) AS last FROM orders";
     run(sql, "CREATE MATERIALIZED VIEW live " + query);
-    try (var producer = rig.producer(Map.of("transactional.id", "orders"))) {
+    try (var producer = rig.producer(Map.of("transactional.id", "orders", "compression.type", "gzip"))) {
       producer.initTransactions();
       for (int round = 0; round < 4; round++) {
         producer.beginTransaction();
@@ -114,6 +114,7 @@ class ArchiveTest {
                 "SELECT concat_ws(' ', decode(key), decode(headers[1].key), decode(headers[1].value), headers[2].value IS NULL)"
                     + " FROM FILES WHERE decode(value) LIKE '{\"id\": 2020,%'"))
         .isEqualTo("key 2020 a 2020 true");
+    assertThat(askDuckDb(folder, "SELECT string_agg(DISTINCT compression) FROM parquet_metadata('%s/**/*.parquet')".formatted(folder))).isEqualTo("ZSTD");
     long bytes = 0;
     for (Path file : filesIn(folder)) {
       bytes += Files.size(file);
@@ -308,6 +309,24 @@ class ArchiveTest {
   }
 
   @Test
+  void largeRecordsAreKeptAndThoseOverTheLimitStayRejected() throws Exception {
+    rig.kafka.createTopic("large", 1, Map.of("max.message.bytes", "40000000"));
+    run(sql, rig.source("large", "text text", archiveOf("large")));
+    try (var producer = rig.producer(Map.of("max.request.size", 40_000_000))) {
+      for (int length : new int[] {1, 15_000_000, 17_000_000, 200_000, 2}) {
+        var _ = producer.send(new ProducerRecord<>("large", ("{\"text\": \"" + "x".repeat(length) + "\"}").getBytes(UTF_8)));
+      }
+    }
+    awaitArchived(sql, "large", 5);
+    rig.expire("large", 1);
+
+    run(sql, "CREATE MATERIALIZED VIEW lengths AS SELECT sum(length(text)) FROM large");
+
+    assertThat(run(sql, "TABLE lengths")).isEqualTo("15200003");
+    assertThat(askDuckDb(dir.resolve("large"), "SELECT count(*) || ' ' || max(\"offset\") FILTER (too_large) FROM FILES")).isEqualTo("5 2");
+  }
+
+  @Test
   void aPlaceBelongsToOneSource() throws Exception {
     rig.createTopic("owner", 1);
     rig.createTopic("stranger", 1);
@@ -337,7 +356,7 @@ class ArchiveTest {
             "archive = 'file:///a', archive_keep = 'long'", "archive_keep",
             "archive = 'file:///a', archive_region = 'x'", "archive_region",
             "archive = 'file:///a', archive_url = 'file:///b'", "archive_url",
-            "archive = 'file:///a', archive_claim = '1'", "archive_claim")
+            "archive = 'file:///a', archive_compression = 'zip'", "archive_compression", "archive = 'file:///a', archive_claim = '1'", "archive_claim")
         .forEach((options, name) ->
             assertFails(
                 sql,

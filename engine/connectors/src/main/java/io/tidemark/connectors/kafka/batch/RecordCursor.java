@@ -1,5 +1,7 @@
 package io.tidemark.connectors.kafka.batch;
 
+import org.apache.kafka.common.record.internal.CompressionType;
+
 import io.tidemark.connectors.records.RawRecord;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -29,7 +31,8 @@ public final class RecordCursor extends RawRecord {
     baseOffset = batch.baseOffset();
     appendTime = batch.timestampType() == TimestampType.LOG_APPEND_TIME;
     baseMillis = appendTime ? batch.maxTimestamp() : batch.baseTimestamp();
-    bytes = piece;
+    isTightlyPacked = batch.compressionType() == CompressionType.ZSTD || batch.compressionType() == CompressionType.GZIP;
+bytes = piece;
     at = 0;
     end = length;
   }
