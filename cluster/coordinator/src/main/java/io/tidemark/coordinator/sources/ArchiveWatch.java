@@ -71,14 +71,15 @@ final class ArchiveWatch {
     if (standing.optionsHash() == options.options().hashCode()) {
       standings.put(worker, standing);
       standing.extents().forEach(extent -> extents.put(extent.partition(), extent));
-      isClaimed |= standing.isClaimed();
+      debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
+isClaimed |= standing.isClaimed();
     }
   }
 
   /** Notes who has a share now, and what there is to archive. */
   void ordered(Set<NodeId> workers, long[] committed, long nowNanos) {
     standings.keySet().retainAll(workers);
-    debts.entrySet().removeIf(debt -> nextOf(debt.getKey()) >= debt.getValue().offset);
+    
     for (int p = 0; p < committed.length; p++) {
       if (nextOf(p) < committed[p]) {
         debts.putIfAbsent(p, new Debt(committed[p], nowNanos));

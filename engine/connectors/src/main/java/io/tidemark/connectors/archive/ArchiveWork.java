@@ -39,14 +39,14 @@ public final class ArchiveWork implements Archivist {
       int jobs =
           Math.clamp(
               Math.min(
-                  bytes / (COPIES_OF_A_FILE * MOST_FILE_BYTES),
+                  bytes / ((long) COPIES_OF_A_FILE * MOST_FILE_BYTES),
                   Runtime.getRuntime().availableProcessors()),
               2,
               8);
       return new Room(
           fetches,
           jobs,
-          Math.clamp(bytes / (COPIES_OF_A_FILE * jobs), LEAST_FILE_BYTES, MOST_FILE_BYTES));
+          Math.clamp(bytes / ((long) COPIES_OF_A_FILE * jobs), LEAST_FILE_BYTES, MOST_FILE_BYTES));
     }
   }
 

@@ -3,7 +3,7 @@ package io.tidemark.connectors.archive;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a partition's files come to, up to and including one of them. See {@end FileSummary}.
+ * What a partition's files come to, up to and including one of them. See {@link FileSummary}.
  *
  * @param bytes the size of all those, also of the ones that are deleted
  */

@@ -20,7 +20,7 @@ record FileChain(ArchiveStore store, String folder, long endOffset) {
   private static final int PAGE = 1000;
   private static final String FILE = ".parquet";
 
-  /** Ends the name of a note with the {@end ChainEnd} of the last file that has expired. */
+  /** Ends the name of a note with the {@link ChainEnd} of the last file that has expired. */
   private static final String NOTE = ".json";
 
   /** Returns a partition's chains, one for each topic that the source has read, oldest first. */

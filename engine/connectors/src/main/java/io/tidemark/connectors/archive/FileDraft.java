@@ -180,7 +180,7 @@ beginRow(offset, 0);
     groups.add(
         new FileSummary.Group(
             written.limit(),
-            ArchiveStore.checksum(written.array(), start, written.limit()),
+            ArchiveStore.checksum(written.array(), written.arrayOffset() + start, written.limit()),
             firstOffset, nextOffset, baseMillis, rows, recordBytes,
             hasKeys,
             hasHeaders));

@@ -20,7 +20,7 @@ final class Ownership {
   /**
    * A source of some cluster.
    *
-   * @param claim see {@end ArchiveOptions#claim}
+   * @param claim see {@link ArchiveOptions#claim}
    * @param starts where the archive was to begin, had this owner been the first
    */
   record Owner(String identity, long cluster, int source, String claim, List<Long> starts) {
@@ -34,7 +34,7 @@ final class Ownership {
    *
    * @param owner the source's number if it may write, or else 0
    * @param refusal why it may not, unless it does not want to
-   * @param starts see {@end Owner}. It is null if nobody has begun the archive.
+   * @param starts see {@link Owner}. It is null if nobody has begun the archive.
    */
   record Right(int owner, @Nullable String refusal, @Nullable List<Long> starts) {
     static final Right NONE = new Right(0, null, null);

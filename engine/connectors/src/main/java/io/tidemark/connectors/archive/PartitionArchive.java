@@ -28,7 +28,7 @@ final class PartitionArchive {
     @Nullable ChainEnd last;
 
     /**
-     * The {@end FileSummary#newestMillis} of the file after those that have expired, once known.
+     * The {@link FileSummary#newestMillis} of the file after those that have expired, once known.
      */
     long oldestMillis = Long.MIN_VALUE;
 

@@ -40,7 +40,7 @@ final class RecordTable {
   static final int HEADER_VALUE = 6;
   static final int TOO_LARGE = 7;
 
-  /** Has the {@end FileSummary}. Another format needs another key. */
+  /** Has the {@link FileSummary}. Another format needs another key. */
   static final String SUMMARY = "tidemark.archive.1";
 
   /** Has the seal: the length and the CRC-32C of all that follows the last group, as hex digits. */

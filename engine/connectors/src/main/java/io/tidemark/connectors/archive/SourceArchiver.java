@@ -95,15 +95,12 @@ final class SourceArchiver implements AutoCloseable {
   }
 
   synchronized ArchiveStanding standing() {
-    Stream<ArchiveStanding.@Nullable Trouble> troubles =
-        Stream.concat(
-            Stream.of(
-                isSilent()
-                    ? new ArchiveStanding.Trouble(
-                        ArchiveStanding.Trouble.Kind.OUTAGE,
-                        store.options().url() + " does not answer")
-                    : checkTrouble),
-            partitions.values().stream().map(each -> each.trouble));
+    ArchiveStanding.Trouble ofCheck =
+        isSilent()
+            ? new ArchiveStanding.Trouble(ArchiveStanding.Trouble.Kind.OUTAGE, store.options().url() + " does not answer")
+            : checkTrouble;
+    Stream<ArchiveStanding.Trouble> troubles =
+        Stream.concat(Stream.ofNullable(ofCheck), partitions.values().stream().flatMap(each -> Stream.ofNullable(each.trouble)));
     return new ArchiveStanding(
         order.source().id(),
         order.source().options().hashCode(),
@@ -111,7 +108,7 @@ final class SourceArchiver implements AutoCloseable {
         right == null ? null : right.refusal(),
         partitions.values().stream().flatMap(each -> Stream.ofNullable(each.extent)).toList(),
         troubles
-            .filter(Objects::nonNull)
+            
             .max(Comparator.comparing(ArchiveStanding.Trouble::kind))
             .orElse(null));
   }

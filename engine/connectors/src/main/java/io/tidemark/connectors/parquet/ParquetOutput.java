@@ -124,7 +124,7 @@ private PageCompression codec = PageCompression.LZ4_RAW;
       if (bound > packed.length) {
         packed = new byte[bound + bound / 8];
       }
-      return BytesInput.from(packed, 0, codec.compress(plain.lend().array(), plain.size(), packed));
+      return BytesInput.from(packed, 0, codec.compress(plain.array(), plain.size(), packed));
     }
 
     @Override
@@ -141,7 +141,9 @@ private PageCompression codec = PageCompression.LZ4_RAW;
       super(capacity);
     }
 
-    ByteBuffer lend() {
+    byte[] array() { return buf; }
+
+ByteBuffer lend() {
       return ByteBuffer.wrap(buf, 0, count);
     }
   }
