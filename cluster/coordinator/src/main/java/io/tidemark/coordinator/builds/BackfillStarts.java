@@ -245,11 +245,9 @@ public final class BackfillStarts {
         if (!count.holder().equals(view.name())) {
           lack(view, "source %s cannot say whether its topic is compacted".formatted(source));
         }
-      } else if (count.holder().equals(view.name()) && History.of(log).isArchivedFrom(count.offsets())) {
-        // Its reader fails at any gap that the archive does not fill.
-        continue;
       } else if (log.cleanup().compacts()
-          && !Offsets.behind(count.offsets(), log.ends()).isEmpty()) {
+          // Its reader fails at any gap that the archive does not fill.
+          && !(count.holder().equals(view.name()) && History.of(log).isArchivedFrom(count.offsets())) && !Offsets.behind(count.offsets(), log.ends()).isEmpty()) {
         lack(
             view,
             log.cleanup().known()
